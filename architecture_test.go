@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // A layer is a package's place in the two tables of ARCHITECTURE.md.
@@ -114,6 +116,7 @@ func TestNoVerdictUsesUnicodeTablesOrInexactMath(t *testing.T) {
 
 // For arm64, Go turns x*y + z into one instruction, which rounds once where amd64 rounds twice.
 func TestTheCoreFusesNoFloats(t *testing.T) {
+	long.Test(t)
 	build := exec.Command("go", "build", "-gcflags=-S", "./internal/core/...")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOARCH=arm64")
 	assembly, err := build.CombinedOutput()

@@ -96,10 +96,9 @@ func (db *DB) namedEffect(ctx context.Context, effect Effect) Effect {
 	return effect
 }
 
-// Propose drafts an Action that takes several founders, signed by this device
-// if it is one. The others add their signatures to its File with [Cosign], and
-// anyone hands that to [DB.Submit]. It saves nothing, except merges if a schema
-// change could not otherwise descend from all that is here.
+// Propose drafts an Action that takes several founders. This device signs the draft if it is a founder. The other founders add their
+// signatures to the proposal's File with [Cosign], and anyone hands that file to [DB.Submit]. Propose saves nothing, except merges if
+// a schema change could not otherwise descend from all that is here.
 func (db *DB) Propose(ctx context.Context, a Action) (Proposal, error) {
 	proposal, err := db.node.Load().Propose(ctx, a.internal())
 	return proposal, db.wrap(err)

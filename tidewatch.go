@@ -186,9 +186,9 @@ type Options struct {
 	// A tool can then work on such a folder with no peer in reach. It is off because a write may fork this device's key.
 	// Turn it on only to ask a person before each write while [DB.IsPartlyRestored] is true, as the commands do. See journal/the-floor.md.
 	TrustOldDisk bool
-	// GiveUpLostWork has the folder forget the work that it is known to lack as it is opened, so that it can revoke and
-	// change policies without that. Set it only if the work is lost for good: it may be cancelled if it turns up,
-	// which is why this is off. The gain was not measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
+	// GiveUpLostWork has Open forget the work that the folder is known to lack, so that the device can revoke and change policies without
+	// that work. It is off because the work may be cancelled if it turns up. Set it only if the work is lost for good. The gain was not
+	// measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
 	// Values says which erasable values the device holds, and for how long.
 	Values ValueOptions

@@ -3,6 +3,7 @@
 package check
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -13,6 +14,12 @@ import (
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/story"
 )
+
+// Without LONG_TESTS, which .ci/run sets, there is no run under load, and only a sample of the stories is played.
+func wantsLongTests() bool { return os.Getenv("LONG_TESTS") != "" }
+
+// The sample has one story in this many.
+const sampleStride = 16
 
 func TestImportsNoneOfTheEngine(t *testing.T) {
 	const module = "tidewatch.example/tidewatch"
@@ -63,7 +70,10 @@ func TestStories(t *testing.T) {
 	// Most of their time is spent waiting, so a few are played at once whatever the number of cores.
 	var all sync.WaitGroup
 	slots := make(chan struct{}, 3)
-	for _, s := range story.All {
+	for i, s := range story.All {
+		if i%sampleStride != 0 && !wantsLongTests() {
+			continue
+		}
 		slots <- struct{}{}
 		all.Go(func() {
 			defer func() { <-slots }()
@@ -86,6 +96,9 @@ func play(t *testing.T, s story.Story, binary string) {
 }
 
 func run(t *testing.T, c local.Config) {
+	if !wantsLongTests() {
+		t.Skip("this test is long; set LONG_TESTS=1 to run it, as .ci/run does")
+	}
 	t.Parallel()
 	binary, err := replica.Build(t.TempDir())
 	if err != nil {

@@ -17,7 +17,7 @@ paths:
   /v1/execute:
     post:
       operationId: execute
-      summary: Save statements as one operation. The answer comes after the fsync.
+      summary: Save statements as one operation, which may write 10,000 rows and 1 MiB. The answer comes after the fsync.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ExecuteRequest"}}}
@@ -899,7 +899,7 @@ components:
       properties:
         file: {type: string, format: byte}
         dry_run: {type: boolean, description: "Only say what it would do here, whoever has signed it so far."}
-        force: {type: boolean, description: "Submit it although its parents or marks have it do what its words do not say."}
+        force: {type: boolean, description: "Submit the proposal despite its dry run's warning."}
     InviteRequest:
       type: object
       required: [role, scope]
@@ -972,7 +972,7 @@ components:
         position: {type: integer, format: int64, description: "How many operations are visible here."}
         synced: {type: boolean}
         groups: {type: array, items: {type: string}, description: "With groups: those that the answer covers, or just * for all."}
-        unsynced_groups: {type: array, items: {type: string}, description: "Those of them whose rows may be out of date or missing. A * stands for groups of which the replica may not have heard."}
+        unsynced_groups: {type: array, items: {type: string}, description: "The covered groups whose rows may be out of date or missing. A * stands for groups of which the replica may not have heard."}
     RowsChange:
       type: object
       required: [added, removed, order, position, synced]
@@ -996,9 +996,9 @@ components:
       required: [position, op, author, status, resume]
       properties:
         resume: {$ref: "#/components/schemas/Bookmark"}
-        conflict: {type: string, description: "The id of a conflict that a change of this write of this device's has become."}
+        conflict: {type: string, description: "The id of a conflict about this write, which is this device's."}
         kind: {type: string, enum: [stranded, hidden, entered_again, saved_back]}
-        overwritten: {type: boolean, description: "A concurrent write has beaten this one of this device's."}
+        overwritten: {type: boolean, description: "A concurrent write has beaten this write, which is this device's."}
         by: {$ref: "#/components/schemas/Hex"}
         position: {type: integer, format: int64}
         op: {$ref: "#/components/schemas/Hex"}
@@ -1193,7 +1193,7 @@ components:
         revokes: {$ref: "#/components/schemas/Hexes"}
         cut: {$ref: "#/components/schemas/Hexes"}
         marks:
-          description: The operations in groups that a revocation or a schema change spares, with all before them.
+          description: The operations in groups that a revocation keeps or a schema change has seen, with all before them.
           type: array
           items:
             type: object

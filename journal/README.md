@@ -59,6 +59,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [anchors-on-authors.md](anchors-on-authors.md): anchors on authors
 - [conflicts-and-settlements.md](conflicts-and-settlements.md): conflicts and settlements
 - [lives.md](lives.md): lives: keeping apart the rows that one key has had
+- [crowds-of-lives.md](crowds-of-lives.md): folding one more insert without counting all the lives of its row
 - [local-rowids.md](local-rowids.md): local rowids: number each row once
 - [one-journal.md](one-journal.md): one journal for a folder's own facts, and one fsync for a save
 - [opening-released-data.md](opening-released-data.md): keeping released data readable
@@ -89,6 +90,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [when-to-relay.md](when-to-relay.md): relaying after validation, against after the signature alone
 - [falling-behind.md](falling-behind.md): why releasing 100 starved replicas collapsed 1,000, and showing few heads as the cure
 - [recovery.md](recovery.md): what kept real processes from recovering, and liars against stripes and the frontier
+- [how-long-a-write-is-held.md](how-long-a-write-is-held.md): a wait earns room in the frontier, on a replica that keeps up
 - [too-many-heads.md](too-many-heads.md): how 40,000 writers recover from a stall
 
 **The first sync protocol,** superseded by [lists-without-routes.md](lists-without-routes.md). Its failures live on as tests.
@@ -155,8 +157,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [the-delay-under-attack.md](the-delay-under-attack.md): thirty receive windows overflow one downlink
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
-- [review.md](review.md): the bugs found by someone who wrote none of the code
+- [review.md](review.md): the bugs that an independent review found
 - [replaced-tests.md](replaced-tests.md): each fault test that was changed, and whether it is as strict
+- [tests-on-two-cores.md](tests-on-two-cores.md): where the time of the tests goes, and why the long ones need `LONG_TESTS`
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): three benchmarks before and after the fixes
 - [first-benchmarks.md](first-benchmarks.md): what the first version measured, commit by commit
 - [a-harsher-lab.md](a-harsher-lab.md): benchmarks that can show a collapse, and the second baseline

@@ -19,7 +19,7 @@ writes, at most 2,048 keys online, every writer a coordinator of all groups, and
 
 ## The second baseline
 
-The first protocol and store under the new lab, on a quiet 32-core machine where a signature check took 58 µs. The files are in [docs/results/baseline](../docs/results/baseline).
+The first protocol and store under the new lab, on a quiet 32-core machine where a signature check took 58 µs. The files are in `docs/results/baseline` at 4376b9f1.
 
 | run | |
 | --- | --- |

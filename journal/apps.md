@@ -91,9 +91,9 @@ and then did not answer for 30 seconds at a time. A process that is seldom run f
 tables to show the whole log, so `waiting` was always 0. Now steps that wait for a processor count, by the pacer's own measure, and so does a fold that has lasted a second.
 The status gives the tables one second. A save that is merely starved can still be taken for a slow disk, for two seconds.
 
-## A first outside developer
+## A first app from the documents alone
 
-A developer who had read the documents and none of the source built a tool library: two roles, loans that point at tools, a `UNIQUE` tag and a counter.
+An independent check, from the documents and none of the source, built a tool library: two roles, loans that point at tools, a `UNIQUE` tag and a counter.
 The README's commands did what it says, and the app worked in Chromium. These were in the way:
 
 - **A row vanished, and its writer was not told.** Two devices gave one tag to two tools while apart. The loser's page said "In sync", and `fates()` said nothing.

@@ -11,7 +11,7 @@ The bar is three times that speed, which leaves 12 µs. The limit is about 100,0
 
 - **A second protocol for backlogs,** which streams an export file and appends it past the window. It would take all the lists' bookkeeping off the lock, and leave about 10 µs there, by the profile below.
   But the lists would still be needed for several narrow senders, for cancelled operations and for liars, so it would replace nothing, and would need quotas of its own. Not built.
-- **Keep the lists, and make the pool a pipeline.** Built. We guessed that the cheaper stages of this round would bring the lock down to 12 µs. They brought it to 15.
+- **Keep the lists, and make the pool a pipeline.** Built. We guessed that the cheaper stages would bring the lock down to 12 µs. They brought it to 15.
 
 ## What was built
 
@@ -20,7 +20,7 @@ Under the lock, the pool only finds each record's parents and offers the results
 
 ## Numbers
 
-`history --history 1000000` on a quiet EPYC, alternately. The new build has all of this round's work on the stages too.
+`history --history 1000000` on a quiet EPYC, alternately. The new build has the cheaper stages too.
 
 | | operations a second | processor, µs an operation | MB |
 | --- | --- | --- | --- |

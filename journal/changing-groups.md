@@ -20,7 +20,7 @@ Only the last was built. "Caught up" is now kept for each group on each link, wh
 
 The revocation is in the lost group, which its peers stop listing to it at once. A device that had lost *all* its grants was served up to its revocation, and one that kept another was not.
 A last operation for each group in one list would have touched every path that filters. So the reader asks for the withheld group alone, for one list, and the sender
-treats it as a former member of that group. My first version could open lists for ever, on a device narrowed to exactly the group that it had lost. A reviewer found that.
+treats it as a former member of that group. My first version could open lists for ever, on a device narrowed to exactly the group that it had lost. An independent check found that.
 
 ## Rows that are not followed went on showing
 

@@ -81,7 +81,7 @@ The store gained a log-structured tree of merge states, and a log that is filled
 - **No fault left a hole.** A kill keeps every write, and the power cuts at hand drop every unsynced one. In a file that is already long enough, a real disk may keep a later sector and lose an earlier one.
   The fault "torn writes" (7ac6b73) makes such files. Mixing two copies of a folder is sound only if no fsync ended between them, so the first copy is taken while the replica is paused, and its fsyncs fail from then on.
   Holding them up for ever did not work: `strace` then hangs with the killed process.
-- **The power cuts had no control.** A patch that removes the fsyncs would need someone who reads the engine, and goes stale. A seccomp filter makes them do nothing in any build. On five machines the control
+- **The power cuts had no control.** A patch that removes the fsyncs would need knowledge of the engine, and goes stale. A seccomp filter makes them do nothing in any build. On five machines the control
   lost 885 answered writes in its first cut, and the same binary without the filter lost none in 40 (a92385e).
 
 I expected the zeros to be the trouble, and the store held under all three. What failed was elsewhere:
@@ -111,7 +111,7 @@ The record was not kept, so I played those writes 40 times, and read both device
 | the founder's | 22 | the founder's | only the member |
 | the member's | 18 | the member's | only the founder |
 
-That is what [the protocol](../docs/protocol.md#unique) says: claims are ordered by depth and then id, and time plays no part. The two writes have one depth, and their ids differ from run to run.
+That is what [the protocol](../docs/protocol/tables.md#unique) says: claims are ordered by depth and then id, and time plays no part. The two writes have one depth, and their ids differ from run to run.
 The case had borrowed its expectation from the one for an overwritten column, where the later write does win.
 
 - *Accept either winner, and demand that the other is told.* That would pass an engine that broke ties in the wrong way.
@@ -229,7 +229,93 @@ We first blamed a change to choking, since 96742fc5 took 6 s in three runs of th
 The same lives kept the check's model busy for over twelve minutes. It now visits only each life's own writes, and takes 18 s. On the record of `raise`, every read and hash still agrees with it.
 
 `SEED=611 check/all` then ran at 32a8f2f5, with the machine to itself, and had 100,653 writes answered. Eleven runs held, and nested forks agreed within 5.1 s. `eclipse` missed again, by about 8 s.
-The runs that destroy disks lost 44 operations of which no other disk had a copy. The three changes to the check have had no second reader.
+The runs that destroy disks lost 44 operations of which no other disk had a copy. The three changes to the check have had no independent check.
+
+## Real power cuts, after the journal and values
+
+**The question.** Since the last real cut, a save is fsynced in the journal alone, values have files of their own, and folders can be encrypted. Does a machine that loses its power
+still hold every write and value that it answered or acknowledged, also when all its peers lose theirs in the same moment? One machine can only imitate that for a few folders. Five machines of two cores can answer it.
+
+Three databases ran side by side on each machine for 175 s, at 471123cc, with the processors 75% busy. The power was cut at one machine, then at two, at one behind a partition of 30 s, and four times at all five.
+One of those four came 5 s after a restart, and one with 100 ms of round trip, 2% loss and disks of 400 operations a second. That makes 24 cuts.
+
+| `machine` | answered | result |
+| --- | --- | --- |
+| seed 711, with 428 attacks | 19,729 writes | All held, and none was lost. One hash came 0.35 s after the last write |
+| 712, `-groups`, with 423 attacks | 14,802 writes | The same, in 0.34 s |
+| 713, `-values` | 7,359 values | Each disk alone had its saved rows and values. All five ended with the 3,648 named values and one hash, and each had erased those that it had deleted |
+| 715, `-no-fsync`, one cut of all five | 4,811 writes | The control was caught: each disk lacked hundreds of answered writes |
+| 716, `-values -no-fsync` | | Caught on all five, by a lost row. So no control shows a lost value by itself |
+
+The cut that came 5 s after a restart struck the runs of values while they were still judging their copies, so they have 19 verdicts on disks. Any fsync on those machines also saves every rename, so a missing fsync of a directory would not show.
+A first attempt ran nothing, since the binaries had not reached the machines.
+
+## Nested forks on a slow disk
+
+`floods` had missed its 30 s twice on a busy disk. To tell the product from the machine, `strace` delayed every fsync of all three replicas. Both builds ran side by side, once for each delay, each under its own check.
+
+| delay | 4376b9f1 | d1b82ab3 |
+| --- | --- | --- |
+| 40 ms, seed 521 | agreed in 7.0, 7.5, 7.2 and 10.8 s | 2.8, 3.4, 3.4 and 8.8 s |
+| 200 ms, seed 522 | two replicas had not taken their own trees after 30 s, which ended the run | **31.4, over 35,** 15.5 and 16.2 s |
+
+So the miss is real on a disk that slow, and is no regression. No answer was wrong. In the slow run a replica made about 230 fsyncs in each round, which is 46 s of a round's 52, if none overlap.
+Of those, 128 were of the journal, and 60 of the file `loans`, which would be the first thing to fold into a save. Our guess that saves of 30 to 60 ms were enough to miss was wrong: the busy machine must also have been short of something else.
+
+## Browsers
+
+The engine's tests of browsers compare a browser's hash with a laptop's, and their liars are the engine's own. The browser's build has its own field multiplication and a rewritten module, so it needed the check's forgeries and model.
+
+- *Wrap Chromium so that it passes for the binary.* Every run and fault would then work. But a browser makes its own key and joins only by ticket, and the judge derives every key from the seed. This was not built.
+- *Use the liar and the model from the browser's tests.* Chosen. The liar only had to learn to be called.
+
+At d1b82ab3, with the seed 701, one browser met all 199 attacks in all six ways, made 2,814 writes, and was killed 60 times with unsent writes. It took every valid operation, stored none of 1,195 forgeries, and had the model's rows and hash after each kill.
+With `no-policy-check` planted, the first 40 attacks caught two forgeries.
+
+## Where restores meet values and full disks
+
+Four new stories held. Two first failed by the story's own fault:
+
+- **An import skips a value whose row is deleted,** as documented. So a backup that was made between a thief's delete and its revocation has the value, and gives it back only if it is imported again after the revocation. The story now does that.
+- **With no byte free, `serve` cannot write `api-addr`,** and the check did not find it. The commands did. The story now leaves 60 kB.
+
+`run -seed 721 -groups -rules raised -replicas 4 -rate 30 -deliveries 0 -duration 200s -faults "old disk,full disk,power cut,partition,kill"` broke `full-disk` four times. All four replicas had been restored, and one was down for 30 s.
+The others waited for it, as P16 demands, and the judge excused such a wait only behind a partition. The same record holds under [the mended judge](replaced-tests.md#a-fifth-independent-check). A run with the seed 723 and damaged tables too held.
+
+## After the work on crowded rows and held writes
+
+`SEED=741 check/all` ran at 79b481c0, at a load average of up to 130, and had 119,810 writes answered. All twelve runs held. `eclipse` took 21.5 s, and nested forks 12.9 s.
+The runs that destroy disks lost 31 operations of which no other disk had a copy. These held too, each in one run:
+
+| run | at | result |
+| --- | --- | --- |
+| `scenarios -seed 731`: `stolen-coordinator`, `bulk-load`, `proxy` and `uplink` | 99f7070b | agreed within 9.6 s |
+| `eclipses -seed 761`, all 18 tactics, with processor time to spare | 79b481c0 | caught up in 1.6 to 5.7 s |
+| `run -rules raised` amid partitions, kills and damaged tables, with the seeds 771, and 772 with groups | 9dc6e597 | 61,524 writes, and 9,835 changes that named several lives |
+
+Four of the 15 planted bugs no longer applied, since their code had moved. They were planted again, and each was caught.
+
+## The last check
+
+`SEED=901 check/all` ran at 6cd92816, and all twelve runs held. The search of 100,000 new stories passed at 9a59d6c0.
+
+Four databases then ran side by side on five machines of four cores, for 150 s, with the processors 77% busy. This time the links had 100 ms of round trip and 2% loss **throughout.**
+There were 13 power cuts: of two single machines, of one behind a partition of 20 s, and twice of all five.
+
+| `machine` | answered | result |
+| --- | --- | --- |
+| seed 921, with 709 attacks | 25,465 writes | All held, and none was lost. One hash came 0.42 s after the last write |
+| 922, `-groups`, with 668 attacks | 17,444 writes | All held |
+| 923, `-values` | over 10,000 values | Each disk alone had its saved rows and values, 13 times of 13. **The end failed:** each machine still lacked 3,641 to 4,390 of the 5,977 named values |
+| 924, `-no-fsync` | | The control was caught |
+
+**The failure is not mended, and the run was not repeated.** Each machine had moved 8 to 12 MB of values since its restart, about a minute before, and held 382 to 1,030 that no peer had.
+The earlier run, which held, had lossy links only for a while, and fewer values. The likely cause is the pace of values (`internal/values/pace.go`), which starts at 16 KB a second and takes 10 ms of extra delay for a queue. That is a guess from reading.
+
+The attack on a browser, with 1,200 attacks from seed 801, had not ended when its 25 minutes ran out. Whether it was slow or stuck is not known.
+
+A separate check forced authors' tags, operations' tags and four hashes of indexes to collide, in 120 random histories. The replicas matched the model in all. In two, under rules 1, a writer's own write gave the wrong count.
+That probably takes a tag that collides with an honest key's. It was not traced.
 
 ## The results at the first release
 
@@ -312,7 +398,7 @@ The list of promises ended with fourteen contradictions and seven weakenings, as
 
 | weakening | now |
 | --- | --- |
-| 1, convergence; 6, floods; 7, scale | The promises stand, and are broken by the [known issues](../docs/known-issues.md) that P8 to P14 named |
+| 1, convergence; 6, floods; 7, scale | The promises stand, and are broken by the [known issues](../README.md#known-issues) that P8 to P14 named |
 | 2, catching up | A folder that is known to be a copy waits for its peers. One that cannot know still answers after 5 s, unsynced, and `stale` reads answer at once. P16 had what is open |
 | 3, saved writes | **Not changed.** A write is lost with its only copy, and no peer takes a cancelled one that nothing live descends from |
 | 4, identical tables | **Not changed** for a full-text index's `rowid`, for leftovers, and for groups that only one follows |
@@ -322,8 +408,8 @@ The list of promises ended with fourteen contradictions and seven weakenings, as
 
 These were larger, and some were on separate machines, but they are of the engine at 03709bc and have not been repeated. They found nothing, although a review soon after found [many bugs](bugs).
 
-At 753c946, one case of `write-fate` failed and was replaced (d874af3): it assumed that the later of two claims to a `UNIQUE` value wins, which [the protocol](../docs/protocol.md#unique) does not say.
-[The journal](checking-from-outside.md#a-case-that-was-a-coin-toss) has the evidence, and an independent check [has checked](replaced-tests.md#the-case-that-failed-at-753c946) that it is as strict.
+At 753c946, one case of `write-fate` failed and was replaced (d874af3): it assumed that the later of two claims to a `UNIQUE` value wins, which [the protocol](../docs/protocol/tables.md#unique) does not say.
+[The journal](checking-from-outside.md#a-case-that-was-a-coin-toss) has the evidence, and an independent check found that it is as strict.
 
 Each part was run once, on a virtual machine of 8 cores of its own. Those marked † had 8 cores of a shared machine.
 "Agreed" is the longest that the replicas took to agree after the writes had stopped, in a break or at the end, where 30 s is allowed.

@@ -1,7 +1,48 @@
 # The whole replica, timed beside the release
 
-The aim is half of the cost of 4376b9f1. Each build ran with its own lab, alternately, three times, on a virtual machine of 32 cores that ran nothing else. Every run was `ok`.
+The aim is half of the cost of 4376b9f1. Each build ran with its own lab, alternately, three times, on a virtual machine of 32 cores that ran nothing else. Every run was `ok`, unless it says otherwise.
 The figures are medians, with the worst run in brackets. The newer lab's operations name lives, so they are a little more work.
+
+## The last comparison, from d1b82ab3 to 24fb7ae7
+
+[The benchmarks](../docs/benchmarks.md#results) have its figures. Every run of the newer build that ended was `ok`, but for the surge. Two of the release's did not converge in time.
+
+The machine was to be had for under two hours, so several runs are shorter than their defaults, light ones ran side by side, and a join took a million operations and not twelve.
+The release ran once in `overload` and in the stall, both times on a starved host, so those two say little about it. Its lab was given one more line, which reports the phones' bytes.
+Of the runs on that machine, only the fields that are in `docs/results` were kept. A first surge was stopped by our own time limit after 330 s, of which 225 are its load. We do not know how it fared.
+
+### Where the rest of the time goes
+
+No new profile was taken. Each cause is from the entry that its row links to.
+
+| missed bar | reached | where the rest is |
+| --- | --- | --- |
+| `crowd`: half of the processor time | 0.67 | [Of 128 µs](where-a-peers-operation-goes.md#where-the-rest-goes), signatures take 17, parents 24, admitting and saving 23, links 16, the collector 6, and the tables, streams, sockets and scheduler 42. Outside cryptography no function has over 2.5 |
+| `crowd`: 128 MB | 137; 173 embedded | [An app keeps Go's own setting of the collector](memory-at-12-million.md), which leaves more garbage. Why that is 22 MB more than in the release was not looked for |
+| A quiet member: 0.4 of the time; 45 MB | 0.48; 56 | [Saves, local writes and admitting](a-quiet-member.md#where-the-rest-goes) alone are 0.3 of the old cost. Over 30 MB are pages of the program, which processes share |
+| A join: three times as fast | 2.3 | [The step's lock](backlog-pipeline.md#where-the-rest-of-the-time-goes) is held nine tenths of the time, and nearly half of that is the lists' price |
+| `rejoin`: 7 s | 9.0 | [The line needs 5.5 s](rejoin.md), and TCP takes about three to reach its rate with 2% loss |
+| 100 replicas: 550 ms; a commit in 50 | 684; 250 | The machine is a sixth idle, so [a write waits for a core](a-hundred-on-one-machine.md), and then for the shared disk. At 577a29b5 another host gave 604 and 100. The two builds were not run side by side, so a loss since then is not ruled out |
+| 160 replicas: 1 s | 6.6 s | The machine has 90 µs for an operation, which takes 100 |
+| `overload`: 15 s | 20 and 24 | A starved replica is a minute behind, and [saves nothing by its large batches](where-a-peers-operation-goes.md#where-the-rest-goes) |
+| The stall: 15 s | 23, never, never | A replica needs 0.65 of its time in the calm, and [an operation of a backlog costs 15 to 35% more](recovery.md), which leaves little to drain with. One run was behind before the stall. The other was on a quiet host, and went from 11.7 s to 6.7 in 40 s |
+| The surge: 60 s | never, and not `ok` | Not traced. The p99 was already 7 s before the surge. Once the writes had stopped, the replicas gained only about 1,200 operations a second, with the machine 43% idle. That is less than they took in the calm, so a backlog of that length may cost more than the 35% above |
+| Phones: 800 ms; groups: 700 | 888; 906 | Not traced. The machine had time to spare, so we suspect the phones' narrow lines |
+| CSV: five times `sqlite3` | 9.7 | [A row is read three times, and its SQL runs twice](what-calls-cost.md#where-the-rest-goes) |
+| Inserts: three times `sqlite3` | 3.4 by Hrana, 4.2 by TypeScript | Not traced. Plain HTTP takes 2.2 times, so the rest is in those two ways themselves |
+
+A stolen volunteer grew a folder by 30, 32 and 37 MB, against a bar of 32 and the release's 24. [The tables' checkpoints](where-a-peers-operation-goes.md) are the known cause of such growth.
+Showing in `crowd` is slower than in the release because a replica waits 200 ms for its stripes before it pulls, and the played peers ignore stripes. Without that wait the p99 was about 140 ms. It stays, since it won among 1,000.
+
+### An hour at peak
+
+`crowd` ran at d1b82ab3 from one million operations to 8.2, on a busy machine. It was `ok`, at 136 µs an operation, and memory was level. It was sampled every ten seconds.
+
+| minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| MB, least and most | 106, 158 | 115, 149 | 117, 157 | 120, 130 | 122, 131 | 124, 133 |
+
+The least still rises by 2 MB in ten minutes, which is under 2 bytes for each operation of the history.
 
 ## At 577a29b5
 

@@ -35,7 +35,7 @@ The design passed 20,000 seeds. Each simpler one fails:
 | credit a peer's time from before the wait | 40 | erased after 12 days |
 
 The last was the first idea: one odometer that catches up after each sleep. A phone that wakes, sees a deletion and then hears the hub would credit its whole sleep to that deletion.
-So readings belong to a cohort of values, and begin after its wait does. The model has no conflicts, groups or quotas, and no device with both a wrong clock and a liar.
+So readings belong to a cohort of values, and begin after its wait does. The model has no conflicts, groups or quotas. A device with both a wrong clock and a liar [came later](last-copies-of-values.md#wrong-clocks).
 
 ## What went wrong
 
@@ -48,5 +48,8 @@ So readings belong to a cohort of values, and begin after its wait does. The mod
 - **An import skipped a stranded write's value,** since only sweeps read conflicts. An import now sweeps first.
 - **A phone that ran for ten seconds never erased,** since it swept before it had heard the hub. Sweeps now come at 1, 3 and 7 seconds after a start.
 - **An import into a device with no grant stored no values, and said nothing.** Such a device shows no group's rows. The report now counts what was skipped.
+- **Values that a courier had imported from a file never reached the hub.** `sync` waited only for the device's own values, and ended before the hub could ask. Repeating it for 25 seconds did not help.
+  Without `serve`, it now stays until no value has moved for two seconds, which every sync of a device that holds values pays.
+  Counting imported values as unshared would be exact, and was not built: a restored backup would have to offer each of its values, at 160 a second.
 
 [A check from outside](checking-values.md) found more.

@@ -133,7 +133,7 @@ It now says nothing to peers whose feeds it has parked, and reconciles with them
 What is left goes to the four bulk sources, which must hear it so that the rejoiner's own writes get out meanwhile. The first
 version of the silence lost acknowledgements, since what was left unsaid was then skipped, so the rejoiner now describes its tips once more.
 
-Small networks never need a cut, so `sim chaos --cuts` forces one on every link. It passed 300 seeds, and 200 more with the bulk limits lowered by hand
+Small networks never need a cut, so `sim chaos --cuts` forces one on every link. It passed 300 seeds, and 200 more with the bulk limits lowered
 so that feeds were parked and silenced. Its logs are short, so they do not test a scan that stops early.
 
 ## Filling the link

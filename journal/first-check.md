@@ -29,8 +29,8 @@ Seed 6 was run twice. The first time, a paused replica died without a word as th
 
 ## After the last fix
 
-At d6dcb6e, every promise that was put to the test held in each of these. Each was run once, six at a time on 32 cores beside other work, by
-someone who wrote none of the code. The run on three machines was started by an author.
+At d6dcb6e, every promise that was put to the test held in each of these. Each was run once, six at a time on 32 cores beside other work, as
+an independent check. The run on three machines was started by an author.
 
 | | operations | attacks | faults | slowest to converge |
 | --- | --- | --- | --- | --- |

@@ -138,3 +138,36 @@ On 48 machines the mean one was a fifth idle, and about 20 replicas fell steadil
 
 A partition of 30 s followed the calm minutes. **All had recovered 38 s after it healed,** where the bar is 30, and an operation took 132 µs meanwhile.
 By `perf` on six machines, the largest cost that was new in that time was the change stream's search for conflicts, at 9%. That has since been made cheaper. Reading old operations from the log took 6%, and the collector 6%.
+
+## 1,000 replicas for ten minutes, beside the release
+
+**The questions.** No run of this design has lasted over five minutes. Does the p99 stay level for ten, and what does 4376b9f1 do in ten minutes on the same machines?
+A held operation now earns room by waiting, and stripes start at once. Do those help or hurt where writes have over a hundred parents? And do the bars for the three faults, at their full lengths, and for 48 machines hold?
+
+**The runs** came one after another on the same 80 machines, once each, and all were `ok`.
+
+| run | p50, ms | p99 | worst minute | µs an operation | parents | bytes | a commit's p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d1b82ab3, 30 s | 470 | 866 | | 109 | 118 | 997 | 69 |
+| 32f54150, with both changes, 30 s | 436 | 753 | | 109 | 151 | 994 | 78 |
+| 4376b9f1, ten minutes | 552 | 1,235 | 6,734 | 159 | 301 | 513 | 119 |
+| **79b481c0, ten minutes** | **402** | **629** | **705** | 102 | 143 | 972 | 53 |
+| 79b481c0 on 48 of the machines, three minutes | 1,037 | 23,505 | 34,029 | 121 | 165 | 850 | 480 |
+
+**The p99 stays level, and under a second.** By the minute it was 651, 635, 706, 639, 584, 601, 639, 601, 655 and 595. So the bar of 600 for the worst minute is missed. The release's minutes ranged from 845 to 6,734, since a few replicas stayed behind for minutes.
+The hosts took more from the new build: up to 39% of a machine in a minute, against 23%. The two changes were not timed apart at this size. The first ten seconds are still the slowest, with a median of 604 ms where it was 681.
+[Starting the stripes at once](how-long-a-write-is-held.md#the-slow-start) was taken out after these runs. It shortened the five seconds after a jump in the rate.
+These runs kept their folders on the machines' own disks. Earlier runs, and the one with faults, used a loop device, whose fsync is slower but which can lose power.
+
+**48 machines are too few.** They were 12% idle, and 35 to 100 replicas fell steadily behind. All agreed 32 s after the last write. The earlier run there gave 4,208 ms, but was half as long, on machines where an operation took a tenth less.
+The wider frontier may have a part in the difference, since writes named 165 parents. That was not tested.
+
+**The faults** came in one run of 325 s at 79b481c0. It was `ok`, so nothing that had been confirmed was lost.
+
+| fault | result | bar |
+| --- | --- | --- |
+| a tenth of the machines get a quarter of their time, for 60 s | the healthy replicas' p99 is 915 ms. About 16 replicas were still behind a minute after the release | 1,000 ms |
+| a partition in halves, for 31 s | **all had recovered after 40 s.** The median was under a second after 20 | 30 s |
+| a power cut on a tenth of the machines, 55 s before the end | one hash 2.6 s after the last write | 10 s |
+
+In that run's first 30 s, hosts took half of two machines, and the calm p99 was 1,428 ms. So a starved machine can still cost the second. In the first 20 s after the partition the mean replica showed 3,000 operations a second, on machines that were full.

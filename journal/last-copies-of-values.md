@@ -35,10 +35,36 @@ Reading found no fault in the padding: frames are read by their counts, and comm
 
 All 25 stories were played against a build whose `time.Now` jumps among −400, 0 and +400 days every 1.3 s, by an overlay of the standard library. Twenty-four held.
 In the story under load, a hub erased a value early. Its liar claims that years pass, and the same story held once the liar stopped claiming that.
-So a wrong clock together with a liar does shorten the wait, as the manual says. A device that has been off has no third source of time. Each way to close that gap leaves honest devices with personal data for months, so none was built:
+So a wrong clock together with a liar shortened the wait. The first verdict was that a device which has been off has no third source of time.
+That confused the app with the machine. A phone's app is mostly closed, but the phone stays on, and its kernel counts the time since boot, sleep included. Nobody sets that clock.
 
-- counting only a device's own running time, for all values or for its own, fails phones that are mostly off;
-- believing only readers of every group, or only two peers together, fails a group with one hub of its own.
+| what bounds a peer's time | result |
+| --- | --- |
+| the calendar alone | in the model, a phone with a wrong clock and a liar erases after 24 hours, at seed 0 |
+| no peer's time counts | an app that runs ten minutes a day keeps a value for 5.5 years |
+| only readers of every group count, or only two peers together | fails a group with one hub of its own, and two liars still win. Not built |
+| the uptime, with no peers at all | the least code, but a browser has no uptime, and a folder that moves to an older machine would gain that machine's. Not built |
+| the calendar and the uptime (chosen) | the model passes 5,000 seeds with that phone added |
+
+The cost is that time switched off no longer counts: a laptop that is shut down for 16 hours a day erases after 42 days. A device that is off when the row is deleted was already late by its whole absence.
+No design can count that time safely. A device that starts and finds its clock and its only peer both 14 days on sees the same bytes whether they are right or not.
+The same holds for a closed browser, which has no uptime. There a peer's time still counts by the calendar alone, since a page would otherwise keep personal data for years, and the hubs' copies outlast a browser's mistake.
+
+## A device that only runs `sync`
+
+The first sweep comes a second after a start, so that short commands do not pay for one. But `sync` took 0.1 to 0.2 s, so a device that never ran `serve` never began a wait.
+With a wait of 6 s, it still held a deleted value after six syncs in 21 s. Every story had used `serve`.
+
+| | |
+| --- | --- |
+| sweep at each start | the deletion has not arrived by then, and every command pays |
+| have `sync` linger for two seconds | too short for a large database, and wasted when no value waits |
+| sweep when a run's first sync is done, and wait up to 2 s for a peer's time only if a value waits (chosen) | the command, the HTTP call and `CheckSync` all get it |
+
+## A damaged label
+
+A value's label names its group. A damaged label read as the root's, so in a group that the device had left, the value counted as surely unnamed, and its author erased the last copy.
+Such a value is now kept until a row names it, which mends the label. If its row was deleted, it stays until the owner removes it, and `verify` says so.
 
 ## Do values delay writes?
 

@@ -68,5 +68,5 @@ given to the ledger in four orders and batch sizes, with aborts, failed writes a
 runs and the differences between views. 1,500 histories passed. The oracle is by the same hand as the ledger, so it shows that the shortcuts
 are sound, and not that the rules are the right ones. It found no bug; I had expected some in the undoing of staged barriers.
 
-Of 24 bugs planted by hand, the tests caught 22. One survivor showed a defensive copy to be needless, and it is gone (5cdd8c6). The other
+Of 24 planted bugs, the tests caught 22. One survivor showed a defensive copy to be needless, and it is gone (5cdd8c6). The other
 removed a test for failed reads that the log's `Sync` repeats.

@@ -90,7 +90,7 @@ The hundred seeds of the test suite passed throughout. Larger searches, and the 
 Three of the six break the rule that a peer's claims affect only its own link, each through the one table that the links share. Six more seeds were the simulator's fault (81a2bdf): five asked a phone for 1.85 MB
 of grants in less time than its line allows, and one held an acknowledgement on a dead link against the link that replaced it.
 
-A reviewer found three more by reading, and by porting the first protocol's tests. A `Credit` that crossed a `Start` could get an honest sender blamed. A reader that connected again went to the front
+An independent check found three more by reading, and by porting the first protocol's tests. A `Credit` that crossed a `Start` could get an honest sender blamed. A reader that connected again went to the front
 of the line for a slot. And a member that earned memory and then stalled kept 10 MB for as long as its link lasted; such a link is now closed (8ddda70).
 
 **Three of the first protocol's tests missed their limits**, until 6ff3075. They are [in the suite again](replaced-tests.md).

@@ -19,7 +19,7 @@ Two designs were modelled in Python, and searched with the same seeds. In both, 
 | of those, with an honest amount missing | 23 | 6 |
 
 The second was built. [The slow model](slow-model-of-lives.md) was ported at the same time, apart from the engine, and changed how a writer chooses spare lives.
-[docs/protocol.md](../docs/protocol.md#lives) has the rules.
+[docs/protocol.md](../docs/protocol/tables.md#lives) has the rules.
 
 ## How the fold is laid out
 
@@ -46,7 +46,7 @@ An update grows by 11 bytes on the wire: the name, a header, the flags and an em
 
 The first version counted all a key's lives for each insert or delete. `BenchmarkCrowdedRow` folds one more change to a row of 40,000 writes.
 
-| the row has had | the change | rules 1 | first version | now |
+| the row has had | the change | rules 1 | first version | second version |
 | --- | --- | --- | --- | --- |
 | 20,000 deletes and inserts | another pair | 0.06 to 0.10 ms | 41 ms | 0.08 ms |
 | one reuse, and then replacements | a replacement | 0.09 to 0.10 ms | 63 ms | 0.08 ms |
@@ -54,11 +54,9 @@ The first version counted all a key's lives for each insert or delete. `Benchmar
 | concurrent inserts | an insert | 0.07 ms | 131 ms | 141 to 212 ms |
 
 Reading only back to the last delete gained the first line. Judging a row that is one life by its own slots, and taking its `REPLACE` like an update, gained the second.
-The last two need 40,000 lives that are all present, which only a liar makes: see [crowded-row-slows-writes](bugs/crowded-row-slows-writes.md).
+The last two need 40,000 lives that are all present, which only a liar makes. [Crowds of lives](crowds-of-lives.md) cured those, and says what still reads all of a key's inserts.
 
 Counting the earlier lives only when they are asked about had a fault, which one of 10,000 random histories found: it read a chunk while another was being scanned, and reported the tables as damaged.
-
-These still read all a key's inserts: the writer's choice of names on a divided key, an update of a life that has been deleted, and an insert or a constrained update where a hidden life is present.
 
 ## The writer
 

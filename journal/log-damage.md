@@ -40,5 +40,5 @@ and a last Sync that cannot be written again is [read back from the disk](bugs/d
 The gap of the last Sync was [narrowed](bugs/decayed-last-sync-dropped.md), and then [closed](bugs/zeroed-last-save-taken-for-torn.md) by a second fsync.
 
 **Checked by** crashing before every write, fsync and rename (also during recovery and salvage), failing each of
-those calls in turn, and flipping bits in every file. Of 18 bugs planted by hand, 17 failed a test at once. The
+those calls in turn, and flipping bits in every file. Of 18 planted bugs, 17 failed a test at once. The
 other, a slice shared across a rollback, has its own test now.

@@ -72,7 +72,7 @@ runs, 561 ms against 624, and not in six more, 560 against 526. Neither was run 
 
 ## How it was checked
 
-A new generator for the ledger's oracle repeats wordings, and restricts columns that concurrent changes number differently. Of 22 bugs planted by hand, the tests
+A new generator for the ledger's oracle repeats wordings, and restricts columns that concurrent changes number differently. Of 22 planted bugs, the tests
 caught 20. One survivor took the same words about two columns of one name for the same definition, and now has a test. The other kept a cache across an abort, and I found no
 history in which that matters. A test counts the bytes read: ten restated policies read the log 650 times over before, and now less than half of it.
 

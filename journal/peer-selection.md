@@ -34,7 +34,7 @@ honest links, as the least at any moment and the mean, after the first five minu
   It still failed, and the trajectories showed the real cause. That first contact took up to 490 s with 30 groups stolen, and
   was immediate with 1 or 3.
 
-**A second reader's verdict on that change to the test: it was weaker, and is undone.** Counting from the first honest link let a
+**An independent check's verdict on that change to the test: it was weaker, and is undone.** Counting from the first honest link let a
 replica be surrounded for 35 minutes, where the original allowed five. Counted from the start again, with the same seeds, workload
 and limits, the policy above failed: 0 honest links at worst with 30 groups stolen. The first guess had been right too, as one of two
 causes. Eight groups of 31 were drawn at random, and the honest one then waited on luck.

@@ -68,6 +68,7 @@ The largest part that a design could remove is the lists: a replica that is behi
 
 In `crowd --lagging 100` the replica keeps up, but no author has seen the last 5 to 30 s. Every write of those seconds is then a head. Of 1,000 authors' writes the p99 to show is 3 s, where 4376b9f1 showed 1,000 heads and took 0.34.
 With 40,000 authors the median is 6 s, and the p99 is 14. A write that names no shown head waits for room, and room comes only as heads are named. That is the price of 128 heads: to show them all would have each write name them all.
+A write has since come to [earn room by waiting](how-long-a-write-is-held.md), which mends the case of 1,000 authors.
 
 ## Liars
 

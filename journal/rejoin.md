@@ -14,7 +14,7 @@ A build that printed each step showed three parts:
 
 ## Numbers
 
-Twelve runs of each on a quiet machine, four at a time, alternately. The new build has all of this round's work on the stages too.
+Twelve runs of each on a quiet machine, four at a time, alternately. The new build has the cheaper stages too.
 
 | | seconds: median, range | round trips: median, range | runs over 5 round trips |
 | --- | --- | --- | --- |

@@ -1,4 +1,4 @@
-# A review by someone who wrote none of it
+# An independent review
 
 The aim was bugs that lose data or give a wrong answer. I read the API, node, replica, import, invites, the mesh's inbound side,
 sqlbox, the log's recovery and most of the ledger, and called every route and command of the interface on real processes. Three

@@ -152,7 +152,7 @@ seeds 27 and 53 of that draft failed at 0.75 Mbit/s. Seed 27 had three chains, a
 no protocol could do in 30. Seed 53 had one, 17 s a copy, shared among eight readers, as in 1043 above.
 Heavy chains now need 10 Mbit/s.
 
-A second engineer checked that restriction, and found it **only partly justified**. Seed 27 was a wrong test: no protocol
+An independent check checked that restriction, and found it **only partly justified**. Seed 27 was a wrong test: no protocol
 can beat the link. Seed 53 was not, since one copy fits in 30 s and the time went on sharing it, and the light chain put in its place is
 not as strict. No committed check was weakened, as the attack was new, but the restriction hides a real miss. With it lifted, and the queue fixed,
 34 of 50 small networks with one heavy chain missed 30 s, and all 18 with more; 31 of the 68 had not converged after 90 s. It stays, because a check

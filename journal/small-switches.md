@@ -11,3 +11,4 @@ These switches choose what a command prints or may do, and belong to no larger d
 | The lab's `--list` | It shows how to repeat each result | Nothing is then run |
 | The lab's `--keep` | A failure leaves its folders to examine | They fill the disk |
 | The tests' `-update` and `-rewrite` | Vectors, tables and answers need no editing by hand | The test would accept any change |
+| The stories' `-narrate` | A failing story is shrunk and printed | Shrinking plays the story many times |

@@ -76,7 +76,7 @@ The commands are those above, `-run RandomHistories` in the same package, and `g
 
 ## Groups
 
-A reviewer who did not write the rule looked for splits between replicas that hold different groups, and found none.
+An independent check looked for splits between replicas that hold different groups, and found none.
 
 `TestAGroupShowsTheSameWhateverElseIsHeld`, in internal/store/tables, crafts causes, anchors and dots that name operations of any partition, and ids that differ from real ones in the last byte.
 A hub holds two groups, and a phone one. Both keep changing what they follow, change verdicts, crash, and adopt or discard speculations. After each step the rows must be those of a plain replay

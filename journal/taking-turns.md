@@ -69,7 +69,7 @@ review found that, and the tests now run both ways.
   feeds, putting fed readers last, and halving the round each changed nothing: 9 to 14 of 2,391 networks took over 15 s, against 12.
   What is left is an honest device that has been restored, queueing among twenty stolen ones that look the same.
 - That the simulator could judge heavy chains on slow uplinks. `sim chaos --phones` stops the clock while a first copy is on its way,
-  so it shows that nothing stalls, and little else. A second engineer found that 44 of its 59 heavy seeds really take over 30 s, up to
+  so it shows that nothing stalls, and little else. An independent check found that 44 of its 59 heavy seeds really take over 30 s, up to
   203 s, and that it hardly notices when turns are switched off. `turns_test.go` and the checker's trials do notice.
 
 ## What still takes longer than 30 s

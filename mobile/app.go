@@ -53,8 +53,8 @@ type servedApp struct {
 	listener net.Listener
 }
 
-// listen serves an app with new credentials, since whoever had its port meanwhile may have been
-// sent the last ones. A page that has stayed open signs itself in again. It needs r.mu.
+// listen serves an app with new credentials, since whoever had the app's port meanwhile may have been sent the old credentials. A page
+// that has stayed open signs itself in again. The caller holds r.mu.
 func (r *Replica) listen(app *servedApp, addr string) (err error) {
 	if r.life.Err() != nil {
 		return &tidewatch.Error{Code: tidewatch.ErrClosed, Message: "the database is closed"}

@@ -229,7 +229,8 @@ func (r *Replica) Revoke(key string, sinceMillis int64) (*Result, error) {
 }
 
 // RevokeKeepingAll ends the grants of a device that is leaving. It keeps the device's writes that are here now, and cancels any that
-// have not arrived. It is refused if some of them are cancelled already: then give Revoke the present time, or call RevokeKeepingLive.
+// have not arrived. The call is refused if some of the device's writes are cancelled already: then give Revoke the present time, or
+// call RevokeKeepingLive.
 func (r *Replica) RevokeKeepingAll(key string) (*Result, error) {
 	return r.revoke(key, tidewatch.Revocation{KeepAll: true})
 }
@@ -240,8 +241,9 @@ func (r *Replica) RevokeKeepingLive(key string) (*Result, error) {
 	return r.revoke(key, tidewatch.Revocation{KeepLive: true})
 }
 
-// RevokePartially is Revoke for a device that has left out some of the key's groups, where the others are refused.
-// It keeps none of the key's work in those, and a grant that was made inside one under rules 1 stays live.
+// RevokePartially is Revoke for a device that does not follow all the key's groups, where the other ways to revoke are refused. It
+// keeps none of the key's work in the groups that are left out, and a grant that was made inside such a group under rules 1 stays
+// live.
 func (r *Replica) RevokePartially(key string, sinceMillis int64) (*Result, error) {
 	return r.revoke(key, tidewatch.Revocation{Since: timeOf(sinceMillis), Partial: true})
 }

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ignoreFsync has the kernel answer each call that syncs a disk with success, and do nothing.
+// IgnoreFsync has the kernel answer each call that syncs a disk with success, and do nothing.
 // That holds for this process and for all that it starts from then on, and cannot be undone.
 // So any build can be the control of a check with power cuts.
-func ignoreFsync() error {
+func IgnoreFsync() error {
 	calls := []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_MSYNC, unix.SYS_SYNCFS, unix.SYS_SYNC}
 	// The seccomp filter loads the call's number, and jumps to its last instruction if that is one of calls.
 	filter := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}}

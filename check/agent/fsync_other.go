@@ -4,4 +4,4 @@ package agent
 
 import "errors"
 
-func ignoreFsync() error { return errors.New("only Linux can be told to ignore fsync") }
+func IgnoreFsync() error { return errors.New("only Linux can be told to ignore fsync") }

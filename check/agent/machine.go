@@ -35,7 +35,7 @@ func RunMachine(ctx context.Context, c Config, duration time.Duration) (err erro
 	}
 	defer func() { err = errors.Join(err, ctx.Err(), a.Close()) }()
 	if c.NoFsync {
-		if err := ignoreFsync(); err != nil {
+		if err := IgnoreFsync(); err != nil {
 			return err
 		}
 	}

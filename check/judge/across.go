@@ -160,9 +160,9 @@ func (j *judge) judgeFaults() {
 	}
 }
 
-// waitsBehindPartition reports whether a read was put off by a replica that had answered none since its start, during a partition.
-// A restored replica has to wait for its peers, whether or not its disk is full.
-func (j *judge) waitsBehindPartition(replica int, read *record.Event) bool {
+// waitsForAnAbsentPeer reports whether a read was put off by a replica that had answered none since its start, during
+// a partition or while a peer was down. A restored replica has to wait for its peers, whether or not its disk is full.
+func (j *judge) waitsForAnAbsentPeer(replica int, read *record.Event) bool {
 	if read.Stale || !strings.Contains(read.Name, "is a copy or has been restored") || !isCatchingUp(j.records[replica], read.Begin) {
 		return false
 	}
@@ -175,7 +175,7 @@ func (j *judge) waitsBehindPartition(replica int, read *record.Event) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(j.records, func(peer []record.Event) bool { return wasDown(peer, read.Begin, read.End) })
 }
 
 // noticing is how long, in microseconds, a replica may take to learn that it cannot save.
@@ -189,7 +189,7 @@ func (j *judge) judgeFullDisk(replica int, fault *record.Event) {
 		}
 		switch e.Kind {
 		case record.Read:
-			j.hold(record.FullDisk, answered(&e) || j.waitsBehindPartition(replica, &e), replica, e.End, "with the disk full, a read got %d: %s", e.Status, e.Name)
+			j.hold(record.FullDisk, answered(&e) || j.waitsForAnAbsentPeer(replica, &e), replica, e.End, "with the disk full, a read got %d: %s", e.Status, e.Name)
 			if e.Begin-noticing > failing {
 				j.hold(record.FullDisk, !e.Synced, replica, e.End, "it says that it is synced, and has not saved for %d ms", (e.Begin-failing)/1000)
 			}

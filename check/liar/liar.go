@@ -39,6 +39,8 @@ type Target struct {
 	API    *replica.API
 	Listen string
 	Key    wire.ID
+	// Summon is set for a replica that cannot listen. It has the replica call the liar, who has a key and a TCP address.
+	Summon func(key wire.ID, addr string)
 }
 
 // A Liar attacks one replica, one attack at a time.

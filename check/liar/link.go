@@ -115,7 +115,11 @@ func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b 
 	if err != nil {
 		return nil, err
 	}
-	stream, err := openStream(ctx, h, world.DB, to)
+	open := openStream
+	if to.Summon != nil {
+		open = awaitStream
+	}
+	stream, err := open(ctx, h, protocol.ID("/tidewatch/link/1/"+world.DB.String()), to)
 	if err != nil {
 		h.Close()
 		return nil, fmt.Errorf("linking to %s: %w", to.Listen, err)
@@ -133,7 +137,7 @@ func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b 
 	}, nil
 }
 
-func openStream(ctx context.Context, h host.Host, db wire.ID, to Target) (network.Stream, error) {
+func openStream(ctx context.Context, h host.Host, name protocol.ID, to Target) (network.Stream, error) {
 	theirs, _ := crypto.UnmarshalEd25519PublicKey(to.Key[:]) // The length is right.
 	id, err := peer.IDFromPublicKey(theirs)
 	if err != nil {
@@ -146,7 +150,26 @@ func openStream(ctx context.Context, h host.Host, db wire.ID, to Target) (networ
 	if err := h.Connect(ctx, peer.AddrInfo{ID: id, Addrs: []multiaddr.Multiaddr{addr}}); err != nil {
 		return nil, err
 	}
-	return h.NewStream(ctx, id, protocol.ID("/tidewatch/link/1/"+db.String()))
+	return h.NewStream(ctx, id, name)
+}
+
+func awaitStream(ctx context.Context, h host.Host, name protocol.ID, from Target) (network.Stream, error) {
+	streams := make(chan network.Stream, 1)
+	var first sync.Once
+	h.SetStreamHandler(name, func(s network.Stream) { first.Do(func() { streams <- s }) })
+	if err := h.Network().Listen(multiaddr.StringCast("/ip4/127.0.0.1/tcp/0")); err != nil {
+		return nil, err
+	}
+	// Neither can fail, for a TCP listener and an Ed25519 key.
+	port, _ := h.Network().ListenAddresses()[0].ValueForProtocol(multiaddr.P_TCP)
+	key, _ := h.Peerstore().PubKey(h.ID()).Raw()
+	from.Summon(wire.ID(key), "127.0.0.1:"+port)
+	select {
+	case s := <-streams:
+		return s, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func (l *link) close() { l.host.Close() }

@@ -30,7 +30,7 @@ func (m *Model) allTrue(terms []wire.Term, partition string) bool {
 	})
 }
 
-// ended covers the writes to a key that are ended. See "The old life" in docs/protocol.md.
+// ended covers the writes to a key that are ended. See "The old life" in docs/protocol/tables.md.
 func (m *Model) ended(inserts []*write) (dots []wire.Dot) {
 	for _, w := range inserts {
 		if slices.ContainsFunc(w.Cause, func(terms []wire.Term) bool { return m.allTrue(terms, w.Partition) }) {

@@ -7,7 +7,7 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// A fold is what a key's live writes come to. See "Lives" in docs/protocol.md.
+// A fold is what a key's live writes come to. See "Lives" in docs/protocol/tables.md.
 type fold struct {
 	table   *app.Table
 	writes  []*write           // the live ones, in order. The rest of the fold refers to them by their places here

@@ -7,7 +7,7 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// NamesTooManyBranches reports whether an operation breaks the bound that "The parent rule" in docs/protocol.md
+// NamesTooManyBranches reports whether an operation breaks the bound that "The parent rule" in docs/protocol/validity.md
 // sets on revocations and withdrawals.
 func (m *Model) NamesTooManyBranches(id wire.ID) bool {
 	e := m.ops[id]

@@ -107,7 +107,7 @@ func (m *Model) shown(r *row) *state {
 	return r.fold.row(lives)
 }
 
-// showingLives follows "Foreign keys" in docs/protocol.md. The app's foreign keys have no cycle.
+// showingLives follows "Foreign keys" in docs/protocol/tables.md. The app's foreign keys have no cycle.
 func (m *Model) showingLives(r *row) (lives []showing) {
 	if r.fold == nil {
 		r.fold = m.newFold(r)

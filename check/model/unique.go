@@ -8,7 +8,7 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// addClaim notes the UNIQUE value that a write claims, if any. See "UNIQUE" in docs/protocol.md.
+// addClaim notes the UNIQUE value that a write claims, if any. See "UNIQUE" in docs/protocol/tables.md.
 func (m *Model) addClaim(w *write) {
 	column := w.row.table.Unique
 	for _, set := range w.Sets {

@@ -42,14 +42,18 @@ type Setting struct {
 }
 
 // Run plays a story, and says how a promise was broken if one was.
-func (story Story) Run(ctx context.Context, setting Setting) (err error) {
+func (story Story) Run(ctx context.Context, setting Setting) error {
+	return story.run(ctx, setting, longestStory)
+}
+
+func (story Story) run(ctx context.Context, setting Setting, timeout time.Duration) (err error) {
 	dir, err := os.MkdirTemp("", "tidewatch-check")
 	if err != nil {
 		return err
 	}
 	s := &stage{Setting: setting, binary: setting.Binary, dir: dir}
 	var cancel context.CancelFunc
-	s.ctx, cancel = context.WithTimeout(ctx, longestStory)
+	s.ctx, cancel = context.WithTimeout(ctx, timeout)
 	defer func() {
 		cancel()
 		for _, d := range s.devices {
@@ -152,20 +156,28 @@ func (s *stage) found(schema string, flags ...string) *device {
 
 // foundUnderRules1 starts the founders of a database such as the first release made. Any one of them may act.
 func (s *stage) foundUnderRules1(schema string, others ...*device) *device {
-	d, author := s.device("founder"), wire.DeriveKey(s.Seed, "story", "the author of the genesis")
-	genesis := &wire.Op{Kind: wire.Genesis, Rules: 1, Threshold: 1, Text: schema}
-	genesis.Header = wire.Header{Version: wire.Version, Author: author.ID(), Seq: 1, Depth: 1}
+	d := s.device("founder")
+	var keys []wire.ID
 	for _, founder := range append(others, d) {
 		key, _ := wire.ParseID(founder.key)
-		genesis.Founders = append(genesis.Founders, key)
+		keys = append(keys, key)
 	}
-	slices.SortFunc(genesis.Founders, wire.Compare)
-	genesis.Signature = author.Sign(genesis.ID())
-	s.db = genesis.ID().String()
+	genesis := s.genesis(1, schema, keys)
 	for _, founder := range append(others, d) {
-		founder.startWith(wire.Export(genesis.ID(), genesis.Bytes()))
+		founder.startWith(genesis)
 	}
 	return d
+}
+
+// genesis makes the stage's database, in which any one founder may act, and returns an export of its first operation.
+func (s *stage) genesis(rules uint64, schema string, founders []wire.ID) []byte {
+	author := wire.DeriveKey(s.Seed, "story", "the author of the genesis")
+	genesis := &wire.Op{Kind: wire.Genesis, Rules: rules, Threshold: 1, Text: schema}
+	genesis.Header = wire.Header{Version: wire.Version, Author: author.ID(), Seq: 1, Depth: 1}
+	genesis.Founders = slices.SortedFunc(slices.Values(founders), wire.Compare)
+	genesis.Signature = author.Sign(genesis.ID())
+	s.db = genesis.ID().String()
+	return wire.Export(genesis.ID(), genesis.Bytes())
 }
 
 // foundWithTwo starts two founders that have no link. The threshold is how many of them it takes to act.

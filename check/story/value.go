@@ -31,7 +31,10 @@ const (
 	largeValue = 200_000 // is fetched on demand by a device with a cache
 )
 
-const markPrefix = "mark:"
+const (
+	markPrefix = "mark:"
+	passphrase = "correct horse battery\n"
+)
 
 // A value is an erasable value that a story has stored. Its contents repeat its mark, which is nowhere else.
 type value struct {
@@ -163,7 +166,7 @@ func (d *device) lieAs(name string) *liar.Trader {
 
 // encrypt encrypts the folder of a replica that is not running.
 func (d *device) encrypt() {
-	d.folder.PassphraseFile = d.file("passphrase", []byte("correct horse battery\n"))
+	d.folder.PassphraseFile = d.file("passphrase", []byte(passphrase))
 	d.run("encrypt")
 }
 

@@ -143,6 +143,16 @@ func TestAPauseOutlastsTheWorker(t *testing.T) {
 	l.agreeWith(second)
 }
 
+// Tabs go by the Worker's latest announcement, so the latest must not be older than a pause.
+func TestTheWorkerAnnouncesAPause(t *testing.T) {
+	p := newLaptop(t).enrol("websocket")
+	p.Eval(`void ((window.news = new BroadcastChannel("tidewatch-default")).onmessage = ({ data }) => window.told = data.network ?? window.told)`)
+	p.Eval(`db.setPaused(true)`)
+	p.await("true", `window.told?.paused === true`)
+	p.Eval(`db.erase()`)
+	p.await("false", `told.paused`)
+}
+
 func TestCallsOfAbsentPeersDoNotKeepABrowserFromItsLaptop(t *testing.T) {
 	l := newLaptop(t)
 	p := l.enrol("webtransport")

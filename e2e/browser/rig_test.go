@@ -23,6 +23,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/e2e/internal/browser"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 const client = "../../clients/typescript"
@@ -86,8 +87,9 @@ type laptop struct {
 	site string
 }
 
-// newLaptop founds a database with groups, for a parallel test. The groups north and south each have a shelter.
+// newLaptop founds a database with groups, for a long, parallel test. The groups north and south each have a shelter.
 func newLaptop(t *testing.T) *laptop {
+	long.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	must(tidewatch.Init(dir, string(must(os.ReadFile("../../examples/flood-groups.sql")))))

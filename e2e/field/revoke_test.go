@@ -117,16 +117,9 @@ func TestKeepingCancelledWorkKeepsWhatArrivesBeforeTheConfirmation(t *testing.T)
 	}
 }
 
-// Vera has never been revoked. The default cut is refused because the lead's phone does not follow one of her groups.
+// Vera has never been revoked. A keep-all cut is refused because the lead's phone does not follow one of her groups.
 func TestTheAppDoesNotOfferToKeepWorkOfAGroupThatItDoesNotFollow(t *testing.T) {
-	b := browser.New(t)
-	w := foundHamletWith(t, examples.FloodGroups)
-	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
-	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south", Name: "Vera Lind"}))
-	lead, dir := w.enrol(w.hq, "lead", "*", "Lena")
-	must(0, lead.Close())
-	start(t, "tidewatch", "serve", "--dir", dir, "--no-discovery", "--follow", "north", "--app", "../../examples/field/dist")
-	phone := b.NewTab().Phone("light").Open(start(t, "tidewatch", "app", "--dir", dir).URL)
+	phone := narrowedLeadsPhone(t)
 	phone.Press("People")
 	phone.Press("Vera Lind")
 	phone.Press("Stolen, lost or leaving")
@@ -265,14 +258,7 @@ func TestTheAppSendsNoTimeThatHasBeenCleared(t *testing.T) {
 
 // The lead's phone has left out the south, where Vera has a grant too.
 func TestTheAppSaysThatARevocationIsPartial(t *testing.T) {
-	b := browser.New(t)
-	w := foundHamletWith(t, examples.FloodGroups)
-	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
-	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south", Name: "Vera Lind"}))
-	lead, dir := w.enrol(w.hq, "lead", "*", "Lena")
-	must(0, lead.Close())
-	start(t, "tidewatch", "serve", "--dir", dir, "--no-discovery", "--follow", "north", "--app", "../../examples/field/dist")
-	phone := b.NewTab().Phone("light").Open(start(t, "tidewatch", "app", "--dir", dir).URL)
+	phone := narrowedLeadsPhone(t)
 	for _, name := range []string{"People", "Vera Lind", "Stolen, lost or leaving", "It was stolen", "None: undo everything"} {
 		phone.Press(name)
 	}
@@ -382,4 +368,16 @@ func TestTheAppSaysWhatATopUpAndAReplacementLeaveOut(t *testing.T) {
 	phone.SeeNo("leaves out")
 	phone.Press("Revoke this phone")
 	phone.See("takes over as Vera", "leaves out")
+}
+
+// narrowedLeadsPhone opens the app of a lead who follows only the north. Vera Lind is a volunteer there and in the south.
+func narrowedLeadsPhone(t *testing.T) *browser.Tab {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.FloodGroups)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "volunteer", Scope: "south", Name: "Vera Lind"}))
+	lead, dir := w.enrol(w.hq, "lead", "*", "Lena")
+	must(0, lead.Close())
+	start(t, "tidewatch", "serve", "--dir", dir, "--no-discovery", "--follow", "north", "--app", "../../examples/field/dist")
+	return b.NewTab().Phone("light").Open(start(t, "tidewatch", "app", "--dir", dir).URL)
 }

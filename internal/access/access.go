@@ -1,5 +1,5 @@
 // Package access decides what a peer may read, from this replica's log and the credentials that the peer has shown.
-// docs/protocol.md specifies that under "Who may read".
+// docs/protocol/sync.md specifies that under "Who may read".
 //
 // A member reads what its live grants cover. A grant counts only if this replica would hear of its revocation: it
 // was made in the root, or in a group that the replica syncs and has arrived (unheld.go). A revocation in the root may overrule a grant

@@ -78,8 +78,8 @@ func (j *Judge) wouldUndo(by lifts, p Pos) bool {
 	})
 }
 
-// wouldRevive reports whether a grant that has ended would be live again. A revocation that is shown
-// may itself end the grant. And another that was undone may come back to stand in the place of the lifted one.
+// wouldRevive reports whether a grant that has ended would be live again. A shown revocation may itself end the grant, and a
+// revocation that was undone may come back to stand in place of the lifted revocation.
 func (j *Judge) wouldRevive(by lifts, g authority.GrantID) bool {
 	isLifted := func(p Pos) bool { return j.isLifted(by, p) }
 	if len(by) == 0 || j.roster.Authority().BlameGrantBut(g, isLifted).By != 0 {

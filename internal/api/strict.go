@@ -20,8 +20,11 @@ var queryParameters = map[string][]string{
 }
 
 // strict refuses a query that a call under /v1 would not heed in full. A "dry_run" that is
-// misspelt, or belongs in the body, must not revoke anyone.
+// misspelt, or belongs in the body, must not revoke anyone. It also refuses a form, whose envelope would be stored with the file.
 func (rt route) strict(w http.ResponseWriter, r *http.Request) error {
+	if kind := r.Header.Get("Content-Type"); strings.HasPrefix(kind, "multipart/form-data") && strings.Contains(kind, "boundary=") {
+		return badRequest("no call takes a form; send the file itself as the body, as curl --data-binary @FILE does")
+	}
 	if r.URL.RawQuery == "" || !strings.Contains(rt.pattern, " /v1/") {
 		return rt.handle(w, r)
 	}

@@ -1,5 +1,5 @@
 // Package author decides what this device signs: which grants a write uses, which parents it names, what a
-// revocation keeps, and what a renewal or a schema change covers. docs/protocol.md describes that as what an honest writer does.
+// revocation keeps, and what a renewal or a schema change covers. docs/protocol/writers.md describes those choices.
 //
 // Nothing here bears on a verdict. The ledger judges an author's operations as it does a peer's, and an author sees
 // it only through a ledger.Desk. The package does no I/O of its own, and reads no clock.

@@ -58,7 +58,7 @@ type proposer struct {
 	chains   map[oplog.Author][]Pos // what keptOn has answered
 	disputed []Pos
 
-	leftOut        map[grantUse]Pos         // the last leftover that the default cut leaves out
+	leftOut        map[grantUse]Pos         // the last leftover that a keep-all cut leaves out
 	checkedStandby map[authority.Terms]bool // see checkStandbys
 
 	firstReceived *oplog.FirstReceived // the target's; nil until it is needed
@@ -176,7 +176,7 @@ func (p *proposer) checkUnfollowed() {
 	p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. To revoke it here all the same, give keep_live and partial (--keep-live --partial)", schema.ErrForbidden, reason)
 }
 
-// checkLeftovers refuses a default cut that leaves out work under a grant. Cuts intersect, so this one would
+// checkLeftovers refuses a keep-all cut that leaves out work under a grant. Cuts intersect, so this one would
 // go on cancelling that work when what cancels it now is undone. To name the work would carry it to every
 // replica, and only a person can tell whether it is a thief's. That goes for a write that a policy change has
 // barred too, since a standby grant that excuses it may be on its way.

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -171,7 +170,7 @@ func grantAction() action {
 		Use:   "grant DEVICE ROLE SCOPE",
 		Short: "Give a device a role",
 		Long: `Give a device a role within a scope; '*' is every scope. A new device prints its key
-with id. For one that can reach this device, invite is easier.`,
+with id. If the new device can reach this device, invite is easier.`,
 		Example: "  tidewatch grant $(tidewatch id --dir phone) volunteer north --name Vera",
 		Args:    takes(3, 3),
 	}
@@ -191,14 +190,14 @@ func topUpAction() action {
 	cmd := &cobra.Command{
 		Use:   "top-up DEVICE",
 		Short: "Give a device another allowance",
-		Long: `Give a device another allowance, by granting it its roles again. That is taken from this
-device's own. Ask first why it needs one: a thief spends an allowance fast.
+		Long: `Give a device another allowance, by granting its roles again. The allowance comes out of
+this device's own. Ask first why the device needs more: a thief spends an allowance fast.
 
-It renews the roles that the device was enrolled with, or has from this one or the founders,
-and names any other. One that a thief gave would outlast the thief. If the device may have
-been enrolled in either of two roles, you have to name the right one.
+A top-up renews the roles that the device was enrolled with, and the roles that it has
+from this device or the founders. Any other role is only reported, since a thief may have
+granted it. If the enrolment could have been in either of two roles, give --role.
 
-Unless this device has given it a grant before, its owner must accept the top-up.`,
+If this device has never given it a grant before, the device's owner must run accept.`,
 		Example: "  tidewatch top-up Vera\n  tidewatch top-up Carla --role coordinator",
 		Args:    takes(1, 1),
 	}
@@ -216,7 +215,7 @@ Unless this device has given it a grant before, its owner must accept the top-up
 // addRoleFlags lets a renewal name its role. The result puts that in a call's body.
 func addRoleFlags(cmd *cobra.Command) func(client.Object) client.Object {
 	role := cmd.Flags().String("role", "", "renew only this `role` of the device's")
-	scope := cmd.Flags().String("scope", "", "with --role, if the device has that in more than one `scope`")
+	scope := cmd.Flags().String("scope", "", "with --role, if the device has the role in more than one `scope`")
 	return func(body client.Object) client.Object {
 		body["role"], body["scope"] = *role, *scope
 		return body
@@ -227,12 +226,12 @@ func acceptCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use:   "accept OP",
 		Short: "Let this device use a grant that it has been given",
-		Long: `Accept the grant that an operation has made for this device; status names any that wait.
-Do so only if you expected it. If its granter proves to be a thief, all the work that this
-device has done under the grant is cancelled.
+		Long: `Let this device use the grant that OP made for it. The status lists the grants that wait.
+Accept only a grant that you expected: if its granter proves to be a thief, all the work
+that this device has done under the grant is cancelled.
 
-A device needs no command for its first grant, a ticket's, the founders', or one from the
-same granter as before.`,
+A device accepts these by itself: its first grant, a ticket's grant, a grant from the
+founders, and a further grant from the same granter.`,
 		Example: "  tidewatch accept 5c1e",
 		Args:    takes(1, 1),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
@@ -267,17 +266,18 @@ func migrateAction() action {
 		cmd: &cobra.Command{
 			Use:   "migrate FILE",
 			Short: "Change the schema",
-			Long: `Take the whole new schema, show how it differs from the present one, and ask before
-changing it on every replica. What is unsafe while devices are apart is refused.
+			Long: `FILE is the whole new schema. Show how it differs from the present schema, and ask before
+changing the schema on every replica. Changes that are unsafe while devices are apart are
+refused. Only the founders may migrate.
 
-A file that says only RULES and a number raises the rules instead. That cuts off every device
-whose build lacks them, until it is upgraded.`,
+A file that says only "RULES 2" raises the database's rules number instead. That cuts off
+every device whose build lacks those rules, until the device is upgraded.`,
 			Example: "  tidewatch migrate app.sql\n  tidewatch migrate app.sql --yes",
 			Args:    takes(1, 1),
 		},
 		request: func(args []string) (request, error) {
-			text, err := os.ReadFile(args[0])
-			body := client.Object{"schema": string(text)}
+			text, err := readText(args[0])
+			body := client.Object{"schema": text}
 			return request{http.MethodPost, "/v1/schema", body, body}, err
 		},
 		caution: askOrRefuse,
@@ -323,6 +323,7 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	}
 	if e.Cut != nil {
 		printCut(w, *e.Cut, e.Cancelled)
+		warnOfMissingValues(ctx, w, c)
 	}
 	printWarning(w, e.Warning)
 }

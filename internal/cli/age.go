@@ -16,6 +16,9 @@ import (
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
+// ageMagic begins each file that age has encrypted.
+const ageMagic = "age-encryption.org/"
+
 // ageFlags say how export files are encrypted and decrypted, in the format of age-encryption.org.
 type ageFlags struct {
 	recipients []string
@@ -45,9 +48,8 @@ func (f ageFlags) encrypted(fill func(io.Writer) error) func(io.Writer) error {
 
 // decrypted returns the contents of a file, whether or not age has encrypted it.
 func (f ageFlags) decrypted(file io.Reader) (io.Reader, error) {
-	const magic = "age-encryption.org/"
 	contents := bufio.NewReader(file)
-	if head, _ := contents.Peek(len(magic)); string(head) != magic {
+	if head, _ := contents.Peek(len(ageMagic)); string(head) != ageMagic {
 		return contents, nil
 	}
 	if f.identity == "" {

@@ -27,8 +27,8 @@ var rowLayouts = []rowLayout{
 	{family: windows.AF_INET6, size: 56, addr: 0, addrEnd: 16, port: 20, state: 48, process: 52},
 }
 
-// listSockets asks Windows for its tables. A connection that has been closed stays there under its process's id,
-// so only one that is established counts. One that waits to be accepted here has this process's id.
+// listSockets asks Windows for its tables of sockets. A closed connection stays there under its process's id, so only an established
+// connection counts. A connection that waits to be accepted here has this process's id.
 func listSockets() (sockets []socket) {
 	const established = 5
 	for _, layout := range rowLayouts {

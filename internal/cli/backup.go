@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
@@ -22,6 +23,8 @@ type oldBackup struct {
 	path string
 	read os.FileInfo // what was at that path when it was read, or nil
 	self op.Key      // the exporting device's
+	// followed is the partitions whose rows that device shows, if the database has groups.
+	followed []tidewatch.Partition
 
 	// unmatched is the file's operations that the new export has not had yet. It leaves out those that
 	// the file has a child of, since a replica holds the parents of all that it holds.
@@ -41,13 +44,16 @@ type origin struct {
 }
 
 // readOldBackup reads the file at path, if there is one and it is an export.
-func readOldBackup(ctx context.Context, path string, self op.Key, keys ageFlags) (*oldBackup, error) {
+func readOldBackup(ctx context.Context, path string, device tidewatch.Status, keys ageFlags) (*oldBackup, error) {
 	// Whatever is no ordinary file is refused later, and opening a pipe would block.
 	info, err := os.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() {
 		return &oldBackup{path: path, read: info}, nil
 	}
-	b := &oldBackup{path: path, read: info, self: self, unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, values: map[value.Handle]bool{}, isUnread: true}
+	b := &oldBackup{
+		path: path, read: info, self: device.Key, followed: device.Partitions,
+		unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, values: map[value.Handle]bool{}, isUnread: true,
+	}
 	f, err := os.Open(path)
 	if err != nil {
 		return b, nil
@@ -94,9 +100,13 @@ func (b *oldBackup) compare(o *op.Op) {
 	}
 }
 
-// forgetErased leaves only the values that a row still names, so that an erasure does not have every old backup kept.
+// forgetErased leaves only the values that a row may still name, so that an erasure does not have every old backup kept.
 func (b *oldBackup) forgetErased(ctx context.Context, c *client.Client) {
 	for h := range b.values {
+		showsRows := h.IsOf("") || slices.ContainsFunc(b.followed, func(p tidewatch.Partition) bool { return p.Group != nil && h.IsOf(*p.Group) })
+		if !showsRows {
+			return
+		}
 		if _, err := client.Get[tidewatch.ValueInfo](ctx, c, "/v1/values/"+h.String()+"/info"); !errors.Is(err, tidewatch.ErrNotFound) {
 			return
 		}
@@ -119,7 +129,7 @@ func (b *oldBackup) giveWay(notes io.Writer) error {
 	if err := os.Rename(b.path, kept); err != nil {
 		return err
 	}
-	fmt.Fprintf(notes, "Warning: the old %s may have operations that this folder lacks, and is kept as %s.\n", b.path, kept)
+	fmt.Fprintf(notes, "Warning: the old %s may have operations or values that this folder lacks, and is kept as %s.\n", b.path, kept)
 	return nil
 }
 

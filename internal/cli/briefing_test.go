@@ -13,10 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // A coordinator's allowance pays for only about half of those who come. Every command is a process of its own.
 func TestABriefingEnrolsEveryoneWhoComes(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const devices = 200
 	dir := t.TempDir()

@@ -43,51 +43,16 @@ func TestOnlyARestoreVoidsTheOpenTickets(t *testing.T) {
 
 // After a backup by hard links the log and the tables get new files, as they do in a drop. The ticket is used, and the backup is put back.
 func TestARestoredBackupByHardLinksReopensNoUsedTicket(t *testing.T) {
-	f, dir := &field{t: t}, t.TempDir()
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		t.Skip("the file system keeps no times of birth")
-	}
-	open := func(name string, id tidewatch.ID) *tidewatch.DB {
-		db, err := tidewatch.Open(dir+"/"+name, tidewatch.Options{DB: id, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true})
-		f.check(err)
-		return db
-	}
-	run := func(command string) string {
-		shell := exec.Command("sh", "-c", command)
-		shell.Dir = dir
-		out, err := shell.CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s: %v\n%s", command, err, out)
-		}
-		return string(out)
-	}
-	id, err := tidewatch.Init(dir+"/hq", `CREATE ROLE clerk GRANTED BY founder;`)
-	f.check(err)
-	hq := open("hq", id)
-	ticket, err := hq.Invite(t.Context(), tidewatch.Invitation{Role: "clerk", Scope: "*"})
-	f.check(err)
-	f.check(hq.Close())
-	run("tidewatch tickets --dir hq && sleep 0.1 && cp -al hq backup && mkdir new && cp -a hq/ops.* hq/tables.db new && mv new/* hq")
-
-	hq = open("hq", id)
-	status, err := hq.Status()
-	f.check(err)
-	ticket.Addrs = status.Addrs
-	phone := open("phone", id)
-	_, err = phone.Join(t.Context(), ticket)
-	f.check(err)
-	f.check(phone.Close())
-	f.check(hq.Close())
-
-	if out := run("rm -r hq && mv backup hq && tidewatch tickets --dir hq"); strings.Contains(out, "open") {
-		t.Errorf("the used ticket is open again:\n%s", out)
-	}
+	wantUsedTicketAfterRestore(t, "rm -r hq && mv backup hq")
 }
 
-// After a backup by hard links the log gets a new file, as it does in a drop. The ticket is used in a run
-// that does not mark the folder, as one that is killed does not. The backup's files then replace the folder's.
+// The same, but the backup's files replace those in the folder.
 func TestABackupThatIsMovedIntoTheFolderReopensNoUsedTicket(t *testing.T) {
+	wantUsedTicketAfterRestore(t, "rm -r hq/* && mv backup/* hq")
+}
+
+// wantUsedTicketAfterRestore backs up the folder hq, uses a ticket, and runs the shell command restore.
+func wantUsedTicketAfterRestore(t *testing.T, restore string) {
 	f, dir := &field{t: t}, t.TempDir()
 	var stat unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
@@ -125,7 +90,7 @@ func TestABackupThatIsMovedIntoTheFolderReopensNoUsedTicket(t *testing.T) {
 	f.check(phone.Close())
 	f.check(hq.Close())
 
-	if out := run("rm -r hq/* && mv backup/* hq && tidewatch tickets --dir hq"); strings.Contains(out, "open") {
+	if out := run(restore + " && tidewatch tickets --dir hq"); strings.Contains(out, "open") {
 		t.Errorf("the used ticket is open again:\n%s", out)
 	}
 }

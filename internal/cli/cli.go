@@ -85,11 +85,14 @@ func rootCommand(g *globals) *cobra.Command {
 		Use:   "tidewatch",
 		Short: "A SQL database on every device, synced between peers that need not trust each other",
 		Long: `Tidewatch keeps a SQL database on every device, synced between peers that need not
-trust each other. Every command works whether or not serve is running on its folder.
-A key or an operation that the replica knows may be given by its first few digits,
-and a device by its name.`,
+trust each other. A device's copy is a replica, which lives in one folder. Each
+transaction becomes one signed operation, and a grant gives a device a role.
+
+Commands work whether or not serve is running on the folder, unless their help says
+otherwise. Give a known key or operation by its first few digits, and a device by its
+key or its name.`,
 		Example: `  tidewatch demo                          see it work
-  tidewatch init --schema app.sql         found a database
+  tidewatch init --schema app.sql         create a database
   tidewatch serve                         keep it in sync
   tidewatch invite volunteer north        let another device in
   tidewatch sql "SELECT * FROM shelters"  read and write`,

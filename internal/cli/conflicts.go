@@ -53,8 +53,10 @@ func conflictsCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "conflicts",
 		Short: "List the writes that wait for a person's decision",
-		Long:  "List the writes that wait for a person's decision. Every device lists the same ones. tidewatch settle decides each.",
-		Args:  takes(0, 0),
+		Long: `List the concurrent writes that wait for a person's decision, such as an update to a row
+that another device has deleted. Every device lists the same conflicts. Decide each one
+with settle.`,
+		Args: takes(0, 0),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
 			conflicts, err := readConflicts(ctx, c, "?1 = '' OR table_name = ?1 COLLATE NOCASE", table)
 			if err != nil {
@@ -63,7 +65,7 @@ func conflictsCommand(g *globals) *cobra.Command {
 			return g.show(client.Object{"conflicts": conflicts}, func() { g.printConflicts(ctx, c, conflicts) })
 		}),
 	}
-	cmd.Flags().StringVar(&table, "table", "", "only those in this `table`")
+	cmd.Flags().StringVar(&table, "table", "", "only conflicts in this `table`")
 	return cmd
 }
 
@@ -117,8 +119,12 @@ func settleCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settle CONFLICT apply|dismiss",
 		Short: "Apply or dismiss a write that tidewatch conflicts lists",
-		Long: `Apply or dismiss a write that tidewatch conflicts lists. To apply one makes a stranded write to a row,
-restores a hidden row with its children, or turns a count into a recount. To dismiss one changes no row.`,
+		Long: `Decide a conflict that tidewatch conflicts lists. Dismissing a conflict changes no row.
+What applying it does depends on its kind:
+
+  stranded                   make the write to its own row, or to the row given by --row
+  hidden                     restore the row, with its children
+  saved_back, entered_again  take the counter's value as a recount`,
 		Example: `  tidewatch settle 9c41e0.0 apply --row north,hall,water
   tidewatch settle 5be207.0 apply --set bed=7
   tidewatch settle 77d1aa.2 dismiss`,

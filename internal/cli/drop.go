@@ -16,10 +16,14 @@ func dropCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drop GROUP",
 		Short: "Delete this device's copy of a group that it no longer follows",
-		Long: `Free the space of a group that this device has lost its grant for, or that --follow leaves out.
-No other device is affected. A peer that follows the group must confirm that it has all that this
-device has there, so if serve is not running, this connects to the peers for just that long.
-The replica copies all that it keeps, and answers nothing meanwhile.`,
+		Long: `Delete this device's copy of a group, and free its space. The device must have lost its
+grant for the group, or leave the group out with --follow. No other device is affected.
+
+A peer that follows the group must first confirm that it has all that this device holds
+of the group. If serve is not running, drop connects to the peers itself.
+
+The replica copies all that it keeps, so it needs that much free space, and it answers
+nothing meanwhile.`,
 		Example: "  tidewatch drop south\n  tidewatch drop south --follow north",
 		Args:    takes(1, 1),
 		RunE: withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, args []string) error {

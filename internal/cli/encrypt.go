@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -19,11 +22,12 @@ func encryptCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use:   "encrypt",
 		Short: "Encrypt the folder under a passphrase",
-		Long: `Encrypt the folder, or make an encrypted one for init or join. Commands then ask for the
-passphrase, or read it from --passphrase-file. Without it nothing here can be read again.
+		Long: `Encrypt the folder, or make an empty encrypted folder for init or join. Commands then ask
+for the passphrase, or read it from --passphrase-file. If the passphrase is lost, so is
+the folder.
 
-Stop serve first. The disk needs room for a copy of the folder. What was written before may
-linger in the disk's free space, so it is best to encrypt a folder before it is used.`,
+Stop serve first. The disk needs room for a copy of the folder. Plain data may linger in
+the disk's free space, so it is best to encrypt a folder before its first use.`,
 		Example: "  tidewatch encrypt && tidewatch join TICKET\n  tidewatch encrypt --passphrase-file /run/secrets/tidewatch",
 		Args:    takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
@@ -35,6 +39,9 @@ linger in the disk's free space, so it is best to encrypt a folder before it is 
 				if err := tidewatch.Encrypt(g.dir, secret); err != nil {
 					return err
 				}
+			}
+			if _, err := os.Stat(filepath.Join(g.dir, "key")); err != nil {
+				fmt.Fprintf(g.notes, "There is no replica in %s yet. If you meant another folder, name it with --dir.\n", g.dir)
 			}
 			return g.showf(client.Object{"encrypted": true}, "%s is encrypted.\n", g.dir)
 		},
@@ -71,8 +78,11 @@ func (g *globals) unlock(cmd *cobra.Command, _ []string) (err error) {
 	for cmd.HasParent() && cmd.Parent().HasParent() {
 		cmd = cmd.Parent()
 	}
-	if usesFolder := cmd.GroupID != "" && cmd.Name() != "demo"; !usesFolder || !tidewatch.IsEncrypted(g.dir) {
+	if usesFolder := cmd.GroupID != "" && cmd.Name() != "demo"; !usesFolder {
 		return nil
+	}
+	if !tidewatch.IsEncrypted(g.dir) {
+		return g.checkUnusedPassphrase(cmd)
 	}
 	if g.secret, err = passphrase(g.passphraseFile, "--passphrase-file", "Passphrase:"); err != nil {
 		return err
@@ -80,11 +90,25 @@ func (g *globals) unlock(cmd *cobra.Command, _ []string) (err error) {
 	return tidewatch.Unlock(g.dir, g.secret)
 }
 
-// passphrase reads a file but for its final line break, or asks if none is named.
+// checkUnusedPassphrase keeps a user who names a passphrase from taking a plain folder for an encrypted one.
+// The environment's passphrase gets only a warning, since it may be meant for another folder.
+func (g *globals) checkUnusedPassphrase(cmd *cobra.Command) error {
+	if g.passphraseFile == "" || cmd.Name() == "encrypt" {
+		return nil
+	}
+	err := fmt.Errorf("%s is not encrypted, and naming a passphrase does not encrypt it; run tidewatch encrypt first", g.dir)
+	if cmd.Root().PersistentFlags().Changed("passphrase-file") {
+		return err
+	}
+	printWarning(g.notes, err.Error())
+	return nil
+}
+
+// passphrase reads a file without the byte order mark and final line breaks that editors add, or asks if none is named.
 func passphrase(file, flag, question string) ([]byte, error) {
 	if file != "" {
 		text, err := os.ReadFile(file)
-		return bytes.TrimSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte("\r")), err
+		return bytes.TrimRight(bytes.TrimPrefix(text, []byte("\ufeff")), "\r\n"), err
 	}
 	if !terminal.CanAsk() {
 		return nil, &tidewatch.Error{Code: tidewatch.ErrNeedsSecret, Message: "an encrypted folder needs a passphrase, and there is no terminal to ask at; give " + flag}
@@ -92,9 +116,12 @@ func passphrase(file, flag, question string) ([]byte, error) {
 	return terminal.PromptUnseen(question)
 }
 
-// newPassphrase is passphrase, but asks twice.
+// newPassphrase is passphrase, but asks twice, and refuses a passphrase that could not be typed again.
 func newPassphrase(file, flag string) ([]byte, error) {
 	secret, err := passphrase(file, flag, "New passphrase:")
+	if err == nil && (!utf8.Valid(secret) || bytes.ContainsFunc(secret, unicode.IsControl)) {
+		err = errors.New("the passphrase must be one line of UTF-8 text; save its file as UTF-8, or write random bytes in base64")
+	}
 	if err != nil || file != "" {
 		return secret, err
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -42,8 +43,29 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 	return disk.ReplaceThrough(folder, filepath.Base(path), "tidewatch-"+rand.Text()+".tmp", fill)
 }
 
-// replaceOutput is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.
+// replaceOutput is replaceOutside for anything but an export. It does not replace an export, which may be the only backup.
 func replaceOutput(path string, fill func(io.Writer) error) error {
+	return replaceOutside(path, func(w io.Writer) error {
+		if isExportFile(path) {
+			return fmt.Errorf("%s may be a backup, and was left alone; name another file", path)
+		}
+		return fill(w)
+	})
+}
+
+// isExportFile is also true for any file that age has encrypted.
+func isExportFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	head, _ := io.ReadAll(io.LimitReader(file, 64))
+	return opfile.IsExport(head) || strings.HasPrefix(string(head), ageMagic)
+}
+
+// replaceOutside is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.
+func replaceOutside(path string, fill func(io.Writer) error) error {
 	exists := func(path string) bool {
 		_, err := os.Lstat(path)
 		return err == nil
@@ -68,7 +90,7 @@ func writeFile(path string, data []byte) error {
 func holdingsCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use:     "holdings",
-		Short:   "Sum up what this replica has, for another's export --except",
+		Short:   "Sum up what this replica has, for export --except on another device",
 		Example: "  tidewatch holdings > /media/stick/phone.json",
 		Args:    takes(0, 0),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
@@ -87,12 +109,14 @@ func exportCommand(g *globals) *cobra.Command {
 	cmd = &cobra.Command{
 		Use:   "export FILE | --sqlite FILE",
 		Short: "Write operations to a file, or the tables to a SQLite database",
-		Long: `Write every operation to a file, or with --except those that another device lacks, and
-perhaps a few more. The file holds no private key. It is encrypted only with --encrypt-to. '-' is standard output.
-In a database with groups, --except also leaves out the groups that the other device may not read.
+		Long: `Write every operation to a file, as a backup. The file holds no private key, and is
+encrypted only with --encrypt-to. '-' is standard output.
 
-With --sqlite, write the tables as they are now, for any SQLite tool to read. That has no
-history, so it is no backup.`,
+With --except, write the operations that another device lacks, and perhaps a few more.
+Groups that the other device may not read are left out.
+
+With --sqlite, write the tables as they are now, for any SQLite tool to read. Such a file
+has no history, so it is no backup.`,
 		Example: `  tidewatch export backup.ops
   tidewatch export --sqlite report.db
 
@@ -123,15 +147,30 @@ history, so it is no backup.`,
 	return cmd
 }
 
+// readText reads a file of UTF-8 text that is not empty, and drops any byte order mark.
+func readText(file string) (string, error) {
+	contents, err := os.ReadFile(file)
+	text := strings.TrimPrefix(string(contents), "\ufeff")
+	switch {
+	case err != nil:
+		return "", err
+	case !utf8.ValidString(text):
+		return "", fmt.Errorf("%s is in another encoding, such as UTF-16; save it as UTF-8", file)
+	case text == "":
+		return "", fmt.Errorf("%s is empty", file)
+	}
+	return text, nil
+}
+
 func readHoldings(file string) (h tidewatch.Holdings, err error) {
 	if file == "" {
 		return h, nil
 	}
-	text, err := os.ReadFile(file)
+	text, err := readText(file)
 	if err != nil {
 		return h, err
 	}
-	if err := json.Unmarshal(text, &h); err != nil {
+	if err := json.Unmarshal([]byte(text), &h); err != nil {
 		return h, fmt.Errorf("%s is not what the holdings command prints: %w", file, err)
 	}
 	// A command that has failed prints an object too, and no holdings at all would mean every group.
@@ -151,7 +190,7 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 		if err != nil {
 			return err
 		}
-		if old, err = readOldBackup(ctx, file, status.Key, g.age); err != nil {
+		if old, err = readOldBackup(ctx, file, status, g.age); err != nil {
 			return err
 		}
 	}
@@ -172,7 +211,7 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 		g.answered = true
 		return fill(os.Stdout)
 	}
-	err = replaceOutput(file, func(w io.Writer) error {
+	err = replaceOutside(file, func(w io.Writer) error {
 		if err := fill(w); err != nil {
 			return err
 		}
@@ -252,7 +291,7 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 		}),
 	}
 	cmd.Flags().StringVar(&rows.file, "csv", "", "insert the rows in this `file`")
-	cmd.Flags().StringVar(&rows.table, "table", "", "the `table` for those rows")
+	cmd.Flags().StringVar(&rows.table, "table", "", "the `table` for the rows of --csv")
 	// tidewatch.CSVOptions.Update says what this gains, why it is off and when to turn it on. See journal/reading-files.md.
 	cmd.Flags().BoolVar(&rows.update, "update", false, "update the rows whose keys the table has")
 	// tidewatch.CSVOptions.DryRun says what this gains, why it is off and when to turn it on. See journal/apps.md.
@@ -270,7 +309,11 @@ func openInput(name string) (file *os.File, size int64, err error) {
 	if file, err = os.Open(name); err != nil {
 		return nil, 0, err
 	}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+	switch info, err := file.Stat(); {
+	case err != nil:
+	case info.IsDir():
+		return nil, 0, errors.Join(fmt.Errorf("%s is a folder; name a file", name), file.Close())
+	case info.Mode().IsRegular():
 		size = info.Size()
 	}
 	return file, size, nil

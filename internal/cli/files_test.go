@@ -34,6 +34,33 @@ func TestTheErrorOfAFailedCommandIsNotTakenForHoldings(t *testing.T) {
 	}
 }
 
+func TestFilesAreReadAsEditorsSaveThemOrRefused(t *testing.T) {
+	readPassphrase := func(path string) (string, error) {
+		secret, err := newPassphrase(path, "")
+		return string(secret), err
+	}
+	for _, c := range []struct {
+		read              func(string) (string, error)
+		contents, refusal string
+	}{
+		{readPassphrase, "\ufeffok\r\n\r\n", ""},
+		{readPassphrase, "\xff\xfeo\x00k\x00", "UTF-8"},
+		{readPassphrase, "o\x00k\x00", "UTF-8"},
+		{readPassphrase, "o\nk\n", "one line"},
+		{readText, "\ufeffok", ""},
+		{readText, "\xff\xfeo\x00k\x00", "UTF-8"},
+		{readText, "", "is empty"},
+	} {
+		path := filepath.Join(t.TempDir(), "file")
+		os.WriteFile(path, []byte(c.contents), 0o600)
+		got, err := c.read(path)
+		isRead, isRefused := err == nil && got == "ok", err != nil && strings.Contains(err.Error(), c.refusal)
+		if c.refusal == "" && !isRead || c.refusal != "" && !isRefused {
+			t.Errorf("%q gives %q and %v", c.contents, got, err)
+		}
+	}
+}
+
 func TestAnInterruptedImportSaysThatRowsMayBeSaved(t *testing.T) {
 	g := &globals{dir: t.TempDir(), wait: patience, out: io.Discard, notes: io.Discard}
 	if _, err := tidewatch.Init(g.dir, `CREATE TABLE t (id INTEGER PRIMARY KEY)`); err != nil {
@@ -60,7 +87,7 @@ func TestAnInterruptedImportSaysThatRowsMayBeSaved(t *testing.T) {
 
 func TestAnExportKeepsTheFileThatALaterOneHasWrittenMeanwhile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.ops")
-	old, err := readOldBackup(t.Context(), path, tidewatch.Key{}, ageFlags{})
+	old, err := readOldBackup(t.Context(), path, tidewatch.Status{}, ageFlags{})
 	if err := errors.Join(err, os.WriteFile(path, []byte("later"), 0o600), old.giveWay(io.Discard)); err != nil {
 		t.Fatal(err)
 	}

@@ -47,8 +47,8 @@ func successionAction() action {
 	cmd := &cobra.Command{
 		Use:   "founders --retire KEY --add KEY",
 		Short: "Retire some founders, and add at least as many",
-		Long: `Retire some founders, and add at least as many. That cancels nothing, and the threshold stays.
-Where it takes several signatures, use propose founders.`,
+		Long: `Retire some founders, and add at least as many. Nothing is cancelled, and the threshold
+stays the same. If several founders must sign, use propose founders.`,
 		Example: "  tidewatch founders change --add $(tidewatch id --dir second-laptop)",
 		Args:    takes(0, 0),
 	}
@@ -69,8 +69,9 @@ func forgetCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use:   "forget OP",
 		Short: "Forget a change of founders that was signed here and never submitted",
-		Long: `A key that has co-signed a change of founders signs no proposal that was drafted without it,
-since a retired key's signature would count there. Use this only if that change will never be submitted.`,
+		Long: `After co-signing a change of founders, this device refuses to sign any proposal that was
+drafted without the change, since a retired key's signature would still count there.
+This command lifts the refusal. Use it only if the change will never be submitted.`,
 		Example: "  tidewatch founders forget 6f1c0b7e52a94d38c1e07b9a3d5f2c8841b6e09d7a3c5f1e2b8d4a6c0e9f7b35",
 		Args:    takes(1, 1),
 		RunE: interruptible(func(_ context.Context, args []string) error {

@@ -59,12 +59,12 @@ func logCommand(g *globals) *cobra.Command {
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&author, "author", "", "only those by this `device`, given by its key or its name")
-	flags.StringVar(&table, "table", "", "only those that write to this `table`")
-	flags.StringSliceVar(&row, "row", nil, "and to the row with these `values` in its primary key")
-	flags.StringVar(&status, "status", "", "only those that are live, or cancelled")
+	flags.StringVar(&author, "author", "", "only operations by this `device`, given by its key or its name")
+	flags.StringVar(&table, "table", "", "only operations that write to this `table`")
+	flags.StringSliceVar(&row, "row", nil, "with --table, only writes to the row with these `values` in its primary key")
+	flags.StringVar(&status, "status", "", "only operations that are live, or cancelled")
 	flags.IntVarP(&most, "limit", "n", 20, "how many to list")
-	flags.Int64Var(&before, "before", 0, "only those before this `position`")
+	flags.Int64Var(&before, "before", 0, "only operations before this `position`")
 	choices(cmd, "status", "live", "cancelled")
 	return cmd
 }
@@ -157,9 +157,9 @@ func historyCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use:   "history TABLE VALUE...",
 		Short: "Show every write to one row, with those that lost",
-		Long: `Show the writes to the row with these values in its primary key; a BLOB is given in hex.
-Those that were overwritten, lost to a concurrent write or were cancelled are listed too.
-A star marks what counts now.`,
+		Long: `Show the writes to the row whose primary key has these values; give a BLOB in hex.
+The list includes writes that were overwritten, lost to a concurrent write or were
+cancelled. A star marks what counts now.`,
 		Example: "  tidewatch history shelters north gym",
 		Args:    takes(2, math.MaxInt),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {

@@ -19,10 +19,10 @@ func initCommand(g *globals) *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "init --schema FILE",
-		Short: "Found a database, with this device as founder",
-		Long: `Found a database, with this device as founder. A founder may write any row and grant any
-role, and cannot be revoked, so guard its key. With other founders and a
-threshold, it takes that many of them to act: see propose.`,
+		Short: "Create a database, with this device as its founder",
+		Long: `Create a database, with this device as its founder. A founder may write any row and grant
+any role, and cannot be revoked, so guard its key. With several founders and --threshold,
+that many founders must sign each action: see propose.`,
 		Example: `  tidewatch init --schema flood.sql
   tidewatch init --schema flood.sql --founder KEY2 --founder KEY3 --threshold 2    any 2 of 3`,
 		Args: takes(0, 0),

@@ -53,10 +53,11 @@ func inviteCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "invite ROLE SCOPE",
 		Short: "Make a ticket that lets a device in",
-		Long: `Print a ticket, and the same as a QR code. The first device that gives it to join gets
-this role within this scope; '*' is every scope. Keep it secret until then. This device
-must be serving when the ticket is used, at an address that the other can reach.
-Its allowance must be able to pay for all the ticket's uses.
+		Long: `Print a ticket, and on a terminal its QR code. The first device that runs join with the
+ticket gets ROLE within SCOPE; '*' is every scope. Keep the ticket secret until it is used.
+
+This device must be serving when the ticket is used, at an address that the new device
+can reach. This device's allowance must be able to pay for all the ticket's uses.
 
 Only the ticket goes to standard output.`,
 		Example: `  tidewatch invite volunteer north --name "Vera Lind"
@@ -90,8 +91,8 @@ func replaceCommand(g *globals) *cobra.Command {
 		Use:   "replace DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
 		Short: "Revoke a lost device, and make a ticket for its successor",
 		Long: `Revoke a device, and print a ticket for the same name and roles. The device that joins
-with it also takes over the rows that the policies reserve for the old one, such as its
-assignments. The cut is chosen as for revoke.`,
+with the ticket also takes over the rows that the policies reserve for the old device,
+such as its assignments. Choose the cut as for revoke.`,
 		Example: "  tidewatch replace Vera --since 14:00    stolen at two\n  tidewatch replace Vera --keep-all       dropped in the river",
 		Args:    takes(1, 1),
 	}

@@ -23,9 +23,12 @@ func joinCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join TICKET",
 		Short: "Enrol this device with a ticket, and fetch the database",
-		Long: `Have the device that made a ticket grant this one its role, and fetch the database from
-it. This device's private key never leaves it. Afterwards, serve needs no flags.
-If it is cut off, run the same command again. '-' reads the ticket from standard input.`,
+		Long: `Enrol this device with a ticket from invite. The inviter grants the ticket's role and
+sends the database. This device's private key never leaves it. Afterwards, serve needs
+no flags.
+
+If the join is interrupted, run the same command again. '-' reads the ticket from
+standard input.`,
 		Example: "  tidewatch join tw4...\n  tidewatch serve",
 		Args:    takes(1, math.MaxInt), // a ticket may have been copied in pieces
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -81,6 +84,9 @@ func (g *globals) join(ctx context.Context, t tidewatch.Ticket, name string, add
 	return g.show(e, func() {
 		g.printf("Joined the database %s as %s in %s, with the key %s. It holds %s.\n",
 			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), terminal.Line(who(e.Key, e.Name)), terminal.Count(s.Position, "operation"))
+		if s.Values != nil && s.Values.Missing > 0 {
+			g.printf("It has yet to fetch %s that the rows name.\n", terminal.Count(s.Values.Missing, "value"))
+		}
 		if c.Local != nil {
 			g.printf("To stay in sync, run tidewatch serve.\n")
 		}

@@ -160,7 +160,7 @@ func renameAction() action {
 		cmd: &cobra.Command{
 			Use:     "rename DEVICE NAME",
 			Short:   "Give a device a name, or correct it",
-			Long:    "Give a device a name, or correct it. It takes a device that outranks the other, or a founder.",
+			Long:    `Give a device a name, or correct its name. This device must outrank it, or be a founder.`,
 			Example: `  tidewatch rename 9c41 "Vera Lind"`,
 			Args:    takes(2, 2),
 		},
@@ -170,6 +170,24 @@ func renameAction() action {
 		},
 		done: "Named, by operation %s.",
 	}
+}
+
+// jointGranters finds the one-time keys under which the founders have signed grants together. Any other granter is a founder, or has a grant.
+func jointGranters(ctx context.Context, c *client.Client) (map[string]bool, error) {
+	catalog, err := client.Get[tidewatch.Catalog](ctx, c, "/v1/catalog")
+	if err != nil {
+		return nil, err
+	}
+	const sql = `SELECT granted_by FROM tidewatch_grants EXCEPT SELECT key FROM tidewatch_grants`
+	rows, err := c.Query(ctx, client.Query{Statement: client.Statement{SQL: sql}})
+	joint := map[string]bool{}
+	for _, row := range rows.Rows {
+		joint[row[0].Text()] = true
+	}
+	for _, founder := range slices.Concat(catalog.Founders.Keys, catalog.Founders.Retired) {
+		delete(joint, founder.String())
+	}
+	return joint, err
 }
 
 func devicesCommand(g *globals) *cobra.Command {
@@ -188,6 +206,10 @@ func devicesCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			joint, err := jointGranters(ctx, c)
+			if err != nil {
+				return err
+			}
 			return g.show(rows, func() {
 				t := terminal.NewTable("key", "name", "role", "scope", "granted by", "status", "allowance left")
 				for _, row := range rows.Rows {
@@ -195,7 +217,11 @@ func devicesCommand(g *globals) *cobra.Command {
 					if row[5].Text() == "live" && row[6].Any() != nil {
 						left = terminal.Bytes(uint64(max(row[6].Int(), 0)))
 					}
-					t.Add(fmt.Sprintf("%.12s", row[0].Text()), row[1].Text(), row[2].Text(), row[3].Text(), fmt.Sprintf("%.12s", row[4].Text()), row[5].Text(), left)
+					granter := fmt.Sprintf("%.12s", row[4].Text())
+					if joint[row[4].Text()] {
+						granter = "the founders"
+					}
+					t.Add(fmt.Sprintf("%.12s", row[0].Text()), row[1].Text(), row[2].Text(), row[3].Text(), granter, row[5].Text(), left)
 				}
 				t.Print(g.out, "")
 			})

@@ -23,9 +23,9 @@ func proposeCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "propose grant|revoke|unrevoke|migrate|founders ... --out FILE",
 		Short: "Draft an action that several founders must sign",
-		Long: `Where acting as the founder takes several keys, one device drafts the action as a file,
-signed if that device is a founder. Other founders add their signatures with cosign,
-which needs only their keys. Then any member gives the file to submit.`,
+		Long: `When several founders must sign an action, one device drafts it as a file, and signs the
+file if that device is a founder. Other founders add their signatures with cosign, which
+needs only their keys. Then any member gives the file to submit.`,
 		Example: `  tidewatch propose grant KEY steward '*' --out steward.proposal
   tidewatch cosign steward.proposal --dir second-founder
   tidewatch submit steward.proposal`,
@@ -156,13 +156,15 @@ func cosignCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cosign FILE...",
 		Short: "Add this device's signature to a proposal",
-		Long: `Show what a proposal does, ask, and add this device's signature to the file. It needs
+		Long: `Show what a proposal does, ask, and add this device's signature to the file. Signing needs
 only the device's key: no network, and no copy of the database.
 
-What a revocation or a new policy cancels depends on what its drafter had, or pretended
-to have. So the proposal is tried out on this folder's replica, or on the one that
---replica names. With neither, a schema change, or a revocation that keeps work in
-groups, takes --force: run submit --dry-run on a device that you trust first.`,
+What a revocation or a new policy cancels depends on the history that its drafter had, or
+pretended to have. So cosign tries the proposal out on this folder's replica, or on the
+replica that --replica names, and stops at a warning.
+
+With no replica, cosign refuses a schema change, and a revocation that keeps work in
+groups. Run submit --dry-run on a device that you trust, and then add --force here.`,
 		Example: "  tidewatch cosign steward.proposal\n  tidewatch cosign policy.proposal --dir stick --replica hq",
 		Args:    takes(1, mostProposals),
 		RunE: interruptible(func(ctx context.Context, args []string) error {
@@ -178,7 +180,7 @@ groups, takes --force: run submit --dry-run on a device that you trust first.`,
 	cmd.Flags().StringVar(&o.replica, "replica", "", "the `folder` of a replica to try the proposal out on")
 	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
 	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
-	cmd.Flags().BoolVar(&o.force, "force", false, "sign even if that replica warns of it, or there is none")
+	cmd.Flags().BoolVar(&o.force, "force", false, "sign even if the replica warns of the proposal, or there is no replica")
 	return cmd
 }
 
@@ -245,8 +247,9 @@ func submitCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "submit FILE...",
 		Short: "Carry out a proposal that enough founders have signed",
-		Long: `Carry out a proposal that enough founders have signed. It refuses a new policy that would
-cancel writes which its drafter lacked, and a proposal that marks operations which are not here.`,
+		Long: `Carry out a proposal that enough founders have signed. Without --force, submit refuses a
+new policy that would cancel writes which its drafter had not seen, and a proposal that
+names operations which this replica lacks.`,
 		Example: "  tidewatch submit steward.proposal\n  tidewatch submit policy.proposal --dry-run",
 		Args:    takes(1, mostProposals),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {

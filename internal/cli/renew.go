@@ -12,13 +12,14 @@ func renewAction() action {
 	return action{
 		cmd: &cobra.Command{
 			Use:   "renew GROUP",
-			Short: "Make a group's grants from rules 1 again, in the root",
-			Long: `Make the grants that were made in a group under rules 1 again, in the root, so that other
-groups' devices accept their holders. Run it once the founders have raised the rules, on a
-device that is serving and is synced in the group.
+			Short: "Renew a group's grants after the upgrade to rules 2",
+			Long: `Under rules 1, a member's grant is kept in its group, where other groups' devices cannot
+see it. This command grants each such member its role again in the root, which every
+device holds. Run it after the founders have raised the rules to 2, on a device that is
+serving and is synced in the group.
 
-It tops up each member, out of this device's allowance. Look at the list first: a puppet
-that is renewed outlasts the thief who enrolled it.`,
+Each renewal is a top-up, paid from this device's allowance. Read the list first: a key
+that a thief enrolled stays a member after the thief is revoked, if you renew it.`,
 			Example: "  tidewatch renew north --dry-run",
 			Args:    takes(1, 1),
 		},

@@ -25,15 +25,19 @@ func revokeAction() action {
 	cmd := &cobra.Command{
 		Use:   "revoke DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
 		Short: "End a device's grants, and undo what it did after a cut",
-		Long: `End every grant of a device that this one outranks. What the device did beyond the cut is
-cancelled on every replica, and so is all that was done under grants that it made there.
+		Long: `End each of a device's grants that this device outranks. The cut says which of the device's
+operations stay. Its other operations are cancelled on every replica, along with any
+grants that they made and all the work done under those grants.
 
-You have to choose the cut: on a terminal it asks whether the device was stolen or is
-leaving. It then shows what would be cancelled, and signs just that. Work that has not reached
-this device is cancelled too, so have a device that is leaving sync first.
+Choose the cut with a flag. Without one, on a terminal, the command asks whether the device
+was stolen or is leaving. It shows what would be cancelled, and signs just that. With no
+terminal it does not ask before signing, so scripts should use --dry-run first.
 
-A cut by time goes by when each change reached this device. If some changes say that they were
-made on the other side of that time, it lists them, and asks for the last one to keep.`,
+Work that has not reached this device is always cancelled, so have a device that is leaving
+sync first.
+
+--since goes by when each operation reached this device. If some operations claim a time on
+the other side of the cut, the command lists them and asks for the last one to keep.`,
 		Example: `  tidewatch revoke Vera --since 14:00        stolen at two
   tidewatch revoke 9c41 --since 4h --dry-run
   tidewatch revoke 9c41 --keep-through 3fa9  that was its last honest operation
@@ -55,14 +59,15 @@ made on the other side of that time, it lists them, and asks for the last one to
 func recutAction() action {
 	cmd := &cobra.Command{
 		Use:   "recut DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
-		Short: "Move the cut of a device that is revoked",
-		Long: `Choose afresh which of a revoked device's work stays. The device stays revoked throughout.
-To confirm a cut by time that has raised an alert, give the same time.
+		Short: "Change which of a revoked device's operations stay",
+		Long: `Choose again which of a revoked device's operations stay. The device stays revoked
+throughout. Give its key, which devices --all lists. To confirm a cut that has raised the
+alert disputed_cut, give the same time again.
 
-No peer passes on cancelled work. To keep some that only another device has, first import
-that device's export.`,
-		Example: `  tidewatch import sam.ops && tidewatch recut Sam --keep-all   he had not synced when he left
-  tidewatch recut Vera --keep-through 3fa9                     that was still hers`,
+No peer passes on cancelled work. To keep cancelled work that only another device has,
+first import that device's export.`,
+		Example: `  tidewatch import sam.ops && tidewatch recut 9c41 --keep-all   its owner left without syncing
+  tidewatch recut 9c41 --keep-through 3fa9                      3fa9 was honest after all`,
 		Args: takes(1, 1),
 	}
 	cut := addCutFlags(cmd)
@@ -94,7 +99,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// leaving. The gain was not measured. See journal/authority.md.
 	flags.BoolVar(&f.all, "keep-all", false, "keep all that is here now, as for someone who is leaving")
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
-	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, but for what is cancelled already")
+	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, except what is cancelled already")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
 	flags.BoolVar(&f.partial, "partial", false, "go ahead although the key may keep a grant that this device cannot see, or cannot pay to end")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")

@@ -39,8 +39,9 @@ func serveCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run the replica",
-		Long: `Sync with peers and serve the HTTP API, until interrupted. With no flags it listens where
-it did last time, and looks for the peers that it knew and for others on the local network.`,
+		Long: `Sync with peers and serve the HTTP API, until interrupted. With no flags, the replica
+listens at its last address, dials the peers that it remembers, and looks for other
+peers on the local network.`,
 		Example: `  tidewatch serve
   tidewatch serve --listen 0.0.0.0:7400 --api 127.0.0.1:7401
   tidewatch serve --app dist --api 127.0.0.1:7401

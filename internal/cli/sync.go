@@ -22,9 +22,9 @@ func syncCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sync",
 		Short: "Trade changes with the peers, and stop once that is done",
-		Long: `Wait until this device has what its peers had, and one of them has saved all that this
-device wrote. If serve is not running, connect to the peers for just that long.
-It fails if nothing moves for as long as --wait.`,
+		Long: `Wait until this device has all that its peers had, and a peer has saved all this device's
+writes. If serve is not running, sync connects to the peers itself, and then disconnects.
+It fails if it makes no progress for as long as --wait.`,
 		Example: "  tidewatch sync\n  tidewatch sync --peer hq.example.org:7400 && poweroff",
 		Args:    takes(0, 0),
 		RunE: withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {

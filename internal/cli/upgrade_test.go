@@ -10,12 +10,14 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // TestTwoBuilds runs scripts in which this build meets a later one. In them, $NEXT is the
 // later program, $RULES_WITH_HEX is its rules number that adds a function, and
 // $RULES_MENDED is the one that closes a hole.
 func TestTwoBuilds(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	runScripts(t, "testdata/upgrade", map[string]string{
 		"NEXT":           buildNext(t),

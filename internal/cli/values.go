@@ -44,7 +44,7 @@ func valueCommand(g *globals) *cobra.Command {
 	put.Flags().StringVar(&group, "group", "", "the `group` of the row that will name the value")
 	get := &cobra.Command{
 		Use:   "get HANDLE FILE",
-		Short: "Write a value to a file, fetching it if need be",
+		Short: "Write a value to a file; serve fetches it if need be",
 		Args:  takes(2, 2),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
 			return g.getValue(ctx, c, args[0], args[1])
@@ -53,9 +53,11 @@ func valueCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "value",
 		Short: "Store and fetch photos and other erasable values",
-		Long: `A column of the type ERASABLE TEXT holds handles, and the bytes live outside the log. They go to
-those who may read the row, and are erased once no row has named them for 14 days. '-' is
-standard input or output.`,
+		Long: `A value is up to 32 MiB of bytes that live outside the log. A row names a value by holding
+its handle, in a column of the type ERASABLE TEXT. The value goes to the devices that may
+read the row. By default it is erased once no row has named it for 14 days.
+
+As FILE, '-' is standard input or output.`,
 		Example: `  handle=$(tidewatch value put roof.jpg --group north)
   tidewatch sql "UPDATE shelters SET photo = '$handle' WHERE org = 'north' AND id = 'gym'"
   tidewatch value get "$handle" roof.jpg`,
@@ -72,6 +74,11 @@ func (g *globals) getValue(ctx context.Context, c *client.Client, handle, file s
 		return errors.New("a value may not be text; name a file, or redirect it")
 	}
 	body, err := c.Open(ctx, http.MethodGet, "/v1/values/"+url.PathEscape(handle), nil)
+	if errors.Is(err, tidewatch.ErrTimeout) && c.Local != nil {
+		const message = "the value is not on this device yet, and no peer was asked, since serve is not running; " +
+			"start serve, or run sync if the device has no --value-cache"
+		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
+	}
 	if err != nil {
 		return err
 	}
@@ -105,6 +112,13 @@ func describeValues(v tidewatch.ValueStatus) string {
 	return text
 }
 
+// warnOfMissingValues is for a revocation, since values travel after their rows, and a revoked device can hand none over.
+func warnOfMissingValues(ctx context.Context, w io.Writer, c *client.Client) {
+	if s, err := c.Status(ctx); err == nil && s.Values != nil && s.Values.Missing > 0 {
+		printWarning(w, "this device has yet to fetch "+terminal.Count(s.Values.Missing, "value")+", and a revoked device can hand values over only by export")
+	}
+}
+
 // valueFlags adds the flags for tidewatch.ValueOptions, which says what the cache gains, why it is off and when to turn it on.
 func valueFlags(cmd *cobra.Command, o *tidewatch.ValueOptions) {
 	mebibytes := func(into *int64) func(string) error {
@@ -115,25 +129,31 @@ func valueFlags(cmd *cobra.Command, o *tidewatch.ValueOptions) {
 		}
 	}
 	flags := cmd.Flags()
-	flags.DurationVar(&o.EraseAfter, "erase-after", 0, "from now on, erase a value once no row has named it for so long; 336h at first")
-	flags.Func("value-quota", "from now on, hold so many `MiB` of each author's values; 512 at first", mebibytes(&o.QuotaBytes))
+	flags.DurationVar(&o.EraseAfter, "erase-after", 0, "erase a value once no row has named it for this long; the folder remembers it (336h until set)")
+	flags.Func("value-quota", "hold this many `MiB` of each author's values; the folder remembers it (512 until set)", mebibytes(&o.QuotaBytes))
 	// tidewatch.ValueOptions.CacheBytes says what this gains, why it is off and when to turn it on. See journal/erasable-values.md.
-	flags.Func("value-cache", "from now on, fetch large values only on demand, and keep so many `MiB` of them; -1 fetches all", mebibytes(&o.CacheBytes))
+	flags.Func("value-cache", "fetch large values only on demand, and keep this many `MiB` of them; -1 fetches all; the folder remembers it", mebibytes(&o.CacheBytes))
 }
 
-// awaitValues waits until a peer has each of this device's values, and until others' values have stopped coming.
+// awaitValues waits until a peer has each of this device's values, and until others' values have stopped coming and going.
 func (g *globals) awaitValues(ctx context.Context, c *client.Client) (tidewatch.Status, error) {
-	const patienceForOthers = 2 * time.Second // No peer in reach may have them.
+	// No peer in reach may have the values that this device lacks, or lack those that it has. A peer takes a moment to ask.
+	const patienceForOthers = 2 * time.Second
 	var traffic int64
 	for moved := time.Now(); ; time.Sleep(pollGap) {
 		s, err := c.Status(ctx)
-		if err != nil || s.Values == nil || s.Values.Unshared+s.Values.Missing == 0 {
+		if err != nil || s.Values == nil {
 			return s, err
 		}
 		if s.Values.Traffic != traffic {
 			traffic, moved = s.Values.Traffic, time.Now()
 		}
 		switch stalled := time.Since(moved); {
+		case s.Values.Unshared+s.Values.Missing == 0:
+			mayBeAsked := s.Values.Traffic < s.Values.Bytes*int64(len(s.Peers)+2) // No honest peer asks for a value twice.
+			if staysLinked := c.Local == nil; staysLinked || !mayBeAsked || stalled > patienceForOthers {
+				return s, nil
+			}
 		case s.Values.Unshared == 0 && stalled > patienceForOthers:
 			printWarning(g.notes, "no peer in reach has given "+terminal.Count(s.Values.Missing, "value")+" that the rows name")
 			return s, nil

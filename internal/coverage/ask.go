@@ -127,7 +127,7 @@ func (f *Floor) SureLack() Obstacle {
 }
 
 // IsSynced reports whether a replica that is level with a follower may say that it is synced in a partition. If the partition
-// is unfilled, the replica first settles with that follower, so that a default cut is not refused where the status says synced.
+// is unfilled, the replica first settles with that follower, so that a keep-all cut is not refused where the status says synced.
 func (f *Floor) IsSynced(partition string) bool {
 	r := f.rowOf(partition)
 	return f.ToSyncing(partition).Cause == None && (r.fill == filled || r.isSettled || r.misses(lost))
@@ -136,7 +136,7 @@ func (f *Floor) IsSynced(partition string) bool {
 // IsWhole reports whether a partition lacks nothing that the folder has had or heard of, and has been filled.
 func (f *Floor) IsWhole(partition string) bool { return f.rowOf(partition).isWhole() }
 
-// MayCut reports whether a default cut or a stricter policy may take the log for all the settled work of a partition.
+// MayCut reports whether a keep-all cut or a stricter policy may take the log for all the settled work of a partition.
 // To have settled in this run stands in for being filled, since whoever opened a group may be gone. So does the
 // owner's accepting an old disk in this run, which is the only way to change a policy when a group has no follower left.
 func (f *Floor) MayCut(partition string) bool {

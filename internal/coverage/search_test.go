@@ -9,11 +9,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstStory = flag.Uint64("first-story", 0, "the first seed of TestRandomStories")
-	stories    = flag.Uint64("stories", 3000, "how many seeds TestRandomStories tries")
+	stories    = flag.Uint64("stories", long.Count[uint64](3000, 500), "how many seeds TestRandomStories tries")
 )
 
 // Seven devices, one of which lies, share a root and three groups. Links and files are cut anywhere. Folders are damaged,

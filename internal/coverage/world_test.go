@@ -273,7 +273,7 @@ func (w *world) sign(d *device, o operation) {
 	w.save(d, w.add(o))
 }
 
-// mayCut reports whether a device would make a default cut, or a stricter policy, over some partitions.
+// mayCut reports whether a device would make a keep-all cut, or a stricter policy, over some partitions.
 func (w *world) mayCut(d *device, over scope) bool {
 	for p := range (over & w.follows(d)).all() {
 		if !w.rules.mayCut(w, d, p) {

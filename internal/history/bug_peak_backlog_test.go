@@ -7,7 +7,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
-	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // Writers go on at four times the peak rate for 25 s, and no write that covers theirs has come yet.
@@ -15,13 +14,7 @@ func TestBugALongSurgeShowsMoreHeadsThanAWriteCanName(t *testing.T) {
 	knownbug.Expect(t, "peak-backlog")
 	const writers, rounds = 10_000, 20
 	f := newFixture(t)
-	var authors []*ledgertest.Author
-	for i := range writers {
-		author, grant := f.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
-		f.replica.Add(grant)
-		authors = append(authors, author)
-	}
-	f.Settle()
+	authors := f.enrolMany("crowd", writers)
 	for round := range rounds {
 		for _, author := range authors {
 			_, _ = f.offer(author.Next(op.Merge{}), Arrival{Lag: time.Minute})

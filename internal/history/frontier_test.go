@@ -142,16 +142,20 @@ func TestWhatIsHeldBackIsBounded(t *testing.T) {
 	}
 }
 
-// admitRounds admits rounds of so many concurrent writes, four a second, with that lag. Each write
-// names the round before its own, so the whole history is always that many heads wide.
-func (f *fixture) admitRounds(rounds, width int, lag time.Duration) (indexes [][]Index) {
-	var authors []*ledgertest.Author
-	for i := range width {
-		author, grant := f.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
+func (f *fixture) enrolMany(kind string, count int) (authors []*ledgertest.Author) {
+	for i := range count {
+		author, grant := f.founder.Enrol(ledgertest.Signer(kind, i), "volunteer", "g")
 		f.replica.Add(grant)
 		authors = append(authors, author)
 	}
 	f.Settle()
+	return authors
+}
+
+// admitRounds admits rounds of so many concurrent writes, four a second, with that lag. Each write
+// names the round before its own, so the whole history is always that many heads wide.
+func (f *fixture) admitRounds(rounds, width int, lag time.Duration) (indexes [][]Index) {
+	authors := f.enrolMany("crowd", width)
 	var previous []op.Verified
 	indexes = make([][]Index, rounds)
 	for round := range rounds {
@@ -214,13 +218,7 @@ func TestAPauseWidensTheFrontierOnlyIfItShowsAll(t *testing.T) {
 // A thief has as many keys as there is room for heads, and only ever extends its own, at the peak rate.
 func TestChainsThatKeepEveryPlaceDoNotHoldOthersBack(t *testing.T) {
 	f := newFixture(t)
-	var stolen []*ledgertest.Author
-	for i := range limit.ShownHeads {
-		author, grant := f.founder.Enrol(ledgertest.Signer("stolen", i), "volunteer", "g")
-		f.replica.Add(grant)
-		stolen = append(stolen, author)
-	}
-	f.Settle()
+	stolen := f.enrolMany("stolen", limit.ShownHeads)
 	extendAll := func() {
 		for _, author := range stolen {
 			f.admit(author.Next(report()))
@@ -300,13 +298,7 @@ func TestTheFrontierIsNarrowBetweenSlices(t *testing.T) {
 func TestNoLiarCanKeepAReplicaFromShowing(t *testing.T) {
 	const round = time.Second / 4
 	f := newFixture(t)
-	var stolen []*ledgertest.Author
-	for i := range limit.ShownHeads {
-		author, grant := f.founder.Enrol(ledgertest.Signer("stolen", i), "volunteer", "g")
-		f.replica.Add(grant)
-		stolen = append(stolen, author)
-	}
-	f.Settle()
+	stolen := f.enrolMany("stolen", limit.ShownHeads)
 	var aHead op.Verified
 	attack := func(length time.Duration) {
 		for range length / round {

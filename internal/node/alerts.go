@@ -76,8 +76,8 @@ func (r *reporter) recent() alert.Report {
 	return r.trouble.addTo(r.readiness.get().addTo(report, r.key), r.key)
 }
 
-// refresh returns nil if the last report will do for a position. Otherwise it sees
-// that one is being made. That holds up the step, so a large one is made only now and then.
+// refresh returns nil if the last report will do for a position, and otherwise sees that a new report is being made. Making a report
+// holds up the step, so a large report is made only now and then.
 func (r *reporter) refresh(wanted replica.Pos) <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -179,6 +179,9 @@ func raiseWarning(peers []engine.PeerStatus, rules uint32) string {
 	behind := 0
 	for _, p := range peers {
 		behind += oneIf(p.Rules < uint64(rules))
+	}
+	if behind == 0 {
+		return fmt.Sprintf("no peer that is linked now lacks rules %d, but any absent device that does is cut off until it is upgraded", rules)
 	}
 	return fmt.Sprintf("%d of the %d peers that are linked now lack rules %d. Every such device is cut off until it is upgraded", behind, len(peers), rules)
 }

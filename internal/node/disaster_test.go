@@ -22,11 +22,12 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstDisaster = flag.Uint64("disaster-from", 0, "the first seed of the runs of disasters")
-	disasters     = flag.Uint64("disasters", 12, "how many seeds it runs")
+	disasters     = flag.Uint64("disasters", long.Count[uint64](12, 3), "how many seeds it runs")
 )
 
 const groupedNotes = `

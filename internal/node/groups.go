@@ -167,8 +167,8 @@ func (n *Node) reviewLingering() {
 	lingering = slices.Compact(lingering)
 	n.history.Linger(lingering)
 
-	// To send a write the device need not read its group, and its own groups would wait behind that one's backlog.
-	// But no peer takes a write that is cancelled, and only its group can tell the device that it counts again.
+	// The device can send a write without reading the write's group, whose backlog would hold up the device's own groups. But no peer
+	// takes a cancelled write, and only reading the group can tell the device that the write is live again.
 	cancelled := n.peers.acks.partitionsWithLeftovers()
 	isNeeded := func(group string) bool {
 		return slices.Contains(n.groups.stranded, group) || cancelled[group] && slices.Contains(unsent, group)

@@ -29,6 +29,7 @@ func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (api
 		state.Done = n.waitVisible(brief, heads) == nil
 		err = n.values.use(func(keeper *values.Keeper) error {
 			if state.Done {
+				keeper.SweepOnce(ctx)
 				state.Unshared = keeper.Status(ctx).Unshared
 				state.Done = state.Unshared == 0
 			}

@@ -106,7 +106,7 @@ type Config struct {
 
 	TrustOldDisk bool // answer and write in this run though the folder is old, which it stays
 
-	GiveUpLostWork bool // see Floor.GiveUp and Ledger.WaiveMarks
+	GiveUpLostWork bool // see Floor.GiveUp and Author.WaiveMarks
 
 	syncSaveGap   time.Duration // in place of lastSyncSaveGap, for a test
 	rebuildTables bool

@@ -344,8 +344,8 @@ func (p *projector) isCheckpointing() bool {
 	}
 }
 
-// checkpointNow makes one, and waits for it. A start must show all that was shown before it,
-// and should not have to repeat a large change first.
+// checkpointNow makes a checkpoint, and waits for it. A restart must show all that was shown before, and should not have to repeat a
+// large change first.
 func (p *projector) checkpointNow() {
 	<-p.checkpointing
 	if p.failure.Load() == nil {

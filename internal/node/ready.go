@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet", ErrCatchingUp)
+	errNoDatabase = fmt.Errorf("%w: this replica does not hold the database yet; unless it is fetching one, use init, join or import", ErrCatchingUp)
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
 	errOwnChain   = fmt.Errorf("%w: the peers may hold writes of this device that it has lost; try again in a moment", ErrCatchingUp)
 	errCopied     = fmt.Errorf(`%w: the folder is a copy or has been restored, and may lack what this device wrote later, so it waits for its peers; `+

@@ -230,8 +230,8 @@ func (s *seeker) sift(told map[op.ID]string) (live []op.ID, hasCancelled bool) {
 	return live, hasCancelled
 }
 
-// judge reports whether an operation that has been fetched would be cancelled here by its grants. If that cannot be told
-// yet, it returns the operation that has to be fetched first. The caller holds both locks.
+// judge reports whether a fetched operation would be cancelled here by its grants. If the verdict cannot be told yet, judge returns
+// the operation that has to be fetched first. The caller holds both locks.
 func (s *seeker) judge(id op.ID, found map[op.ID]*op.Op) (isCancelled bool, unknown op.ID) {
 	o, l := found[id], s.node.replica.Ledger
 	if o == nil || l.CheckSigners(o) != nil {

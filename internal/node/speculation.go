@@ -71,8 +71,7 @@ func (s *speculator) claim(wanted func(*replica.Speculation) bool) *replica.Spec
 	return r
 }
 
-// offer makes a speculation the one that is ready, or none if it is nil. It closes any
-// that has not been claimed.
+// offer makes r, which may be nil, the speculation that is ready. It closes an earlier speculation that has not been claimed.
 func (s *speculator) offer(r *replica.Speculation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -80,8 +79,8 @@ func (s *speculator) offer(r *replica.Speculation) {
 	s.ready = r
 }
 
-// reviewCostly sets showCostly to work if it has any. It abandons a speculation that a more
-// urgent one is waiting for, or that is of no use any more. The caller holds the step's lock.
+// reviewCostly wakes showCostly if there is work. It abandons a speculation that holds up more urgent work, or is no longer of use.
+// The caller holds the step's lock.
 func (s *speculator) reviewCostly() {
 	next, found := s.history.NextCostly()
 	if s.working != nil {

@@ -10,9 +10,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
-// A writeLock makes one replica's transactions serial. Quick writes share it, since a
-// save runs those one after another. A transaction whose SQL runs outside a save holds
-// it alone. It is granted in the order of asking, and syncing never needs it.
+// A writeLock makes one replica's transactions serial. Quick writes share the lock, since a save runs them one after another. A
+// transaction whose SQL runs outside a save holds the lock alone. The lock is granted in the order of asking, and syncing never needs
+// it.
 type writeLock struct {
 	shares   *semaphore.Weighted
 	waiting  atomic.Int64

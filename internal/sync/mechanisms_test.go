@@ -248,7 +248,9 @@ func TestEachMechanismIsNeeded(t *testing.T) {
 	for _, m := range mechanisms {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^"+m.test+"$", "./"+m.pkg).CombinedOutput()
+			run := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^"+m.test+"$", "./"+m.pkg)
+			run.Env = append(os.Environ(), "LONG_TESTS=1")
+			output, _ := run.CombinedOutput()
 			if !bytes.Contains(output, []byte("--- FAIL: "+m.test)) {
 				t.Errorf("%s does not fail without it:\n%s", m.test, output)
 			}

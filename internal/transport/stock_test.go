@@ -25,7 +25,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// These tests play a peer that is stock go-libp2p and follows docs/protocol.md.
+// These tests play a peer that is stock go-libp2p and follows docs/protocol/links.md.
 
 var stockProtocol = protocol.ID("/tidewatch/link/1/" + testDB.String())
 

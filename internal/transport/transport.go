@@ -1,7 +1,7 @@
 // Package transport links a replica to its peers: at most one authenticated, ordered
 // stream of frames for each key. It knows nothing of what the frames mean.
 //
-// On the wire it is libp2p, and docs/protocol.md says how to connect with a
+// On the wire it is libp2p, and docs/protocol/links.md says how to connect with a
 // stock host. Between two replicas a link has its Noise connection to itself,
 // with no multiplexer, so that a frame costs one write on the sender's
 // goroutine and one read on the link's. Relays, hole punching and stock peers

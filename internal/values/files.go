@@ -76,12 +76,16 @@ func (k *Keeper) Verify(ctx context.Context) (checked int, problems []string, er
 		}
 	}
 	k.mu.Unlock()
-	for h := range k.vault.Entries() {
+	for h, e := range k.vault.Entries() {
 		if ctx.Err() != nil {
 			break
 		}
 		if _, err := k.read(h, 0, h.BodyBytes()); err == nil {
 			checked++
+			if _, isNamed := k.naming(h); !isNamed && hasLostGroup(h, e) {
+				problems = append(problems, fmt.Sprintf("the value %s has a damaged label, so it is never erased; "+
+					"follow its group to mend it, or remove its file if its row was deleted", h))
+			}
 		} else if !errors.Is(err, vault.ErrAbsent) {
 			problems = append(problems, err.Error())
 		}

@@ -118,9 +118,16 @@ type Keeper struct {
 	// The replica had run for ranBefore at the time started.
 	ranBefore time.Duration
 	started   time.Time
+	// uptime is machineUptime, except in tests.
+	uptime func() time.Duration
 
-	// savedAt is when the countdown was last saved. Only the goroutine that sweeps uses it.
-	savedAt time.Time
+	// sweeping is held for the whole of a sweep, and comes before reviewing. It guards savedAt, which is when the countdown was last saved.
+	sweeping sync.Mutex
+	savedAt  time.Time
+	// hasSweptOnce is set by the first call of SweepOnce.
+	hasSweptOnce atomic.Bool
+	// timesHeard counts the running times that peers have told.
+	timesHeard atomic.Int64
 	// sweptAt is the last edition of the rows in which every value has been looked for, or zero.
 	sweptAt atomic.Uint32
 	// reviewing is held for the whole of a review. It comes before mu.
@@ -186,7 +193,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 		return nil, fmt.Errorf("opening the values: %w", err)
 	}
 	k := &Keeper{
-		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(),
+		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(), uptime: machineUptime,
 		reviewing: semaphore.NewWeighted(1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
 		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
 		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},

@@ -62,6 +62,28 @@ func TestAValueThatWasMisreadStaysItsAuthorsAndUnshared(t *testing.T) {
 	})
 }
 
+func TestADamagedLabelDoesNotEraseTheLastCopyInAGroupThatIsLeft(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author := n.add()
+		h := author.addPhoto()
+		author.stop()
+		file := must(author.disk.Open(strings.TrimPrefix(h.String(), value.Prefix)))
+		defer file.Close()
+		must(file.WriteAt([]byte("damage"), 0))
+
+		author = n.start(author.self, author.disk)
+		author.hasLeft.Store(true)
+		time.Sleep(3 * author.EraseAfter)
+		if _, problems, _ := author.Verify(t.Context()); !author.vault.Has(h) || len(problems) != 1 {
+			t.Fatalf("the author has %v, and verify reports %q", author.vault.Entries(), problems)
+		}
+		author.hasLeft.Store(false)
+		if time.Sleep(author.EraseAfter); author.Status(t.Context()).Unshared != 1 {
+			t.Errorf("following the group has not mended the label: %v", author.vault.Entries())
+		}
+	})
+}
+
 func TestErrandsCrowdLittleOutOfACache(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		n.cacheBytes = 8 * int64(len(photo))
@@ -94,6 +116,7 @@ func TestNeitherAWrongClockNorALiarHastensAnErasure(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for name, c := range map[string]struct{ jump, lie time.Duration }{
 		"the clock jumps ahead": {jump: year}, "the clock jumps back": {jump: -year, lie: year}, "the hub lies": {lie: year},
+		"the clock jumps ahead and the hub lies": {jump: year, lie: year},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inNetwork(t, func(t *testing.T, n *network) {

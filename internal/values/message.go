@@ -7,7 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/value"
 )
 
-// A kind says what a message means. docs/protocol.md has the table.
+// A kind says what a message means. docs/protocol/links.md has the table.
 type kind byte
 
 const (

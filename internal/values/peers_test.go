@@ -58,8 +58,8 @@ type device struct {
 	hasLeft, isBehind atomic.Bool
 }
 
-func (d *device) Standing(string) Standing {
-	if d.hasLeft.Load() {
+func (d *device) Standing(group string) Standing {
+	if d.hasLeft.Load() && group != "" {
 		return Left
 	}
 	return Synced
@@ -102,6 +102,7 @@ func (n *network) add() *device {
 func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d := &device{net: n, disk: folder}
 	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
+	d.uptime = func() time.Duration { return time.Since(time.Unix(0, 0)) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { d.Run(ctx) })

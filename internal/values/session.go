@@ -287,6 +287,7 @@ func (s *session) handle(m message) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.countdown.Hear(peer.Key, time.Duration(m.number)*time.Millisecond)
+		k.timesHeard.Add(1)
 	}
 }
 

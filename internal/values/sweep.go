@@ -25,6 +25,8 @@ const (
 	sweptAtOnce = 4096
 	// saveGap bounds the running time that a crash takes back.
 	saveGap = 10 * time.Minute
+	// timePatience is how long SweepOnce waits for a peer's running time.
+	timePatience = 2 * time.Second
 )
 
 func (k *Keeper) keepSweeping(ctx context.Context) {
@@ -32,13 +34,15 @@ func (k *Keeper) keepSweeping(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
+			k.sweeping.Lock()
+			defer k.sweeping.Unlock()
 			_ = k.saveCountdown() // What is lost only delays an erasure.
 			return
 		case <-k.rejudged:
 		case <-due.C:
 		}
 		began := time.Now()
-		if err := k.sweep(ctx); err != nil && ctx.Err() == nil {
+		if _, err := k.sweep(ctx); err != nil && ctx.Err() == nil {
 			k.logger.Warn("cannot review the values; will try again", "error", err)
 		}
 		rest := min(restFactor*time.Since(began), k.EraseAfter/sweepsInWait)
@@ -48,8 +52,36 @@ func (k *Keeper) keepSweeping(ctx context.Context) {
 	}
 }
 
-// sweep looks for every value in the rows, and erases those that have been unnamed for long enough.
-func (k *Keeper) sweep(ctx context.Context) error {
+// SweepOnce begins the waits that are new, hears a peer's running time, and erases what is due. Later calls do nothing.
+// It is for the end of a sync, since a device that runs only for that long would never reach a sweep.
+func (k *Keeper) SweepOnce(ctx context.Context) {
+	if k.hasSweptOnce.Swap(true) {
+		return
+	}
+	isWaiting, err := k.sweep(ctx)
+	if isWaiting {
+		heard := k.timesHeard.Load()
+		k.remindPeers(true)
+		for asked := time.Now(); k.timesHeard.Load() == heard && time.Since(asked) < timePatience && sleep(ctx, leastRest); {
+		}
+		_, err = k.sweep(ctx)
+	}
+	if err != nil && ctx.Err() == nil {
+		k.logger.Warn("cannot review the values; will try again", "error", err)
+	}
+}
+
+// remindPeers has each session make its offers again, and may have it ask for its peer's running time.
+func (k *Keeper) remindPeers(asksTime bool) {
+	for _, s := range *k.sessions.Load() {
+		s.remind(asksTime)
+	}
+}
+
+// sweep looks for every value in the rows, and erases those that have been unnamed for long enough. It reports whether any value has a wait.
+func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
+	k.sweeping.Lock()
+	defer k.sweeping.Unlock()
 	// A group's standing is read before the census as well as after, so that it holds for the census.
 	held, standings := k.vault.Entries(), map[string]Standing{}
 	for _, e := range held {
@@ -58,20 +90,18 @@ func (k *Keeper) sweep(ctx context.Context) error {
 		}
 	}
 	if err := k.ReviewAll(ctx); err != nil {
-		return err
+		return false, err
 	}
 	for group, before := range standings {
 		standings[group] = min(before, k.host.Standing(group))
 	}
 	due, hasChanged, isWaiting := k.countDown(held, standings)
-	err := k.erase(ctx, due)
-	for _, s := range *k.sessions.Load() {
-		s.remind(isWaiting)
-	}
+	err = k.erase(ctx, due)
+	k.remindPeers(isWaiting)
 	if hasChanged || time.Since(k.savedAt) > min(saveGap, k.EraseAfter/sweepsInWait) {
 		err = errors.Join(err, k.saveCountdown())
 	}
-	return err
+	return isWaiting, err
 }
 
 // ReviewAll looks for every value in the rows, unless the rows are as at the last call.
@@ -100,6 +130,7 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 		case isNamed && e.Author == (op.Key{}) && e.IsWhole:
 			_ = k.vault.Relabel(h, k.labelOf(h, n)) // This mends a damaged label.
 		case isNamed:
+		case hasLostGroup(h, e): // It may be a last copy, in a group whose rows are not here.
 		case standings[e.Group] != Left:
 			unnamed[h] = standings[e.Group] >= Whole
 		case e.Author == k.self: // Only the device's own rows can condemn its own value, since a peer can lie.
@@ -118,6 +149,9 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 	})
 	return due, hasChanged, len(k.countdown.Cohorts) > 0
 }
+
+// hasLostGroup reports whether a whole value's label is damaged, so that its group is unknown.
+func hasLostGroup(h value.Handle, e vault.Entry) bool { return e.IsWhole && !h.IsOf(e.Group) }
 
 // erase deletes some values, unless a row has come to name them during the sweep. It then gives out the quotas afresh.
 func (k *Keeper) erase(ctx context.Context, due []value.Handle) error {
@@ -141,7 +175,7 @@ func (k *Keeper) erase(ctx context.Context, due []value.Handle) error {
 }
 
 func (k *Keeper) now() erasure.Moment {
-	return erasure.Moment{Running: k.ranBefore + time.Since(k.started), CalendarMs: time.Now().UnixMilli()}
+	return erasure.Moment{Running: k.ranBefore + time.Since(k.started), CalendarMs: time.Now().UnixMilli(), Uptime: k.uptime()}
 }
 
 // countdownFile has a SHA-256, and then the JSON of a savedCountdown.

@@ -1,10 +1,12 @@
 package watch
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -180,4 +182,59 @@ func (x *awarenessIndex) put(p oplog.Pos, author oplog.Author, seen awareness) {
 		x.forgotten = max(x.forgotten, slot.from(p-x.remembered).most)
 	}
 	*slot = seen.before(p)
+}
+
+// noteAwareness returns the awareness of the operation at p, which is the next.
+func (w *overwriteWatch) noteAwareness(p oplog.Pos, record *oplog.Skimmed, isOwn bool) awareness {
+	if isOwn {
+		w.awareness.addOwn(p, record.Author)
+		return awareness{p, p}
+	}
+	oldest := p
+	if len(w.queue) > 0 {
+		oldest = w.queue[0].stamp.Pos
+	}
+	return w.awareness.add(p, record, oldest, w.isOwn)
+}
+
+// hadSeen reports whether the past of the operation at p, which was taken last, holds this device's at own,
+// or a later one of this device's in the same partition.
+//
+// It searches depth first, and takes the oldest parent first. That is often the author's previous
+// operation, so a few steps cross millions of operations. One that lands too near own, and has
+// not seen it, has few ancestors left to search.
+func (w *overwriteWatch) hadSeen(p, own oplog.Pos) bool {
+	if own < w.unawareFrom || w.unaware == nil || len(w.unaware) > limit.WatchedPast {
+		w.unaware = map[oplog.Pos]bool{}
+	}
+	w.unawareFrom = own
+	depth, partition := w.log.Entry(own).Depth, w.partitionAt(own)
+	visited := map[oplog.Pos]bool{}
+	for stack := []oplog.Pos{p}; len(stack) > 0 && len(visited) < limit.WatchedPast; {
+		next := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		record, err := w.log.Read(next)
+		if err != nil {
+			return true // the reader keeps the error
+		}
+		for _, parent := range slices.Backward(record.Parents) {
+			if parent < own || visited[parent] || w.unaware[parent] {
+				continue
+			}
+			entry := w.log.Entry(parent)
+			if w.log.PartitionOf(entry.Author) != partition {
+				continue // It is in the root, whose operations descend from none in a group.
+			}
+			if w.log.KeyOf(entry.Author) == w.self {
+				w.awareness.learn(parent)
+				return true
+			}
+			visited[parent] = true
+			if entry.Depth > depth {
+				stack = append(stack, parent)
+			}
+		}
+	}
+	maps.Copy(w.unaware, visited)
+	return false
 }

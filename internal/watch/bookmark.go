@@ -75,8 +75,8 @@ func bookmarkAt(ctx context.Context, s Source, position int64) (Bookmark, error)
 	return bookmarkOf(p, latest.Log().Digest(p)), latest.Log().Err()
 }
 
-// addBookmarks gives each line of the batch the place from which to resume once it has been read. That is
-// its own position for the last line that has that position, and the one before for the others.
+// addBookmarks gives each line of the batch the place from which to resume after that line. The last line of a position resumes from
+// that position, and the other lines from the position before.
 func (c *Cursor) addBookmarks() error {
 	if len(c.batch) == 0 {
 		return nil

@@ -156,8 +156,8 @@ func (c *Cursor) ownTips() []replica.Pos {
 
 // noteRejudged makes the news of some operations, up to told, that have another status in the goal.
 //
-// It goes right after the first new operation that can have caused that, so that a reader
-// who resumes from before that one hears of it again.
+// The news goes right after the first new operation that can have caused the change, so that a reader who resumes from before that
+// operation hears the news again.
 func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
 	if len(rejudged) == 0 {
 		return nil

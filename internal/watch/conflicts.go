@@ -32,6 +32,7 @@ type conflictWatch struct {
 	// savers has those of the changes that saved a counter back, in the same order.
 	savers       map[watchedRow][]*watchedChange
 	disturbances tables.Disturbances // as of the last question
+	pasts        tables.KnownPasts   // from all the questions so far
 	// isUnexamined says that there has been no question yet, so any disturbance may concern a change that was recalled.
 	isUnexamined bool
 	// due has the lines that are found, and wait until the reader has been told of their position.
@@ -53,7 +54,7 @@ type watchedChange struct {
 }
 
 func newConflictWatch(s Source) *conflictWatch {
-	return &conflictWatch{source: s, concerns: map[string]int{}, savers: map[watchedRow][]*watchedChange{}}
+	return &conflictWatch{source: s, concerns: map[string]int{}, savers: map[watchedRow][]*watchedChange{}, pasts: tables.KnownPasts{}}
 }
 
 // recall takes in this device's latest operations up to the position at which a stream begins.
@@ -205,7 +206,7 @@ func (w *conflictWatch) examine(ctx context.Context) error {
 		return err
 	}
 	defer latest.Release()
-	findings, err := latest.Examine(ctx, ids)
+	findings, err := latest.Examine(ctx, ids, w.pasts)
 	if err != nil {
 		return err
 	}

@@ -2,14 +2,15 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it, what the fix cost, and who tried to break the fix.
 A review of b834b71 found 195. The others were found while those were being fixed, by the outside check, or by attacking the fixes, and some were caused by a fix.
-A † marks a fix that nobody but its author has tried to break yet.
+A † marks a fix that has had no independent check yet.
 
 ## Open
 
-The list of [known issues](../../docs/known-issues.md) says what each means for a user.
+The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
+- [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
@@ -786,6 +787,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
+- [namesake-lives-split](namesake-lives-split.md): two inserts whose lives have one name can split replicas †
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [planted-grant-lowers-renewal](planted-grant-lowers-renewal.md): a thief's lesser grant can lower a top-up or a replacement
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that

@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix tried the REAL -2^63, -0.0, NULL and the INTEGER next to the least, and forged rows with the
+**Attempts to break it.** An independent check tried the REAL -2^63, -0.0, NULL and the INTEGER next to the least, and forged rows with the
 least INTEGER under a `NOT NULL`. The column agreed with the query for the REALs, and never read NULL under the `NOT NULL`.

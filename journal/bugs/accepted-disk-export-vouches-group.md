@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, on real processes.
+**Found by.** An independent check of earlier fixes, on real processes.
 
 **How it showed.** A hub had only heard of the east, and ran with `--accept-old-disk` when it exported for the founder. The founder, who gave no such flag, took the east for empty, and a stricter policy cancelled its three settled rows with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. The flag still completes a download that was begun, and a dropped group once that is synced, so an export does not name those.
 
-**Attempts to break it.** A tester reran the first case, and the rows stayed. A download that the flag has completed is still exported as whole: [accepted-part-exported-as-whole](accepted-part-exported-as-whole.md).
+**Attempts to break it.** An independent check reran the first case, and the rows stayed. A download that the flag has completed is still exported as whole: [accepted-part-exported-as-whole](accepted-part-exported-as-whole.md).

@@ -15,4 +15,4 @@ acknowledged".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix revoked three writers who had 300 cancelled writes each, and withdrew the revocations 0, 200 and 400 ms apart, with a reader in their group that was linked or stopped. A later write was acknowledged each time.
+**Attempts to break it.** An independent check revoked three writers who had 300 cancelled writes each, and withdrew the revocations 0, 200 and 400 ms apart, with a reader in their group that was linked or stopped. A later write was acknowledged each time.

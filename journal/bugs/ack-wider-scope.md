@@ -13,4 +13,4 @@ about within 15s that every write is acknowledged".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix restarted a peer that had followed all with only the north, and then with only the south, with a write in each. The south's was not acknowledged until the peer followed it, and then it was. The north's stayed acknowledged. Nothing broke.
+**Attempts to break it.** An independent check restarted a peer that had followed all with only the north, and then with only the south, with a write in each. The south's was not acknowledged until the peer followed it, and then it was. The north's stayed acknowledged. Nothing broke.

@@ -16,6 +16,6 @@
 
 **Cost.** Protocol: one message. A drop may take a second longer, and fails if `peers.json` cannot be written.
 
-**Attempts to break it.** A reviewer who did not write the fix read the argument, and found no way round it: a writer that gets no message cannot learn of a drop. By reading, a writer is also never told if it has lost its grant in that group, or if the device has fetched the group again before they next link. In that last case the device normally has the write again.
+**Attempts to break it.** An independent check read the argument, and found no way round it: a writer that gets no message cannot learn of a drop. By reading, a writer is also never told if it has lost its grant in that group, or if the device has fetched the group again before they next link. In that last case the device normally has the write again.
 
 An independent check considered keeping, in `dropped.*.ops`, only the writes of direct peers that have not been told. In a group of up to 30 those are all its writes. Acknowledgements that lapse after a time would need a drop to wait as long. The argument stands.

@@ -14,7 +14,7 @@ now passes.
 
 **Cost.** Validity has changed: a definition that leaves one out is invalid, and one that repeats it is valid.
 
-**Attempts to break it.** A reviewer who did not write the fix found three more definitions that were saved and did nothing: one that adds `AUTOINCREMENT`, one
-that gives a constraint another name, and `REFERENCES` with a column that the parent lacks. That reviewer made them invalid, which nobody has attacked since,
+**Attempts to break it.** An independent check found three more definitions that were saved and did nothing: one that adds `AUTOINCREMENT`, one
+that gives a constraint another name, and `REFERENCES` with a column that the parent lacks. That check made them invalid, which nobody has attacked since,
 and added them to the test, which fails without that. Another action or collation was refused. By reading, a definition may still leave out a `REFERENCES` that
 is pending, which then stays.

@@ -14,5 +14,5 @@ and "an answer of 262144 bytes takes 896048". On a busy machine the benchmark ab
 
 **Cost.** A longer chain of large operations is fetched twice. The 50,000 ancestors of cancelled-hops take 26.8 s, as before.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 100,000 random additions, readings, removals and trims on the shelf, with more authors than
+**Attempts to break it.** An independent check ran 100,000 random additions, readings, removals and trims on the shelf, with more authors than
 it has origins. Every operation came back byte for byte, and the count of bytes stayed right. The benchmark was not run again.

@@ -12,5 +12,5 @@
 
 **Cost.** A few keys that fill that bound can make the row inherit, as in [many-keys-row-inherits](many-keys-row-inherits.md), if the honest write that removed it has an anchor too.
 
-**Attempts to break it.** A tester filled that bound with honest devices whose clocks were wrong: [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md).
+**Attempts to break it.** An independent check filled that bound with honest devices whose clocks were wrong: [wrong-clocks-make-row-inherit](wrong-clocks-make-row-inherit.md).
 Another forged 100 keys' anchored moves of 19 rows. The transaction that entered those again took 38 s on a loaded machine, and every other write waited for it: [anchored-rows-stall-replica](anchored-rows-stall-replica.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** "Revoke this phone" failed, and the grant stayed live, if the coordinator worked offline, had only the reserve of her allowance left, or could not renew the volunteer's role. `POST /v1/revocations` worked on the same phone.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The new phone must then be invited separately, and does not take over the old one's tasks. For a broken phone the app still shows the refusal, since that can wait.
 
-**Attempts to break it.** A tester revoked, offline, a phone that had a second role, and another that the founder had revoked since the preview. Both times the app revoked it, and said why there was no ticket.
+**Attempts to break it.** An independent check revoked, offline, a phone that had a second role, and another that the founder had revoked since the preview. Both times the app revoked it, and said why there was no ticket.

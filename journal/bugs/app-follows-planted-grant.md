@@ -12,4 +12,4 @@
 
 **Cost.** The choice is kept by the browser for one origin. Where the port changes at each start, as in the phone binding, a volunteer who has moved to another group chooses it again.
 
-**Attempts to break it.** A reviewer who did not write the fix had the thief's grant arrive before the volunteer's own. The app then works for the thief's group, which is [planted-grant-arrives-first](planted-grant-arrives-first.md), and open. By reading, thousands of planted grants delay the first choice of a group by one call each, and the owner can choose meanwhile.
+**Attempts to break it.** An independent check had the thief's grant arrive before the volunteer's own. The app then works for the thief's group, which is [planted-grant-arrives-first](planted-grant-arrives-first.md), and open. By reading, thousands of planted grants delay the first choice of a group by one call each, and the owner can choose meanwhile.

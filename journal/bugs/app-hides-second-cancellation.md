@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** A write was cancelled, and its notice dismissed. The revocation was withdrawn, and a second one cancelled the write again, with no notice.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. If the app is closed from before the revival until after the second cancellation, it tells of neither, and what it last said is true.
 
-**Attempts to break it.** A tester cancelled and revived one write three times, with reloads. Each cancellation was told, and stayed away once it was dismissed.
+**Attempts to break it.** An independent check cancelled and revived one write three times, with reloads. Each cancellation was told, and stayed away once it was dismissed.

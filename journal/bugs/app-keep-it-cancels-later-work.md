@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the second fixes to revocations, in a browser.
+**Found by.** An independent check that attacked the second fixes to revocations, in a browser.
 
 **How it showed.** A steward chose "They are leaving", and then "Keep it" for work that an earlier revocation had cancelled. The leaver's next write arrived and showed. The screen still said that nothing would be undone, and the revocation cancelled that write.
 
@@ -14,4 +14,4 @@
 
 **Cost.** There is a new field in the API and in the Go package.
 
-**Attempts to break it.** A tester ran the case again in a browser, and gave `keep_cancelled` to a revocation, a replacement and a proposal, as a founder and as a lead, after a kill, with groups and without. Each kept all the work, and a withdrawal brought back the cancelled part. It was refused beside any other cut.
+**Attempts to break it.** An independent check ran the case again in a browser, and gave `keep_cancelled` to a revocation, a replacement and a proposal, as a founder and as a lead, after a kill, with groups and without. Each kept all the work, and a withdrawal brought back the cancelled part. It was refused beside any other cut.

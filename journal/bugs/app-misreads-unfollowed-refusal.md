@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md), on real processes. That fix caused the false question. The old code cancelled the same work, with the same note.
+**Found by.** An independent check that attacked the fix of [keep-all-cancels-unfollowed-work](keep-all-cancels-unfollowed-work.md), on real processes. That fix caused the false question. The old code cancelled the same work, with the same note.
 
 **How it showed.** A lead's phone followed only the north, and Vera also worked in the south. After "They are leaving: Keep their work" the app said "An earlier revocation has undone some of their work", though there had been none. "Keep it" showed a note that the south's work would not be kept, and "Nothing here will be undone". Her write in the south was then cancelled everywhere. A withdrawal brings it back.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The refusal has another code. On such a phone the app can revoke only a stolen one.
 
-**Attempts to break it.** A tester chose both "They are leaving" and "It is broken" on such a phone, in a browser. Each showed the reason and offered nothing, and her work stayed.
+**Attempts to break it.** An independent check chose both "They are leaving" and "It is broken" on such a phone, in a browser. Each showed the reason and offered nothing, and her work stayed.

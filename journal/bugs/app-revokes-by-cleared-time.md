@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** A coordinator ticked the last honest change, entered a time, and cleared it. The form showed the tick, and the revocation went by the time and cancelled that change.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester ticked, entered a time, cleared it and ticked again, and also ticked over a time, in a browser. With neither the button was off, and the ticked change stayed live.
+**Attempts to break it.** An independent check ticked, entered a time, cleared it and ticked again, and also ticked over a time, in a browser. With neither the button was off, and the ticked change stayed live.

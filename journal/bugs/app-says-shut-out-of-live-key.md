@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** North's coordinator revoked the phone of a volunteer who also helps in the south. The app said "The old phone is shut out", and the thief went on reading and writing.
 
@@ -14,4 +14,4 @@
 
 **Cost.** With groups, a coordinator of one group always gets that reservation, since her phone cannot know of other groups' grants.
 
-**Attempts to break it.** A tester revoked phones that had top-ups, a role in another group or in `*`, or a role that was granted after the preview. The app named exactly the roles that stayed live.
+**Attempts to break it.** An independent check revoked phones that had top-ups, a role in another group or in `*`, or a role that was granted after the preview. The app named exactly the roles that stayed live.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read the fix. No key but one in the genesis is called a founder. One of several founders is called so even if it cannot write alone, and its writes are then refused. No new attack was run.
+**Attempts to break it.** An independent check read the fix. No key but one in the genesis is called a founder. One of several founders is called so even if it cannot write alone, and its writes are then refused. No new attack was run.

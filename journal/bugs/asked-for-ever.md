@@ -16,4 +16,4 @@ writes". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** Under such an attack, operations are fetched twice.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the attack with 3 and with 12 liars at once, and the victim had every write ten seconds after the last. The test fails with the hedge switched off.
+**Attempts to break it.** An independent check ran the attack with 3 and with 12 liars at once, and the victim had every write ten seconds after the last. The test fails with the hedge switched off.

@@ -12,4 +12,4 @@
 
 **Cost.** The format has changed: a naming sets one more column.
 
-**Attempts to break it.** A reviewer who did not write the fix had a thief write the name again without the mark, and the inviter then replace the device. That cleared all doubt, and is fixed as [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md).
+**Attempts to break it.** An independent check had a thief write the name again without the mark, and the inviter then replace the device. That cleared all doubt, and is fixed as [replacement-vouches-for-a-name](replacement-vouches-for-a-name.md).

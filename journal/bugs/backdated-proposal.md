@@ -12,4 +12,4 @@
 
 **Cost.** `/v1/proposals/submit` has `dry_run` and `force`, and a policy change needs `force` if forbidden writes have been made since it was drafted. A founder with no replica at hand needs `--force` for a schema change. See also [held-back-proposal](held-back-proposal.md).
 
-**Attempts to break it.** A reviewer who did not write the fix found that a founder with only a key still signed, after a warning, and that the Go package signed with no check at all. The thief then has no need of `submit`. Both now refuse, which the first test and proposals.txtar check; nobody else has attacked that refusal yet. The reviewer also ran a signed file that was held back and imported, which still cancels later writes, and is open as held-back-proposal.
+**Attempts to break it.** An independent check found that a founder with only a key still signed, after a warning, and that the Go package signed with no check at all. The thief then has no need of `submit`. Both now refuse, which the first test and proposals.txtar check; nobody else has attacked that refusal yet. The independent check also ran a signed file that was held back and imported, which still cancels later writes, and is open as held-back-proposal.

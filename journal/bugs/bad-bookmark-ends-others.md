@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** `db.fates("12")` ended with `bad_request` every live query and `fates` of the same request.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A raw client hears of a malformed `query` or `fates` on the stream, and no longer as a 400.
 
-**Attempts to break it.** A tester opened twelve odd subscriptions, each beside a good one. Those that the replica could read ended alone. Three that could not be sent ended both: [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md).
+**Attempts to break it.** An independent check opened twelve odd subscriptions, each beside a good one. Those that the replica could read ended alone. Three that could not be sent ended both: [unsendable-subscription-ends-others](unsendable-subscription-ends-others.md).

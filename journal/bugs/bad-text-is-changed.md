@@ -15,5 +15,5 @@ replaced anything. See internal/core/op/jsontext.go.
 
 **Cost.** Two more passes over each request's body.
 
-**Attempts to break it.** A reviewer who did not write the fix ran bytes that are not UTF-8 through the Go package, as an argument and in the SQL.
+**Attempts to break it.** An independent check ran bytes that are not UTF-8 through the Go package, as an argument and in the SQL.
 Both are refused. The two servers were only read.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, on real processes.
+**Found by.** An independent check of earlier fixes, on real processes.
 
 **How it showed.** A member dropped the south. A policy change that had not seen the south's last write barred it. The member followed the south again and had every live row, but the south stayed unsynced and `sync` failed. If the barred write was its own, it could not write there. Nothing is lost.
 

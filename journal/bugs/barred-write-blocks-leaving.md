@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
+**Found by.** An independent check that attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
 
 **How it showed.** A member of two scopes had one offline write barred. `revoke --keep-all` was refused, and spoke of an earlier revocation that did not exist.
 
@@ -15,4 +15,4 @@ That lost a write whose promotion was still on its way. So since [late-promotion
 
 **Cost.** None now.
 
-**Attempts to break it.** A tester reran the reproduction, and made default cuts for keys with several roles, scopes and barred writes in random stories on real processes. Each that was accepted did what its dry run had said.
+**Attempts to break it.** An independent check reran the reproduction, and made default cuts for keys with several roles, scopes and barred writes in random stories on real processes. Each that was accepted did what its dry run had said.

@@ -12,4 +12,4 @@
 
 **Cost.** A key that so many barriers concern may read further than its first revocation, which is part of [reads-to-later-revocation](reads-to-later-revocation.md). From the code, it may also stop short of the last of several liftings, and so not hear of that. Only a stolen key above it can bring either about.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the same attack with every revocation withdrawn, and with one withdrawn again and again. With 300 rounds the question allocated 3.8 MB, and with 1,200 it allocated 4.3 MB, and took 0.02 s and 0.04 s on a loaded machine. The answer was right both times. The fallbacks were only read: an answer that ran out of effort is not remembered, and lets nobody in.
+**Attempts to break it.** An independent check ran the same attack with every revocation withdrawn, and with one withdrawn again and again. With 300 rounds the question allocated 3.8 MB, and with 1,200 it allocated 4.3 MB, and took 0.02 s and 0.04 s on a loaded machine. The answer was right both times. The fallbacks were only read: an answer that ran out of effort is not remembered, and lets nobody in.

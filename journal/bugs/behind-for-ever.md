@@ -13,4 +13,4 @@ behind".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix revoked three writers who had 300 cancelled writes each, and withdrew the revocations 0, 200 and 400 ms apart, with a reader in their group that was linked. It was not behind for good, before or after. Nor was the phone in the random stories of [last-revocation-unheard](last-revocation-unheard.md).
+**Attempts to break it.** An independent check revoked three writers who had 300 cancelled writes each, and withdrew the revocations 0, 200 and 400 ms apart, with a reader in their group that was linked. It was not behind for good, before or after. Nor was the phone in the random stories of [last-revocation-unheard](last-revocation-unheard.md).

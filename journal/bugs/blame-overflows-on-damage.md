@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the 60 cases of [fold-panics-on-damage](fold-panics-on-damage.md). They pass, and with the fix undone one overflows the stack. But the test had ceased to fail without the fix, since typing in the row no longer reaches the overflow. It now also begins with `explain`, which does.
+**Attempts to break it.** An independent check ran the 60 cases of [fold-panics-on-damage](fold-panics-on-damage.md). They pass, and with the fix undone one overflows the stack. But the test had ceased to fail without the fix, since typing in the row no longer reaches the overflow. It now also begins with `explain`, which does.

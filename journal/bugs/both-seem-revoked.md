@@ -27,4 +27,4 @@ Nor may a device show a lifter just because it is concurrent with its peer's rev
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the attempt found, by reading, that it broke the promise, and undid it.
+**Attempts to break it.** An independent check found, by reading, that it broke the promise, and undid it.

@@ -14,6 +14,6 @@ founder's device refuses one that would need a bound. What remained was [merged-
 
 **Cost.** Validity has changed. A generated column that could take over 16 MiB for one row cannot be `NOT NULL` or in a `CHECK`.
 
-**Attempts to break it.** A reviewer who did not write the fix put eleven expressions, among them `instr`, the trims, `replace`, `abs` and `json_type`, behind a
+**Attempts to break it.** An independent check put eleven expressions, among them `instr`, the trims, `replace`, `abs` and `json_type`, behind a
 second generated column that is `NOT NULL`. Each was given nine forged rows, with blobs that are not UTF-8 or hold NULs, texts of 400 KB, and the least INTEGER.
 No row showed NULL. A `UNIQUE` on a generated trim is refused. The sharing of the budget was only read.

@@ -26,6 +26,6 @@ internal/node/flood_test.go are the first reproductions, and now pass. The first
 **Cost.** The quotas could refuse a valid operation, and have since been changed: see below.
 On eight replicas of a busy machine, `bench equivocate --colluders 2` was `ok` in all three styles: 25 branches were stored with `both`, and `nested` converged in 9 s.
 
-**Attempts to break it.** A reviewer who did not write the fix read the walk and the loans for a way to blame or refuse an honest link, and ran valid histories across one link. Two kinds never arrived, and are fixed:
+**Attempts to break it.** An independent check read the walk and the loans for a way to blame or refuse an honest link, and ran valid histories across one link. Two kinds never arrived, and are fixed:
 [exempt-loans-stall](exempt-loans-stall.md) and [one-branch-many-loans](one-branch-many-loans.md). A forged cut stored no more than the quota. With the quota switched off, `TestWalksThatAreAbandonedLeaveFewBranches` fails.
 Three more were found: [late-marks](late-marks.md), [restart-renews-loans](restart-renews-loans.md), and [grant-ladder](grant-ladder.md), which shows that the past of a valid loan has no bound once a key that can grant has been stolen.

@@ -19,5 +19,5 @@ saved. The first reproduction now passes.
 
 **Cost.** Independent statements that share a call with one that timed out or was refused as busy must be sent again.
 
-**Attempts to break it.** A reviewer who did not write the fix read every way in which a request can fail, and ran the one that was no setback. A
+**Attempts to break it.** An independent check read every way in which a request can fail, and ran the one that was no setback. A
 `store_sql` that found no room still let half of a transaction commit: see [reader-takes-writers-room](reader-takes-writers-room.md).

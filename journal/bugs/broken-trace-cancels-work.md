@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A reviewer of the fix of [keep-through-by-arrival](keep-through-by-arrival.md).
+**Found by.** An independent check of the fix of [keep-through-by-arrival](keep-through-by-arrival.md).
 
 **How it showed.** A steward wrote in the north, in the south, and in the root. A revoker that lacked the second write kept through the third, which cancelled the first, with only a warning. The same happened if the device had dropped the group of its last write, or had lost a write in a restore. If the lost write was in the root, there was not even a warning.
 
@@ -18,4 +18,4 @@ A trace for each partition in every operation would not have done instead. It wo
 
 **Cost.** A field in requests, and one in `peers.json`. Revoking a copied key, or a thief who breaks the trace, takes a second try with the flag. A cut that names nothing in the root now reads all of the key's operations. A write that the device has lost, and that has not reached the revoker either, is known to nobody who takes part, and is cancelled like any other branch that comes late.
 
-**Attempts to break it.** A tester used a copied key and a cancelled write in the trace, through the API, `replace` and the volunteers' app, and no earlier work was cancelled without the flag. But a cancelled write never arrives, so syncing does not end that refusal, and the app cannot send the flag, so it could no longer revoke at the last honest change.
+**Attempts to break it.** An independent check used a copied key and a cancelled write in the trace, through the API, `replace` and the volunteers' app, and no earlier work was cancelled without the flag. But a cancelled write never arrives, so syncing does not end that refusal, and the app cannot send the flag, so it could no longer revoke at the last honest change.

@@ -17,4 +17,4 @@ The second shape also rules out naming a key and an operation once for all the g
 
 **Cost.** Such a revoker needs `partial`. After that, a withdrawal can still let the key back in, until someone of higher rank acts. The volunteers' app shows the warning, but words its button for a phone that has left out groups.
 
-**Attempts to break it.** A tester had a lead make 8,192 grants in the root on real processes. The coordinator was refused, `partial` went through with the warning, and the founder's revocation outlasted the withdrawal of the thief's.
+**Attempts to break it.** An independent check had a lead make 8,192 grants in the root on real processes. The coordinator was refused, `partial` went through with the warning, and the founder's revocation outlasted the withdrawal of the thief's.

@@ -12,4 +12,4 @@
 
 **Cost.** Planning a revocation reads every cancelled operation that makes grants, while writes wait. A key with very many cancelled grants takes one revocation for each 4,096, or for each thousand operations that made them, and those operations become its parents.
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw both tests fail, the first as quoted. A thief's cancelled grants were then tried in three shapes, on a busy machine. The revocation took 1.3 s with 245,760 of them, 0.4 s with 10,000 on as many branches, and 1 s with one in each of 2,000 invented groups, and ended the key each time. It did bring all 10,000 cancelled makers back into the history, which is the cost above, and no longer has a bound. A device that is narrowed, and still holds such a group, is refused with a message that says what to do. A revoker with an allowance could be kept from revoking at all, which is mended as [buried-beyond-allowance](buried-beyond-allowance.md).
+**Attempts to break it.** An independent check took it out, and saw both tests fail, the first as quoted. A thief's cancelled grants were then tried in three shapes, on a busy machine. The revocation took 1.3 s with 245,760 of them, 0.4 s with 10,000 on as many branches, and 1 s with one in each of 2,000 invented groups, and ended the key each time. It did bring all 10,000 cancelled makers back into the history, which is the cost above, and no longer has a bound. A device that is narrowed, and still holds such a group, is refused with a message that says what to do. A revoker with an allowance could be kept from revoking at all, which is mended as [buried-beyond-allowance](buried-beyond-allowance.md).

@@ -12,4 +12,4 @@
 
 **Cost.** In a burst of over 32 calls, members' too, the later ones wait for one step. If that takes 10 seconds they must call again.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test again, and read how it meets the larger lobby and the challenge. A call that has had its turn keeps its place in the lobby until it is a link, so at most 32 calls and one lobby's worth come between two steps.
+**Attempts to break it.** An independent check ran its test again, and read how it meets the larger lobby and the challenge. A call that has had its turn keeps its place in the lobby until it is a link, so at most 32 calls and one lobby's worth come between two steps.

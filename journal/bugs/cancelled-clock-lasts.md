@@ -12,4 +12,4 @@
 
 **Cost.** Until there were anchors, a write that was revived beat those that were made while it was cancelled, if its time was later.
 
-**Attempts to break it.** A reviewer who did not write the fix undid it, and saw its test fail. Withdrawing the revocation after an honest write breaks another promise: [revived-write-beats-later](revived-write-beats-later.md).
+**Attempts to break it.** An independent check undid it, and saw its test fail. Withdrawing the revocation after an honest write breaks another promise: [revived-write-beats-later](revived-write-beats-later.md).

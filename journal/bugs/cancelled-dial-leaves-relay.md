@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test with the race detector, and read the change. A dial whose own deadline passes while it asks still closes the connection, as the entry says. Nothing else was found.
+**Attempts to break it.** An independent check ran its test with the race detector, and read the change. A dial whose own deadline passes while it asks still closes the connection, as the entry says. Nothing else was found.

@@ -13,4 +13,4 @@ groups [], and has the rows".
 
 **Cost.** A joining device whose grant comes after its group's history shows that group's rows in one go, when the grant has come.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the random stories of [last-revocation-unheard](last-revocation-unheard.md), and looked at every answer on the way. None had a row of a group that it did not cover. Those grants were revoked, and did not fall with their granter's.
+**Attempts to break it.** An independent check ran the random stories of [last-revocation-unheard](last-revocation-unheard.md), and looked at every answer on the way. None had a row of a group that it did not cover. Those grants were revoked, and did not fall with their granter's.

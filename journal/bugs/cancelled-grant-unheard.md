@@ -17,5 +17,5 @@ or the like. Both first reproductions now pass.
 
 **Cost.** A revoked key's puppet can read what the key itself can: up to the revocation.
 
-**Attempts to break it.** A reviewer who did not write the fix had a revoked coordinator sign a grant to a fresh key, and show that, after five histories of revocations. In four the puppet could read too far:
+**Attempts to break it.** An independent check had a revoked coordinator sign a grant to a fresh key, and show that, after five histories of revocations. In four the puppet could read too far:
 see [reads-past-standing-revocation](reads-past-standing-revocation.md). Credentials that claim another group were only read, and are refused.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A founder dropped the south, whose last write was a thief's. A hub revoked the thief and kept nothing. The founder followed the south again and synced, yet needed `partial` for every revocation, and could tighten no policy.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `dropped_heads` takes the place of `dropped_at` in `peers.json`. A head that a policy change has barred still needs `--accept-old-disk`, once. The first fix excused more, which was [stale-member-vouches-dropped-group](stale-member-vouches-dropped-group.md).
 
-**Attempts to break it.** A tester showed that the fix lets a member who is out of date vouch for a dropped group with no revocation and no change of schema, if the head's grant was made in the group and that member lacks it. A stricter policy then cancelled three settled rows, where the build before refused it. An unrelated `CREATE TABLE` after the drop let `revoke --keep-all` do the same.
+**Attempts to break it.** An independent check showed that the fix lets a member who is out of date vouch for a dropped group with no revocation and no change of schema, if the head's grant was made in the group and that member lacks it. A stricter policy then cancelled three settled rows, where the build before refused it. An unrelated `CREATE TABLE` after the drop let `revoke --keep-all` do the same.

@@ -14,4 +14,4 @@
 
 **Cost.** None known. The ledger still goes back from each cancelled head to its parents in that group, which may be old.
 
-**Attempts to break it.** A tester revoked a key that had written in 300 groups, in half of them among another's writes. That took 0.04 s, and the heads were those of a peer, and the same after a kill. A withdrawal brought every row back.
+**Attempts to break it.** An independent check revoked a key that had written in 300 groups, in half of them among another's writes. That took 0.04 s, and the heads were those of a peer, and the same after a kill. A withdrawal brought every row back.

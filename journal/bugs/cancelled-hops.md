@@ -16,4 +16,4 @@ after 1m". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** Two messages have new fields. Fetched ancestors may take 20 MiB in place of 8, also at a liar's word: see [ancestors-fill-memory](ancestors-fill-memory.md).
 
-**Attempts to break it.** A reviewer who did not write the fix ran it over five hops, which took 46 s: that is open, as [hops-add-up](hops-add-up.md). The larger cache broke the bound on memory, which is fixed: [ancestors-fill-memory](ancestors-fill-memory.md).
+**Attempts to break it.** An independent check ran it over five hops, which took 46 s: that is open, as [hops-add-up](hops-add-up.md). The larger cache broke the bound on memory, which is fixed: [ancestors-fill-memory](ancestors-fill-memory.md).

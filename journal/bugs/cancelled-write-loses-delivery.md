@@ -12,4 +12,4 @@
 
 **Cost.** See [stamps and theft](../stamps-and-theft.md#what-it-costs).
 
-**Attempts to break it.** A reviewer who did not write the fix had the thief write to the planted row 300 times, which lost the delivery again: [long-history-fakes-cause](long-history-fakes-cause.md), now fixed. A run at b834b71 showed that the fix also caused [reused-key-inherits-children](reused-key-inherits-children.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-review).
+**Attempts to break it.** An independent check had the thief write to the planted row 300 times, which lost the delivery again: [long-history-fakes-cause](long-history-fakes-cause.md), now fixed. A run at b834b71 showed that the fix also caused [reused-key-inherits-children](reused-key-inherits-children.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-searches).

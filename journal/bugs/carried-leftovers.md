@@ -12,4 +12,4 @@
 
 **Cost.** Every device stores 32 bytes for each such write. The founders sign one more proposal for each 16,384.
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw all three tests fail, the first as quoted. The rest was only read: that a later draft leaves out what an earlier list spares or raises, so that the proposals come to an end, that a list bars nothing, and that a signer is warned of listed operations which it lacks. Nothing was found.
+**Attempts to break it.** An independent check took it out, and saw all three tests fail, the first as quoted. The rest was only read: that a later draft leaves out what an earlier list spares or raises, so that the proposals come to an end, that a list bars nothing, and that a signer is warned of listed operations which it lacks. Nothing was found.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The engineer who fixed [later-delete-outlasts-thief](later-delete-outlasts-thief.md), with the tester's random search on real processes. The build before that fix has it too.
+**Found by.** The work on [later-delete-outlasts-thief](later-delete-outlasts-thief.md), with the independent check's random search on real processes. The build before that fix has it too.
 
 **How it showed.** A thief deletes a row with a count of 400. One transaction deletes that row's grandparent, and enters the row elsewhere with 5. After the revocation it has 405, where two transactions give 5.
 
@@ -15,4 +15,4 @@
 **Cost.** Such an insert reads up to 32 more ancestors. The row still inherits if the delete is further above it than that, if the transaction also moves or replaces
 an ancestor in between, or once deletes and such inserts have taken 16 turns in it. Nothing is lost in those cases.
 
-**Attempts to break it.** A tester ran 104 new random histories of a thief and two honest devices on real processes, and compared the rows after the revocation with SQLite's. None differed.
+**Attempts to break it.** An independent check ran 104 new random histories of a thief and two honest devices on real processes, and compared the rows after the revocation with SQLite's. None differed.

@@ -13,5 +13,5 @@ reproduction now passes.
 
 **Cost.** Such a schema is now invalid.
 
-**Attempts to break it.** A reviewer who did not write the fix tried the same rules with keys that are pending, and broke them:
+**Attempts to break it.** An independent check tried the same rules with keys that are pending, and broke them:
 [pending-key-splits](pending-key-splits.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md), which caused it, on real processes.
+**Found by.** An independent check that attacked the fix of [restored-inviter-reuses-ticket](restored-inviter-reuses-ticket.md), which caused it, on real processes.
 
 **How it showed.** An inviter with a ticket for 100 devices was stopped, and `chmod -R`, `chown -R` or `cp -al` was run on its folder. It then refused the ticket as void.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `origin-tickets`. Go: `Options.HasLatestTickets`. The false sign still voids the tickets off Linux, on a file system with no times of birth, and if they had changed in a run that was killed.
 
-**Attempts to break it.** A tester ran `chmod -R`, and restored backups by hard links, in place and by renaming. The ticket outlasted the first, and a use outlasted the others, unless a group had been dropped: [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md).
+**Attempts to break it.** An independent check ran `chmod -R`, and restored backups by hard links, in place and by renaming. The ticket outlasted the first, and a use outlasted the others, unless a group had been dropped: [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix moved the cleared space to 40 places across a sector, and each was reported as damage. In 40 more the bit was the only one set in its sector, which is what a torn write leaves, and none was called damage. Frames that span two parts of the log were only read. Nothing broke.
+**Attempts to break it.** An independent check moved the cleared space to 40 places across a sector, and each was reported as damage. In 40 more the bit was the only one set in its sector, which is what a torn write leaves, and none was called damage. Frames that span two parts of the log were only read. Nothing broke.

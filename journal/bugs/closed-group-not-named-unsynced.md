@@ -2,7 +2,7 @@
 
 **Status:** fixed. It is what remains of [vanished-group](vanished-group.md).
 
-**Found by.** A tester of the core, by reading and then on real processes.
+**Found by.** An independent check of the core, by reading and then on real processes.
 
 **How it showed.** While the founder was off, a lead opened a group, and another lead's volunteer wrote there. The first lead was revoked with `keep_none`. The founder returned, and met only a phone of another group. Its answers covered `*`, lacked the live row, and named no unsynced group, against P124. A revocation there would not ask for `partial` either.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None known. A `WITH` table that has a pragma's name and reads the app's tables is still refused, with the second message.
 
-**Attempts to break it.** A reviewer who did not write the fix used such a column in an insert, after a comma in `SET`, inside `IN (...)` and in an upsert after `FROM`, and exported its table. None was taken for a pragma. The refusal of a `WITH` table is an error, which docs/schema.md allows.
+**Attempts to break it.** An independent check used such a column in an insert, after a comma in `SET`, inside `IN (...)` and in an upsert after `FROM`, and exported its table. None was taken for a pragma. The refusal of a `WITH` table is an error, which docs/schema.md allows.

@@ -15,5 +15,5 @@ finds the name accepted, and the second fails with "the replica has stopped". Bo
 
 **Cost.** Validity and merging have changed for these names.
 
-**Attempts to break it.** A reviewer who did not write the fix read the reserved names, and ran 2,400 further seeds of the search of full contents, and 200 more
+**Attempts to break it.** An independent check read the reserved names, and ran 2,400 further seeds of the search of full contents, and 200 more
 with speculations and past views added, which all passed. It has such names.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. No fix caused it. It is a gap in that of [command-forks-half-filled-folder](command-forks-half-filled-folder.md).
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. No fix caused it. It is a gap in that of [command-forks-half-filled-folder](command-forks-half-filled-folder.md).
 
 **How it showed.** An empty folder was filled with `--follow south`. It then followed the north too, and that download was cut off. `serve` refused to answer, but `tidewatch sql` counted 244 rows of 601, with only the note on unsynced groups that it always gives. Without the narrowed run it refuses.
 
@@ -15,4 +15,4 @@ That the log holds something of the group would not do, since that may be the de
 
 **Cost.** Availability: until `sync` has run, such a folder gives only `stale` reads, unless `--follow` leaves that group out.
 
-**Attempts to break it.** A tester found that the refusal outlasts a good `sync --follow`, if the owner has settled for the other group. `sql` has no `--follow`, so only `drop` or the rest of the download ends it.
+**Attempts to break it.** An independent check found that the refusal outlasts a good `sync --follow`, if the owner has settled for the other group. `sql` has no `--follow`, so only `drop` or the rest of the download ends it.

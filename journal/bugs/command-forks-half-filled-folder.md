@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A restore from the key was stopped during its download. `tidewatch sql` counted 329 rows of 3,002, and an insert forked the key without a warning. So did `serve` answer, if it remembered no peer and was given none.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: such a folder gives only `stale` reads until `sync` has run, or it is started with `--accept-old-disk`. An import does not end that.
 
-**Attempts to break it.** A tester cut off the download of a group. `sql` refused, while `status`, `verify` and `export` still ran. But after a first run with `--follow` it answers: [command-answers-part-of-second-group](command-answers-part-of-second-group.md).
+**Attempts to break it.** An independent check cut off the download of a group. `sql` refused, while `status`, `verify` and `export` still ran. But after a first run with `--follow` it answers: [command-answers-part-of-second-group](command-answers-part-of-second-group.md).

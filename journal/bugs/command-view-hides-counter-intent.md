@@ -12,4 +12,4 @@
 
 **Cost.** Those statements are refused. A value that has been stored in another table is not followed, so a trigger that copies it to the counter recounts.
 
-**Attempts to break it.** A reviewer who did not write the fix passed a reading on through a view's `DELETE` trigger, an insert into a second view, a row value, `WITH` and `FROM`, an alias, and a column that is set twice. All seven were refused, and a plain recount was taken. A value that is stored in another table does not read the column, so docs/schema.md does call that a recount.
+**Attempts to break it.** An independent check passed a reading on through a view's `DELETE` trigger, an insert into a second view, a row value, `WITH` and `FROM`, an alias, and a column that is set twice. All seven were refused, and a plain recount was taken. A value that is stored in another table does not read the column, so docs/schema.md does call that a recount.

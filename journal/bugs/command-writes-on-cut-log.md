@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** After one bad bit, `sql` counted 2 rows of 20 without a word, and an insert forked the key.
 
@@ -10,8 +10,8 @@
 
 **Fix.** If it knows of a peer, it answers `catching_up` until it has caught up with one or an import has mended the log, as it does under `serve`.
 
-**Test.** `TestACutLogThatIsOpenedOfflineWaitsForItsPeer` in repair_test.go, which fails without the fix. The tester's script now shows refusals and no fork.
+**Test.** `TestACutLogThatIsOpenedOfflineWaitsForItsPeer` in repair_test.go, which fails without the fix. The independent check's script now shows refusals and no fork.
 
 **Cost.** Such a folder gives only `stale` reads until `sync` has run, or it is opened with `--accept-old-disk`.
 
-**Attempts to break it.** A tester tried ten commands on a founder's cut log, and reads on a member's, also after a kill, an import of too old a backup and a failed `sync`. All were refused until a whole backup was imported, and no key forked.
+**Attempts to break it.** An independent check tried ten commands on a founder's cut log, and reads on a member's, also after a kill, an import of too old a backup and a failed `sync`. All were refused until a whole backup was imported, and no key forked.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A second export began when the first was half done, and was interrupted. The first said that it had written 101 operations, and the import stopped at the 50th.
 
@@ -10,8 +10,8 @@
 
 **Fix.** Each command writes to a temporary file with a random name.
 
-**Test.** `TestTwoCommandsThatWriteOneFileDoNotMix` in internal/cli, which fails without the fix. The tester's script passed all five of its trials.
+**Test.** `TestTwoCommandsThatWriteOneFileDoNotMix` in internal/cli, which fails without the fix. The independent check's script passed all five of its trials.
 
 **Cost.** A command that is killed leaves a file `tidewatch-*.tmp`, which the next no longer reuses.
 
-**Attempts to break it.** A tester ran twelve rounds of four exports to one file under writes, and ended others with signals. The file could be imported each time; a killed export leaves its temporary file, which nothing removes.
+**Attempts to break it.** An independent check ran twelve rounds of four exports to one file under writes, and ended others with signals. The file could be imported each time; a killed export leaves its temporary file, which nothing removes.

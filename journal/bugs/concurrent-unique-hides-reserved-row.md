@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), on real processes. That fix left it, and did not cause it.
+**Found by.** An independent check that attacked the fix of [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), on real processes. That fix left it, and did not cause it.
 
 **How it showed.** One founder added a policy that keeps members from the keys `sys.*`, while another added a unique index on a column outside the key. Both took effect.
 A member then hid a founder's row under `sys.`, by giving a row of its own the same value. When the second founder had seen the policy first, the index was refused.

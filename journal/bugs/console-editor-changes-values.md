@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** An edit of a text in a column that is not `TEXT` removed its line breaks. `1e3` in a counter's field added 1.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester added 1e3, -1.5e2 and 2^53 + 1 in a browser, and each was exact; 1e30 was not saved. Line feeds were kept, but an edit turned a text's CRLF and CR line ends into line feeds.
+**Attempts to break it.** An independent check added 1e3, -1.5e2 and 2^53 + 1 in a browser, and each was exact; 1e30 was not saved. Line feeds were kept, but an edit turned a text's CRLF and CR line ends into line feeds.

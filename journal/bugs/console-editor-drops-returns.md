@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [console-editor-changes-values](console-editor-changes-values.md), on real processes. That fix missed this case.
+**Found by.** An independent check that attacked the fix of [console-editor-changes-values](console-editor-changes-values.md), on real processes. That fix missed this case.
 
 **How it showed.** One character was added, and every line end had changed.
 

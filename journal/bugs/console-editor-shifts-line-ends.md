@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [console-editor-drops-returns](console-editor-drops-returns.md), on real processes.
+**Found by.** An independent check that attacked the fix of [console-editor-drops-returns](console-editor-drops-returns.md), on real processes.
 
 **How it showed.** A line was typed at the start of a text with both CRLF and LF. A later line lost its CR.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A line that is deleted and then pasted back, or brought back by undo, counts as new.
 
-**Attempts to break it.** A tester made up to three random edits in each of 25 texts with CRLF and LF, and no untouched line's end changed. Deleting all that stands between a lone CR and an LF leaves both, which then read as one break. Undo and dragging were not tried.
+**Attempts to break it.** An independent check made up to three random edits in each of 25 texts with CRLF and LF, and no untouched line's end changed. Deleting all that stands between a lone CR and an LF leaves both, which then read as one break. Undo and dragging were not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** The dialog listed one step, a new index. A policy was added meanwhile, from a terminal. On confirmation the console also saved `DROP POLICY`, which cancelled a member's offline write for good.
 
@@ -14,4 +14,4 @@
 
 **Cost.** After any other schema change, however unrelated, the edit must be made again in a new dialog.
 
-**Attempts to break it.** A tester sent `based_on` to the API in a retry with one request id, after a restart, and from five callers at once, eight times. The retry got the first answer, and exactly one of each five was saved.
+**Attempts to break it.** An independent check sent `based_on` to the API in a retry with one request id, after a restart, and from five callers at once, eight times. The retry got the first answer, and exactly one of each five was saved.

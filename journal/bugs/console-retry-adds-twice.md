@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** `SET n = n + 5` was saved and its answer lost. A statement that wrote no row followed. The first was run again, the page said "Saved: 1 row", and n was 10.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A statement that lost its answer must be run twice more to be written anew, as the page says.
 
-**Attempts to break it.** A tester lost the answers of two statements, one of them twice, ran a query and failing statements, and left the SQL page and came back. Each was saved once.
+**Attempts to break it.** An independent check lost the answers of two statements, one of them twice, ran a query and failing statements, and left the SQL page and came back. Each was saved once.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and streams, on real processes.
+**Found by.** An independent check of the clients and streams, on real processes.
 
 **How it showed.** In the SQL box, `SET closed = 1` was saved and its answer lost. `SET closed = 0` followed. Any time later, `SET closed = 1` said "Saved: 1 row", and the value stayed 0.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The user must read that notice, and run the statement once more.
 
-**Attempts to break it.** A tester lost the answer to `SET n = n + 5`, ran a statement that wrote no row, and ran the first again: it said "Saved" and added 5 a second time, which the build before the fix did not. With a failing statement in between, it was saved once and said so.
+**Attempts to break it.** An independent check lost the answer to `SET n = n + 5`, ran a statement that wrote no row, and ran the first again: it said "Saved" and added 5 a second time, which the build before the fix did not. With a failing statement in between, it was saved once and said so.

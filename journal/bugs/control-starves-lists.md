@@ -15,4 +15,4 @@ honest peer 1 lacks the victim's write". It is the first reproduction, under a n
 
 **Cost.** A second large answer may wait for a round trip.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the attack with 4 and with 18 revoked keys at once, each breaking its link once, on a field line and on a phone's. Every honest peer had the write within 30 s.
+**Attempts to break it.** An independent check ran the attack with 4 and with 18 revoked keys at once, each breaking its link once, on a field line and on a phone's. Every honest peer had the write within 30 s.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** Another server on the host set the cookie of the chosen group to `elsewhere`. The app showed that text, and said "Shut out".
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a server can still choose among the groups for which the device has or had a grant. The header shows which is chosen.
 
-**Attempts to break it.** A tester forged an empty, a garbled and a `*` cookie, which were ignored. One that names a group whose grant has ended still makes the app say that the phone was revoked, until another group is chosen, as the cost above allows.
+**Attempts to break it.** An independent check forged an empty, a garbled and a `*` cookie, which were ignored. One that names a group whose grant has ended still makes the app say that the phone was revoked, until another group is chosen, as the cost above allows.

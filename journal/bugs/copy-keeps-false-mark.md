@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read it: an operation fits only one mark, so clearing the old position cannot take away another mark's. The ledger's random histories that use copies still agree with the model. No new search was written.
+**Attempts to break it.** An independent check read it: an operation fits only one mark, so clearing the old position cannot take away another mark's. The ledger's random histories that use copies still agree with the model. No new search was written.

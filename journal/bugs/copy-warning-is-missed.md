@@ -15,4 +15,4 @@ copy is marked only after something has been saved in it, or once it has caught 
 **Cost.** Two small writes for each command that opens the folder. Changing the owner or the mode of the folder's files makes it count as a copy. A snapshot of a whole
 file system is not noticed.
 
-**Attempts to break it.** A reviewer who did not write the fix restored with `tar`, and by copying only the files that differ, after short commands and after a `serve` that had stopped or been killed. The last gave no warning: [skipping-restore-unnoticed](skipping-restore-unnoticed.md).
+**Attempts to break it.** An independent check restored with `tar`, and by copying only the files that differ, after short commands and after a `serve` that had stopped or been killed. The last gave no warning: [skipping-restore-unnoticed](skipping-restore-unnoticed.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix added a stranger's signature after the founders', reviewed the file, submitted it twice and carried it to another replica, which accepted it. Strangers' signatures still count towards the limit of 16 in a file: after 15 of them a founder's was refused with a clear error, so an earlier copy of the file is needed.
+**Attempts to break it.** An independent check added a stranger's signature after the founders', reviewed the file, submitted it twice and carried it to another replica, which accepted it. Strangers' signatures still count towards the limit of 16 in a file: after 15 of them a founder's was refused with a clear error, so an earlier copy of the file is needed.

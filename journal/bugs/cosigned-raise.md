@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix tried seven other spellings of the statement, with comments, lower case and other forms of the number. A key alone signs them by force, but none compiles, so none raises the rules.
+**Attempts to break it.** An independent check tried seven other spellings of the statement, with comments, lower case and other forms of the number. A key alone signs them by force, but none compiles, so none raises the rules.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and ran its test twice. Nothing was found.
+**Attempts to break it.** An independent check only read it, and ran its test twice. Nothing was found.

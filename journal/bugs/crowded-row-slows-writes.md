@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**Found by.** A tester with crafted operations, on real processes.
+**Found by.** An independent check with crafted operations, on real processes.
 
 **How it showed.** A member with an allowance of 4 MB inserts one row of 8 counters 40,000 times, each with another source, and then 20 more times a second. Honest writes to another row take half a second, on a busy machine.
 With 400,000 inserts they took 6 s. Inserts with ends do nearly as well, and did before there were sources. It ends with the revocation.
@@ -24,7 +24,7 @@ The last has no source and no ends, so taking sources out again would not cure t
 Anchors reorder that tree whenever a verdict changes, and ends cut it by author. That was not built.
 
 The share is now charged, which covers every way in. The fold samples the writes that it weighs again, and the sponsor of the change pays a row for every 32 of those that are its own.
-It pays nothing for others' writes, or a thief could crowd a row and use up the share of whoever wrote to it next. The tester's script gave these times for honest writes, once each on a busy machine:
+It pays nothing for others' writes, or a thief could crowd a row and use up the share of whoever wrote to it next. The independent check's script gave these times for honest writes, once each on a busy machine:
 
 | the liar's row | median before | median after | worst before | worst after |
 | --- | --- | --- | --- | --- |
@@ -35,12 +35,18 @@ It pays nothing for others' writes, or a thief could crowd a row and use up the 
 So the liar can no longer slow every write. The bug stays open because each insert that is let in still makes the writes behind it wait, and a row that another sponsor has crowded is read free of charge.
 A speculation would not hide that wait, since the row is read again when the operation gets its true position.
 
-[Lives](../lives.md) take away sources and ends under rules 2, and do not cure this. Each insert begins a life, so one more among 40,000 that are present takes 141 to 212 ms, where a plain insert took 0.07 ms and one with ends up to 414 ms.
-A back-dated recount among 40,000 additions takes 6 ms under either rules. Both are charged. A profile of the insert has no peak: counting the lives is 42% of it, totalling the counter 24%, and the rest is spread.
-The two crowds that honest devices make were cured: a key that is used again and again, and a reused row that is replaced again and again. Each went from over 40 ms to 0.08 ms.
-A shortcut for the newest insert was designed and left out, for the reason that the index was: the liar would back-date. `BenchmarkCrowdedRow` in internal/store/tables has all these.
+[Lives](../lives.md) take away sources and ends under rules 2, and do not cure this. Each insert begins a life, and a census of 40,000 present lives takes 110 to 210 ms.
+A further insert [needs no census](../crowds-of-lives.md) while all the row's lives show. These changes still take one, once in each step, and are charged:
 
-**It also delays catching up.** Each liar of the outside check's eclipse inserts one row again and again. With three replicas on one core, the victim misses the 30 s under rules 2, and takes 6 to 8 s under rules 1. [The journal](../checking-from-outside.md#two-full-runs) has the runs.
+- an insert, if some present life is hidden, or an orphan or a deleted life's update bears on a value;
+- a back-dated delete, or a back-dated insert in a table with constrained cells;
+- an update of a constrained cell, of a deleted life, or with an anchor;
+- a change to a parent or to a `UNIQUE` value that the row rests on.
+
+Most of those are cheap under rules 1, where an insert with ends takes up to 414 ms. A back-dated recount among 40,000 additions takes 4 to 6 ms under either rules. See `BenchmarkCrowdedRow` in internal/store/tables.
+
+**It also delays catching up,** since no share is enforced once the others have stopped writing. Each liar of the outside check's eclipse inserts one row again and again, and the victim catches up within 30 s.
+When those inserts were given ends, 4376b9f1 missed the 30 s in two runs of two, with three replicas on one core. The changes above should do the same under rules 2, and were not run.
 
 **Test.** `TestBugOneInsertReadsAllOfACrowdedRow` in internal/core/merge, which is expected to fail.
 `TestAChangeThatRereadsACrowdedRowIsReported` in internal/store/tables and `TestASponsorPaysForRereadingOnlyItsOwnWrites` in internal/history hold the charge.

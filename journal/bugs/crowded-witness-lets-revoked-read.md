@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester with crafted operations, on real processes.
+**Found by.** An independent check with crafted operations, on real processes.
 
 **How it showed.** A stolen coordinator made four revocations with made-up lists, and the founder repeated each in a notice of 64 KB. The thief was revoked. A volunteer who was revoked later could still read the root from another group's device, against P130.
 So it was after 520 ordinary revocations. And a stolen lead who turned verdicts back and forth had the founder correct itself until it had no room even for its own revocations.
@@ -27,4 +27,4 @@ To win the room back from a thief seems to need a list that its issuer signs afr
 
 **Cost.** A thief can have every device keep 32 MiB of notices, where it was 8, and can make the list in its own revocation four times as long. No format has changed.
 
-**Attempts to break it.** A tester's 1,400 revocations by one coordinator were all passed on, across kills of the witness and of the reader. But a notice that takes another back is charged although it was paid for. So 700 are too many if their author is revoked with no work kept and then reinstated, and 400 if that happens twice, which the build before the shares withstood. That is [fixed](undone-retirement-spends-notices.md).
+**Attempts to break it.** An independent check's 1,400 revocations by one coordinator were all passed on, across kills of the witness and of the reader. But a notice that takes another back is charged although it was paid for. So 700 are too many if their author is revoked with no work kept and then reinstated, and 400 if that happens twice, which the build before the shares withstood. That is [fixed](undone-retirement-spends-notices.md).

@@ -14,5 +14,5 @@ reproduction now passes.
 
 **Cost.** A stray empty line at the end of a one-column file is now a row, as it is for `sqlite3`.
 
-**Attempts to break it.** A reviewer who did not write the fix ran CR LF inside and outside quotes, a stray CR, an empty quoted field, line ends of CR
+**Attempts to break it.** An independent check ran CR LF inside and outside quotes, a stray CR, an empty quoted field, line ends of CR
 alone, and broken quotes. Each is kept as written, or refused.

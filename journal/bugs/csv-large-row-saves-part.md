@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix imported rows just under and just over an operation's size, several large rows in one file, a key
+**Attempts to break it.** An independent check imported rows just under and just over an operation's size, several large rows in one file, a key
 of 2,000 bytes and an indexed value of as many. The dry run and the import agreed each time, and each file was saved whole or not at all.

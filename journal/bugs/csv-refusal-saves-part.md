@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A CSV file of two groups got 403 `allowance_spent`, with its first row saved. That status promises that nothing was.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester reran the case, and imported five faulty CSV files and four damaged exports on real processes. No 4xx had saved anything, and each report said what was saved.
+**Attempts to break it.** An independent check reran the case, and imported five faulty CSV files and four damaged exports on real processes. No 4xx had saved anything, and each report said what was saved.

@@ -14,6 +14,6 @@ now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran rows of growing size. One that no operation can hold still passed the dry run: see
+**Attempts to break it.** An independent check ran rows of growing size. One that no operation can hold still passed the dry run: see
 [csv-large-row-saves-part](csv-large-row-saves-part.md). An allowance that runs out also stops an import part of the way, as docs/api.md has always
 said.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A device's key was put in an empty folder, whose download was cut off. An export from before its last write was then imported. It answered without that write, and its next one forked its key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: a field in `catching-up.json`. Availability: such a device waits for a peer or `--accept-old-disk`, as it does after the same file in an empty folder.
 
-**Attempts to break it.** A tester finished a used key's cut download with a whole export and with a file for its holdings, under `serve` and without, and after a kill. Each waited or warned, and had its own write once it met a peer. A new key still answered at once, also after a restart.
+**Attempts to break it.** An independent check finished a used key's cut download with a whole export and with a file for its holdings, under `serve` and without, and after a kill. Each waited or warned, and had its own write once it met a peer. A new key still answered at once, also after a restart.

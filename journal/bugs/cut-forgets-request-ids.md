@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix retried a write after one cut and after a second. It never wrote again, but [lacked its results](repaired-retry-lacks-results.md), which is fixed.
+**Attempts to break it.** An independent check retried a write after one cut and after a second. It never wrote again, but [lacked its results](repaired-retry-lacks-results.md), which is fixed.

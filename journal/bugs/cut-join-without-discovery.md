@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test and first reproduction again, and read the cases of a cut after the genesis, an address that is also given, and a revoked joiner. Nothing was found.
+**Attempts to break it.** An independent check ran its test and first reproduction again, and read the cases of a cut after the genesis, an address that is also given, and a revoked joiner. Nothing was found.

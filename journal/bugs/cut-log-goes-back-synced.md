@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** One bit decayed in a phone's log, and the only peer that had the last two writes was paused. Another peer had given up on that one. After 16 s the phone answered without those writes, as `synced`, and its next write forked its key.
 
@@ -15,4 +15,4 @@ A replica that has got everything back from its salvage file and its peers stops
 
 **Cost.** Availability: while something is still missing, the replica waits for an absent peer for ten seconds or, with fewer than two other members, until its owner gives `--accept-old-disk`.
 
-**Attempts to break it.** A tester killed the replica while it waited, and started it with fewer peers, and it went on waiting. But if a lost write is with no peer, the fix makes it wait without end when its only peer has restarted and misses a peer of its own (restored-key-waits-for-ever), and a narrowed `sync` still ends its wait (narrowed-run-ends-other-waits).
+**Attempts to break it.** An independent check killed the replica while it waited, and started it with fewer peers, and it went on waiting. But if a lost write is with no peer, the fix makes it wait without end when its only peer has restarted and misses a peer of its own (restored-key-waits-for-ever), and a narrowed `sync` still ends its wait (narrowed-run-ends-other-waits).

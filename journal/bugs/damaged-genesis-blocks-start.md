@@ -12,4 +12,4 @@
 
 **Cost.** One more file.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the flips of [repair-by-import-never-ends](repair-by-import-never-ends.md), and made the first sector of a large log, and the only one of a small log, unreadable. The replica started each time without `--db`.
+**Attempts to break it.** An independent check ran the flips of [repair-by-import-never-ends](repair-by-import-never-ends.md), and made the first sector of a large log, and the only one of a small log, unreadable. The replica started each time without `--db`.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester made 1,077 starts after scrambling, zeroing, cutting or removing files of a small folder with groups. None panicked, and each was repaired.
+**Attempts to break it.** An independent check made 1,077 starts after scrambling, zeroing, cutting or removing files of a small folder with groups. None panicked, and each was repaired.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix flipped a bit in each sector of `tables.db` but the first, made it unreadable, or cut the file there, on a device that follows one group. All 675 starts worked.
+**Attempts to break it.** An independent check flipped a bit in each sector of `tables.db` but the first, made it unreadable, or cut the file there, on a device that follows one group. All 675 starts worked.

@@ -12,4 +12,4 @@
 
 **Cost.** That start may read the log's whole index. An answer that has no note in the log is still lost with its slot: that of a grant or another action, of a write that changed nothing, or of one that came back through a repair.
 
-**Attempts to break it.** A reviewer who did not write the fix damaged the latest slots of a ring that had gone round, and found [refilled-answers-leave-first](refilled-answers-leave-first.md). The limit above breaks a promise, and is now [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md).
+**Attempts to break it.** An independent check damaged the latest slots of a ring that had gone round, and found [refilled-answers-leave-first](refilled-answers-leave-first.md). The limit above breaks a promise, and is now [damaged-slot-forgets-answer](damaged-slot-forgets-answer.md).

@@ -12,4 +12,4 @@
 
 **Cost.** One more fsync for each save that has a request id, and twice the space. An answer with no note in the log is still lost if its slot is damaged in both files between two starts.
 
-**Attempts to break it.** A tester damaged, cut or removed either copy in 40 random runs, with kills, drops and damage to the log, and no retry acted again. One did when `requests` had lost a write in a ring that had gone round, since its older sound slot is preferred to the copy's.
+**Attempts to break it.** An independent check damaged, cut or removed either copy in 40 random runs, with kills, drops and damage to the log, and no retry acted again. One did when `requests` had lost a write in a ring that had gone round, since its older sound slot is preferred to the copy's.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix flipped a bit in each sector of `tables.db` but the first, made it unreadable, or cut the file there, on a device that follows one group. A write, a new index, `verify`, an export and a sum then each worked or began a repair, in all 675 cases. The damage came before the start.
+**Attempts to break it.** An independent check flipped a bit in each sector of `tables.db` but the first, made it unreadable, or cut the file there, on a device that follows one group. A write, a new index, `verify`, an export and a sum then each worked or began a repair, in all 675 cases. The damage came before the start.

@@ -13,5 +13,5 @@ replica and at every start.
 
 **Cost.** As there. A `CHECK` that calls a date function on a blob may judge it otherwise than before.
 
-**Attempts to break it.** A reviewer who did not write the fix read package total, and ran 2,400 further seeds of the search of full contents, and 200 more with
-speculations and past views added, which all passed. No date was tried by hand.
+**Attempts to break it.** An independent check read package total, and ran 2,400 further seeds of the search of full contents, and 200 more with
+speculations and past views added, which all passed. No chosen date was tried.

@@ -12,6 +12,6 @@
 
 **Cost.** Damage that leaves a sector of zeros, or a length beyond the file's end, still cannot be told from a torn write. That would take a second fsync for every write.
 
-**Attempts to break it.** A reviewer who did not write the fix wrote five bad bytes at six places in such a Sync. It was dropped in silence, and its bytes were deleted. Now a frame is torn only if its end, or one of its sectors, is as the file was before: zeros, or the earlier receipt. Anything else is damage. The device's own sound operations in a Sync that does look torn go to `salvage.torn.*`. The tests are in internal/store/oplog/torn_test.go. A file system that shows stale blocks after a crash now causes a repair. [One case was left](zeroed-last-save-taken-for-torn.md), and has been fixed since.
+**Attempts to break it.** An independent check wrote five bad bytes at six places in such a Sync. It was dropped in silence, and its bytes were deleted. Now a frame is torn only if its end, or one of its sectors, is as the file was before: zeros, or the earlier receipt. Anything else is damage. The device's own sound operations in a Sync that does look torn go to `salvage.torn.*`. The tests are in internal/store/oplog/torn_test.go. A file system that shows stale blocks after a crash now causes a repair. [One case was left](zeroed-last-save-taken-for-torn.md), and has been fixed since.
 
-A second reviewer found that the test for one bad bit [took two kinds of torn write for damage](torn-write-taken-for-bad-bit.md). With that fixed, none of 31,536 random power cuts during a Sync was taken for damage. Those Syncs began at some 500 places in a sector, in plain and preallocated logs and in logs of several parts.
+A second independent check found that the test for one bad bit [took two kinds of torn write for damage](torn-write-taken-for-bad-bit.md). With that fixed, none of 31,536 random power cuts during a Sync was taken for damage. Those Syncs began at some 500 places in a sector, in plain and preallocated logs and in logs of several parts.

@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a struct, a `uint64` beyond 63 bits, an empty `sql.NullString` and NaN. The first
+**Attempts to break it.** An independent check ran a struct, a `uint64` beyond 63 bits, an empty `sql.NullString` and NaN. The first
 two are refused. The others are NULL, as in SQLite.

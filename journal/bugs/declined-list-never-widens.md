@@ -15,4 +15,4 @@ follows the east".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the random stories of [last-revocation-unheard](last-revocation-unheard.md). In one, a declined list led to [old-loss-hides-revocation](old-loss-hides-revocation.md).
+**Attempts to break it.** An independent check ran the random stories of [last-revocation-unheard](last-revocation-unheard.md). In one, a declined list led to [old-loss-hides-revocation](old-loss-hides-revocation.md).

@@ -12,4 +12,4 @@
 
 **Cost.** [deep-tree-row-inherits](deep-tree-row-inherits.md), which lost nothing, and has since been fixed by removing the bound.
 
-**Attempts to break it.** A tester had thieves remove chains of 900 to 20,010 rows, entered rows again at three depths, killed the replica and revoked them. Every count came back.
+**Attempts to break it.** An independent check had thieves remove chains of 900 to 20,010 rows, entered rows again at three depths, killed the replica and revoked them. Every count came back.

@@ -16,5 +16,5 @@ fails as SQLite runs out of stack.
 
 **Cost.** Validity has changed: deeper expressions are refused.
 
-**Attempts to break it.** A reviewer who did not write the fix looked for other recursion in SQLite. Patterns with 4,000 wildcards held. A JSON path did not:
+**Attempts to break it.** An independent check looked for other recursion in SQLite. Patterns with 4,000 wildcards held. A JSON path did not:
 [deep-json-path-crashes](deep-json-path-crashes.md).

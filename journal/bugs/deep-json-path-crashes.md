@@ -13,6 +13,6 @@ panic with "index out of range".
 
 **Cost.** Validity has changed.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 999 steps as quoted names, without the `$`, counted from the end, joined with `||`, and in
+**Attempts to break it.** An independent check tried 999 steps as quoted names, without the `$`, counted from the end, joined with `||`, and in
 `json_type`, `json_array_length` and `json_extract`. All were refused. Ten paths of 64 steps in a chain folded rows that are nested 1,000 deep, also on a new
 replica and after a restart. A query with the long path fails as too large, and the replica goes on. The test fails with the limit raised.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A lead revoked a thief, unaware of 50 writes that only the founder held. The founder revoked it again with the default cut. A bystander came to store all 50, with no warning, which P118 rules out.
 
@@ -14,4 +14,4 @@
 
 **Cost.** There is a new field and flag, and a default cut can be refused. `since`, `keep_none` and `keep_live` never are. A revoker who chooses to keep cancelled work, by `since` or `keep_through`, still has every replica store it, as before both fixes.
 
-**Attempts to break it.** A tester tried each way on, with and without groups, after a kill, and by the command and a proposal, and each kept what it says. But the app's "Keep it" cancelled an honest write that came between that choice and the confirmation, and, as before the fix, revoking a member on whom a thief had planted a grant carried the thief's cancelled work to a bystander.
+**Attempts to break it.** An independent check tried each way on, with and without groups, after a kill, and by the command and a proposal, and each kept what it says. But the app's "Keep it" cancelled an honest write that came between that choice and the confirmation, and, as before the fix, revoking a member on whom a thief had planted a grant carried the thief's cancelled work to a bystander.

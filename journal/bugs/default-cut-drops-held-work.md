@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core promises, on real processes.
+**Found by.** An independent check of the core promises, on real processes.
 
 **How it showed.** A lead who had not seen a volunteer's three writes revoked it. The founder, who held them, revoked it anew with the default cut, and withdrew the lead's revocation. The writes did not come back, and neither the dry run nor a warning had said so.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A cut can keep only what it names, so such a revocation descends from or marks cancelled work, and every replica then stores that: at most four branches in each partition. To repeat a thief's revocation without that, repeat its cut too. A proposal with such a cut can be reviewed and submitted only where those operations are held.
 
-**Attempts to break it.** A tester revoked a key a second time with the default cut, with groups and without, and a follower that got the revocation without the marked leftover kept the right rows and went on writing. But a bystander came to store all 50 of a thief's cancelled writes, with no warning, which it did not before the fix and which P118 rules out.
+**Attempts to break it.** An independent check revoked a key a second time with the default cut, with groups and without, and a follower that got the revocation without the marked leftover kept the right rows and went on writing. But a bystander came to store all 50 of a thief's cancelled writes, with no warning, which it did not before the fix and which P118 rules out.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fix of [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md), which caused it, on real processes.
+**Found by.** An independent check of the fix of [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md), which caused it, on real processes.
 
 **How it showed.** Under a deferred key, a transaction loads cards and deletes those whose board does not exist. If anything arrives meanwhile, `COMMIT` fails with "database is locked".
 
@@ -14,4 +14,4 @@
 
 **Cost.** None is known.
 
-**Attempts to break it.** A tester ran 717 random open transactions with savepoints and dangling references, while a cascade or an unrelated write arrived. None was refused after an unrelated write, and each that committed left its rows as it had seen them.
+**Attempts to break it.** An independent check ran 717 random open transactions with savepoints and dangling references, while a cascade or an unrelated write arrived. None was refused after an unrelated write, and each that committed left its rows as it had seen them.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** After one request had run a `REPLACE` under that pragma, a later one with the same text and no pragma was saved, though a child had `ON DELETE RESTRICT`. No row was left broken.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester turned the pragma on and off inside a transaction, under savepoints and around a trigger's `REPLACE`. Each statement did what it does in SQLite.
+**Attempts to break it.** An independent check turned the pragma on and off inside a transaction, under savepoints and around a trigger's `REPLACE`. Each statement did what it does in SQLite.

@@ -13,4 +13,4 @@ The fix of [root-delete-names-cancelled](root-delete-names-cancelled.md) has sin
 
 **Cost.** Every follower of the root then stores those cancelled operations, as every device would in a database without groups. Before, only that group's followers did.
 
-**Attempts to break it.** A reviewer who did not write the fix undid it, and saw its test fail. The parent that it adds breaks another promise: [root-delete-names-cancelled](root-delete-names-cancelled.md).
+**Attempts to break it.** An independent check undid it, and saw its test fail. The parent that it adds breaks another promise: [root-delete-names-cancelled](root-delete-names-cancelled.md).

@@ -12,4 +12,4 @@
 
 **Cost.** The folder is listed for each request to enrol.
 
-**Attempts to break it.** A reviewer who did not write the fix issued a new ticket between the deletion and the join, and renamed the file in place of deleting it. The old tickets were refused. Deleting the file also forgets which names were asked for: see [asked-name-forgotten](asked-name-forgotten.md).
+**Attempts to break it.** An independent check issued a new ticket between the deletion and the join, and renamed the file in place of deleting it. The old tickets were refused. Deleting the file also forgets which names were asked for: see [asked-name-forgotten](asked-name-forgotten.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Availability: while a group has no voucher, a copy waits for such a member to come back, as it does for a peer of an earlier run. `--accept-old-disk` ends that.
 
-**Attempts to break it.** A reviewer who did not write the fix tried the gate alone, and not whole replicas. The copy went on waiting for 3,000 s while a new stranger came each second, and also when it followed only some groups. **Two cases remain,** in which it answers after 5 s though the departed member had proved that it holds a write of this device: when another member has vouched for every group, and when that member's last word was a refusal. A write could then fork the key. The fix made neither case, and they are open as [proved-write-forgotten](proved-write-forgotten.md).
+**Attempts to break it.** An independent check tried the gate alone, and not whole replicas. The copy went on waiting for 3,000 s while a new stranger came each second, and also when it followed only some groups. **Two cases remain,** in which it answers after 5 s though the departed member had proved that it holds a write of this device: when another member has vouched for every group, and when that member's last word was a refusal. A write could then fork the key. The fix made neither case, and they are open as [proved-write-forgotten](proved-write-forgotten.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** After damage to the log and a repair, one retry got its operation and its count of rows, and not its results.
 
@@ -16,4 +16,4 @@ A retry searches them if it finds no other copy.
 **Cost.** One more fsync, beside four, in a save that has a write with a request id; the time was not measured. The results of up to three times 65,536 requests are stored twice, with 60 bytes more each.
 A retry that has no note in the log reads those files through, and a step waits meanwhile.
 
-**Attempts to break it.** A tester destroyed seven records at a time, with kills during the repairs, results of 40 KB and a second lap of the ring, and every retry that was remembered had its results. With or without this fix, damage that is older than the ring made it forget thousands of its oldest request ids, whose retries wrote again.
+**Attempts to break it.** An independent check destroyed seven records at a time, with kills during the repairs, results of 40 KB and a second lap of the ring, and every retry that was remembered had its results. With or without this fix, damage that is older than the ring made it forget thousands of its oldest request ids, whose retries wrote again.

@@ -12,4 +12,4 @@
 
 **Cost.** 24 bytes an operation, and one write for each save, which is not fsynced. If both copies of a time are lost, as when a power cut takes one and damage the other before the next start, nothing has that time. The revocation then warns, as before.
 
-**Attempts to break it.** A tester damaged the log, its indexes and `first-received` in 40 random runs, and the times outlasted the repairs. An earlier write was still cancelled without a warning after its group was dropped and followed again, and when the log's end was zeroed and `ops.latest` was lost too.
+**Attempts to break it.** An independent check damaged the log, its indexes and `first-received` in 40 random runs, and the times outlasted the repairs. An earlier write was still cancelled without a warning after its group was dropped and followed again, and when the log's end was zeroed and `ops.latest` was lost too.

@@ -12,4 +12,4 @@
 
 **Cost.** One more fsync for each save that has a write with a request id, which makes three.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a save of two writes that fails, with a retry of one and a restart. The fix had made that retry write twice: [failed-answer-hides-retry](failed-answer-hides-retry.md). A crash between the two fsyncs was only read, and leaves an answer that does not count.
+**Attempts to break it.** An independent check ran a save of two writes that fails, with a retry of one and a restart. The fix had made that retry write twice: [failed-answer-hides-retry](failed-answer-hides-retry.md). A crash between the two fsyncs was only read, and leaves an answer that does not count.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A folder was restored from an export, and opened by the driver with no peer in reach. Every call blocked, or failed with only "context deadline exceeded".
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester reran the first case as a separate program. It answered with `accept_old_disk=on`, and in later runs without it.
+**Attempts to break it.** An independent check reran the first case as a separate program. It answered with `accept_old_disk=on`, and in later runs without it.

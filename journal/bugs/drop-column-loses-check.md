@@ -14,5 +14,5 @@ vouch for the JSON in older rows.
 
 **Cost.** Validity has changed for such a schema.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and found nothing. A neighbouring case broke:
+**Attempts to break it.** An independent check only read it, and found nothing. A neighbouring case broke:
 [tightened-check-shows-failing-rows](tightened-check-shows-failing-rows.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, on real processes.
+**Found by.** An independent check of earlier fixes, on real processes.
 
 **How it showed.** A founder received a member's write, dropped its group, and followed that again. A revocation with a `since` after the write cancelled it, with no warning. The same happened if `ops.latest` was lost and the end of the log zeroed, which a start takes for a torn save.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Each drop reads the log once more, and leaves 48 bytes for each of the group's operations, for good.
 
-**Attempts to break it.** A tester fetched the dropped group again from a hub that had a thief's fork ahead of the last honest write. The honest writes were kept, but so was the thief's, with no warning, since the cut takes the order of the log for that of first receipt.
+**Attempts to break it.** An independent check fetched the dropped group again from a hub that had a thief's fork ahead of the last honest write. The honest writes were kept, but so was the thief's, with no warning, since the cut takes the order of the log for that of first receipt.

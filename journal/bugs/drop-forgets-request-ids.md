@@ -12,4 +12,4 @@
 
 **Cost.** The file `requests` has one more flag.
 
-**Attempts to break it.** A reviewer who did not write the fix retried a write in the dropped group, one in another group, a named grant and a request that wrote nothing, after the drop, and again after a restart that fetched the group back. None wrote twice. But the write in the dropped group had lost its results: [dropped-retry-lacks-results](dropped-retry-lacks-results.md). A crash during the drop was not tried.
+**Attempts to break it.** An independent check retried a write in the dropped group, one in another group, a named grant and a request that wrote nothing, after the drop, and again after a restart that fetched the group back. None wrote twice. But the write in the dropped group had lost its results: [dropped-retry-lacks-results](dropped-retry-lacks-results.md). A crash during the drop was not tried.

@@ -13,5 +13,5 @@ reproductions now pass.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix had a thief hide or clear the row by another constraint before the drop. The purge lost data:
+**Attempts to break it.** An independent check had a thief hide or clear the row by another constraint before the drop. The purge lost data:
 [purge-takes-too-much](purge-takes-too-much.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [repair-lets-thief-lure](repair-lets-thief-lure.md), on real processes.
+**Found by.** An independent check that attacked the fix of [repair-lets-thief-lure](repair-lets-thief-lure.md), on real processes.
 
 **How it showed.** The owner wrote two operations in a group, and a copy of its key wrote five after the first. The owner dropped the group and followed it again, or was restored from its key and linked before it imported its backup.
 Its next write continued the thief's branch. Keeping through that write kept the thief's five and cancelled the owner's second, with no warning.
@@ -16,4 +16,4 @@ A device that links before it imports can only guess, and that cut is refused: s
 
 **Cost.** `peers.json` has one id for each partition in which the device had written when it last dropped a group.
 
-**Attempts to break it.** A tester tried two drops, a drop of another group, a kill, a later repair and the thief's file coming first, and the owner's branch was kept each time. With an unreadable `peers.json` the cut was refused.
+**Attempts to break it.** An independent check tried two drops, a drop of another group, a kill, a later repair and the thief's file coming first, and the owner's branch was kept each time. With an unreadable `peers.json` the cut was refused.

@@ -12,4 +12,4 @@
 
 **Cost.** A drop frees less, and leaves the device's own rows of the group readable in its folder. A person has to import the file. Others' operations are not kept, so an own write whose parent only this device held cannot be imported until that parent's author brings it.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. The file is durable before the new log is committed, no start removes it, and submitted proposals are in it. Nothing was found beyond the cost above.
+**Attempts to break it.** An independent check only read it. The file is durable before the new log is committed, no start removes it, and submitted proposals are in it. Nothing was found beyond the cost above.

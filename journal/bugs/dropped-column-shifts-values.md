@@ -10,8 +10,8 @@
 
 **Fix.** If a column is dropped concurrently with a text's creation, SQLite compiles the text in its author's schema with one more column in that table (internal/core/schema/position.go). A text that then no longer compiles takes the columns by position, and fails with "could not be respelt".
 
-**Test.** `TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition` in migration_test.go.
+**Test.** `TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition` in underlying_test.go.
 
 **Cost.** Such a text must be created again, also if the last column is replaced by one just like it. The check goes by counts, so it missed what [position-escapes-check](position-escapes-check.md) describes.
 
-**Attempts to break it.** A tester made 13 sound views and triggers, with `*`, compounds and ordinals, while another founder dropped a column. All did as before the fix, and an insert by position failed.
+**Attempts to break it.** An independent check made 13 sound views and triggers, with `*`, compounds and ordinals, while another founder dropped a column. All did as before the fix, and an insert by position failed.

@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester raced a revocation or a migration against the group's return 16 times, and it held. Beside it were two older bugs, [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md) and [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md).
+**Attempts to break it.** An independent check raced a revocation or a migration against the group's return 16 times, and it held. Beside it were two older bugs, [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md) and [newcomer-syncs-dropped-group](newcomer-syncs-dropped-group.md).

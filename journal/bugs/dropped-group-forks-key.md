@@ -12,6 +12,6 @@
 
 **Cost.** Availability: such a device cannot write in that group while it is offline. A field in `peers.json`.
 
-**Attempts to break it.** A reviewer who did not write the fix linked such a laptop to a volunteer of the north and to a lead that follows only the north, with the hub away. It still refused the write, also after a restart, and took it after an import, with no fork.
-The reviewer also dropped a group in which the laptop's writes, and the grant that opened it, were cancelled. It wrote there again within three seconds of opening the group anew.
+**Attempts to break it.** An independent check linked such a laptop to a volunteer of the north and to a lead that follows only the north, with the hub away. It still refused the write, also after a restart, and took it after an import, with no fork.
+The independent check also dropped a group in which the laptop's writes, and the grant that opened it, were cancelled. It wrote there again within three seconds of opening the group anew.
 No case was found that blocks writes while a member who follows the group is linked. With no such member it takes `--accept-old-disk` at each start, which was only read.

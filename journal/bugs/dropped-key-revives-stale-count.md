@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** A line shows 5, and has an insert of 400 under an old order. The sole founder, who holds everything, drops the foreign key. The line shows 405, with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** A tester ran the first case again, and random histories that drop foreign keys among nested primary keys. Replicas agreed, with each other and with SQLite.
+**Attempts to break it.** An independent check ran the first case again, and random histories that drop foreign keys among nested primary keys. Replicas agreed, with each other and with SQLite.

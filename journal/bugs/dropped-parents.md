@@ -17,4 +17,4 @@ is the first reproduction, under a new name, and now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran random histories in which live writes and cancelled branches descend from each other, with liars beside the honest link: see [slow-ancestors](slow-ancestors.md). Those have a few thousand operations, so they try the order of arrival, and not the size.
+**Attempts to break it.** An independent check ran random histories in which live writes and cancelled branches descend from each other, with liars beside the honest link: see [slow-ancestors](slow-ancestors.md). Those have a few thousand operations, so they try the order of arrival, and not the size.

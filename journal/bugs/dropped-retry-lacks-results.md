@@ -12,4 +12,4 @@
 
 **Cost.** The file `requests.results` has entries for actions too.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, for a second drop and for an action that spans two dropped groups, which keep their answers. `requests.results` is read only up to its first bad entry or failed read. A retry whose entry lies beyond then has its operation and count of rows, and no `results`, and a drop at that moment does not copy those entries. That was not run.
+**Attempts to break it.** An independent check only read it, for a second drop and for an action that spans two dropped groups, which keep their answers. `requests.results` is read only up to its first bad entry or failed read. A retry whose entry lies beyond then has its operation and count of rows, and no `results`, and a drop at that moment does not copy those entries. That was not run.

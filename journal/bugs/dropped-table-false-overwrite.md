@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** A late delete of an earlier row was rightly not named, until `DROP TABLE`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a replay reads the log up to the delete once more, and again for each later case whose update was not yet watched.
 
-**Attempts to break it.** A tester replayed twenty random histories of writes, pauses, revocations and withdrawals, with and without groups, before and after a kill and a `DROP TABLE`. The notices were the same, but for operations that had arrived in between.
+**Attempts to break it.** An independent check replayed twenty random histories of writes, pauses, revocations and withdrawals, with and without groups, before and after a kill and a `DROP TABLE`. The notices were the same, but for operations that had arrived in between.

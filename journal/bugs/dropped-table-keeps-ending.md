@@ -13,4 +13,4 @@ so that reconsidering it seemed to change nothing.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read how past views and causes meet, and found nothing. The [histories with groups](../stamps-and-theft.md#groups) take past views, but drop no table, so no new attack on this case was run.
+**Attempts to break it.** An independent check read how past views and causes meet, and found nothing. The [histories with groups](../stamps-and-theft.md#groups) take past views, but drop no table, so no new attack on this case was run.

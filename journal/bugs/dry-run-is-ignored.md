@@ -15,5 +15,5 @@ not read (internal/api/strict.go). A withdrawal takes `after`.
 
 **Cost.** A client that adds a parameter of its own to a URL, as to defeat a cache, now gets a 400.
 
-**Attempts to break it.** A reviewer who did not write the fix only read every route against the list of parameters, and found no call under /v1 that
+**Attempts to break it.** An independent check only read every route against the list of parameters, and found no call under /v1 that
 ignores one.

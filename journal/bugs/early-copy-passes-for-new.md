@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** The owner copied the folder after `tidewatch id`. The device joined, wrote, and lost its disk. The copy imported the founder's older export, answered without that write, and forked its key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a folder that is copied to its device, or given to another owner, between `id` and its first use counts as one whose key may have been used. After a first join by file it needs a peer or `--accept-old-disk`.
 
-**Attempts to break it.** A tester copied folders whose keys had been made by `serve` or a failed `join`, or that `status` or `holdings` had opened, and used the copy first with `id`, `status` and `serve`. Each copy waited. The fix caused [staged-folder-loses-new-key](staged-folder-loses-new-key.md), which is milder.
+**Attempts to break it.** An independent check copied folders whose keys had been made by `serve` or a failed `join`, or that `status` or `holdings` had opened, and used the copy first with `id`, `status` and `serve`. Each copy waited. The fix caused [staged-folder-loses-new-key](staged-folder-loses-new-key.md), which is milder.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A device joined, made an export, and wrote later. It was restored from `key`, `joined.json` and that export, with its peer down. After 5 s it answered without its write, and its next write forked its key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a device whose join was cut before anything had come, and that then imports the database, waits as a copy does.
 
-**Attempts to break it.** A tester restored from such a backup in eight ways: by command, through `serve`, and after a try that was cut off. It held.
+**Attempts to break it.** An independent check restored from such a backup in eight ways: by command, through `serve`, and after a try that was cut off. It held.

@@ -10,9 +10,9 @@
 
 **Fix.** A backup's end mark has the key of the device that made it. An empty folder that imports its own device's backup counts as restored. A first join by file uses another device's export, and is as it was.
 
-**Test.** `TestADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite` in filling_test.go fails without the fix with "it answers with".
+**Test.** `TestADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite` in filling_by_file_test.go fails without the fix with "it answers with".
 
 **Cost.** Format: one more kind of note. Availability: a device that has never written, and is restored from its own export, waits for a peer or `--accept-old-disk`.
 A device with no ticket that is restored from another device's export, which has none of its writes, could not be told from a new one by this fix.
 
-**Attempts to break it.** A tester restored devices on real processes from a key, a copy and their own exports, with and without groups, and all caught up. From its own early export a device waited for its absent peer. The gap under Cost is real: [others-export-restore-answers](others-export-restore-answers.md).
+**Attempts to break it.** An independent check restored devices on real processes from a key, a copy and their own exports, with and without groups, and all caught up. From its own early export a device waited for its absent peer. The gap under Cost is real: [others-export-restore-answers](others-export-restore-answers.md).

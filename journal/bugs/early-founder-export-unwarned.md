@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A founder made its backup before it had invited anyone. Restored from its key and that file, `sql INSERT` printed no warning, and forked the key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: the owner of a database with one device needs `--accept-old-disk` once after a restore from an export.
 
-**Attempts to break it.** A tester restored a lone founder. Each command warned and `serve` waited, and one run with `--accept-old-disk`, during which the file was imported, ended that. A lone copied folder that is served with `--follow` answered at its first start, and waited at its second.
+**Attempts to break it.** An independent check restored a lone founder. Each command warned and `serve` waited, and one run with `--accept-old-disk`, during which the file was imported, ended that. A lone copied folder that is served with `--follow` answered at its first start, and waited at its second.

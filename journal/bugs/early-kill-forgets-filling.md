@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** `join` was killed as soon as the log had rows. `sql` then counted 2 rows of 1,500 with no note.
 
@@ -14,4 +14,4 @@
 
 **Cost.** One small write before the first save.
 
-**Attempts to break it.** A tester killed `join` as soon as its log grew. The folder was marked, `sql` was refused, and the same ticket then finished the join.
+**Attempts to break it.** An independent check killed `join` as soon as its log grew. The folder was marked, `sql` was refused, and the same ticket then finished the join.

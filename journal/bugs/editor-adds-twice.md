@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix changed another field between the lost answer and the second Save. That made a new request id, and 40 and 4 gave 48 again. The reviewer made the editor refuse other values until the doubtful edit is repeated or the form is closed. `TestTheEditorDoesNotRepeatAnAdditionWithOtherValues` fails without that. Nobody else has attacked that change yet.
+**Attempts to break it.** An independent check changed another field between the lost answer and the second Save. That made a new request id, and 40 and 4 gave 48 again. The independent check made the editor refuse other values until the doubtful edit is repeated or the form is closed. `TestTheEditorDoesNotRepeatAnAdditionWithOtherValues` fails without that. Nobody else has attacked that change yet.

@@ -12,4 +12,4 @@
 
 **Cost.** The editor cannot put the text `'7'` into a new or numeric untyped cell. The SQL box can.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test, and read the pattern for text that would break the JSON or slip into it. It matches only JSON's own numbers. No new attack was run.
+**Attempts to break it.** An independent check ran its test, and read the pattern for text that would break the JSON or slip into it. It matches only JSON's own numbers. No new attack was run.

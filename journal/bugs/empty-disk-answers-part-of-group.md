@@ -15,4 +15,4 @@ A group of which nothing has come is given up on as before, and is named as unsy
 
 **Cost.** Availability: such a device answers only `stale` reads until it meets a carrier of that group, or is started with `--accept-old-disk`. That holds for a hub too, if a group's only carrier leaves half way, or lies.
 
-**Attempts to break it.** A tester found that this fix has caused two waits without end in plain use: [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md) and [handed-group-never-fills](handed-group-never-fills.md). The first is cured, since an offer alone no longer counts, and nobody has attacked that change. The second has since been fixed too.
+**Attempts to break it.** An independent check found that this fix has caused two waits without end in plain use: [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md) and [handed-group-never-fills](handed-group-never-fills.md). The first is cured, since an offer alone no longer counts, and nobody has attacked that change. The second has since been fixed too.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** A replica that had counted 3,000 rows lost its disk, and started from its key. Its peer was paused for 7 s during the download. It then said that it was ready, and counted 511, with `"synced": false`.
 
@@ -17,4 +17,4 @@ The peer could carry only the root, which left [empty-disk-answers-part-of-group
 
 **Cost.** Availability: a device whose first download is cut off answers only `stale` reads until it meets a member again, or is started with `--accept-old-disk`. A field in `peers.json`.
 
-**Attempts to break it.** A tester paused the only peer while a group came, and the replica waited. But it still answers from a part if it is linked to another empty disk (empty-disks-vouch-for-each-other), in a command without `serve` or a start without `--peer` (command-forks-half-filled-folder), and after a join with its old ticket (rejoin-ends-before-history).
+**Attempts to break it.** An independent check paused the only peer while a group came, and the replica waited. But it still answers from a part if it is linked to another empty disk (empty-disks-vouch-for-each-other), in a command without `serve` or a start without `--peer` (command-forks-half-filled-folder), and after a join with its old ticket (rejoin-ends-before-history).

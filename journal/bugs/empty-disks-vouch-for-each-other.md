@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** Two replicas that had 3,000 rows started from their keys, linked to a hub and to each other. The hub paused during the download. After 6 s both counted about 550, with `"synced": true`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: an empty disk whose only peer is a copy that is still waiting now waits with it, where it gave up after 15 s.
 
-**Attempts to break it.** A tester found that a peer which has given up on a group still vouches for a part of it: [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md). The fix also has a share in [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md). A copy and an empty disk with no other peer answered within a second.
+**Attempts to break it.** An independent check found that a peer which has given up on a group still vouches for a part of it: [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md). The fix also has a share in [new-devices-wait-for-each-other](new-devices-wait-for-each-other.md). A copy and an empty disk with no other peer answered within a second.

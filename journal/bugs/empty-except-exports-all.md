@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, as a lead that a test then confirmed.
+**Found by.** An independent check of the operator's tools, as a lead that a test then confirmed.
 
 **How it showed.** With an unset variable, a file that was meant for one device had all groups.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester gave it `--except=`, an empty file, `{}`, `null` and `[]`. Each was refused, and no file was written.
+**Attempts to break it.** An independent check gave it `--except=`, an empty file, `{}`, `null` and `[]`. Each was refused, and no file was written.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [offline-command-forgets-drop](offline-command-forgets-drop.md), on real processes.
+**Found by.** An independent check that attacked the fix of [offline-command-forgets-drop](offline-command-forgets-drop.md), on real processes.
 
 **How it showed.** After a drop, the hub linked to a member of the group who had none of its rows yet. Or it was restored from its key and a later export, or its `peers.json` was damaged. A stricter policy then cancelled the group's rows with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** If a dropped head has since been cancelled, and so is offered by no peer, such schema changes needed `--accept-old-disk`, until [cancelled-head-blocks-revocation](cancelled-head-blocks-revocation.md). A restored folder does not know the heads, so there a newcomer can still vouch, as it can for any group that a device meets for the first time.
 
-**Attempts to break it.** A tester found that it holds after a kill, a damaged `peers.json` and a restore with a restart. But a second drop, after a partial fetch, replaces the recorded heads, and a stricter policy then cancels the rows again (second-drop-forgets-heads).
+**Attempts to break it.** An independent check found that it holds after a kill, a damaged `peers.json` and a restore with a restart. But a second drop, after a partial fetch, replaces the recorded heads, and a stricter policy then cancels the rows again (second-drop-forgets-heads).

@@ -13,4 +13,4 @@ orphans". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** The protocol has one more rule, which an honest sender kept already.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a liar that pushes an empty record for each of 4,096 entries in order, or 100,000 for one, and comes back under other keys: see [the sieges](../sieges.md). The quota on orphans held.
+**Attempts to break it.** An independent check ran a liar that pushes an empty record for each of 4,096 entries in order, or 100,000 for one, and comes back under other keys: see [the sieges](../sieges.md). The quota on orphans held.

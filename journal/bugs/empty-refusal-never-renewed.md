@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of groups and access, on real processes.
+**Found by.** An independent check of groups and access, on real processes.
 
 **How it showed.** A new device linked to a device of another group, and was then filled by a hub, which went away. A root write that the other had did not reach it in 60 s. Each refused the other, though both grants were live.
 
@@ -14,4 +14,4 @@
 
 **Cost.** One more request for a list, on each link that an empty replica had to a key that its first operations do not name.
 
-**Attempts to break it.** A tester linked two empty devices to each other, to three devices of other groups and to a stranger, and filled one from a file. Both had a root write within a second, and the stranger got nothing.
+**Attempts to break it.** An independent check linked two empty devices to each other, to three devices of other groups and to a stranger, and filled one from a file. Both had a root write within a second, and the stranger got nothing.

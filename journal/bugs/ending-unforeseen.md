@@ -14,4 +14,4 @@ So it was neither paced nor applied speculatively. Nor was an operation that a c
 
 **Cost.** While some cause awaits an operation, each one that is admitted costs a query. The step that adopts such a speculation still reads the children that show, though it writes none.
 
-**Attempts to break it.** A reviewer who did not write the fix ran [1,000 random histories with groups](../stamps-and-theft.md#groups), in which two steps of three began a speculation, with an operation folded ahead if one was ready. Those were adopted, discarded, or offered when their operation had not come, with changes of verdict, crashes and past views in between. None left a trace in the rows or the hash. The estimate was only read.
+**Attempts to break it.** An independent check ran [1,000 random histories with groups](../stamps-and-theft.md#groups), in which two steps of three began a speculation, with an operation folded ahead if one was ready. Those were adopted, discarded, or offered when their operation had not come, with changes of verdict, crashes and past views in between. None left a trace in the rows or the hash. The estimate was only read.

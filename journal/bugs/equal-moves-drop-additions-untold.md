@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fix of [same-move-drops-additions-untold](same-move-drops-additions-untold.md), on real processes.
+**Found by.** An independent check of the fix of [same-move-drops-additions-untold](same-move-drops-additions-untold.md), on real processes.
 
 **How it showed.** A stock is 40. Two devices each add 1, and then make the same change of key. They meet with 41, and neither has an `overwritten` line. Nor has the later one if it had handed out all 40.
 
@@ -14,4 +14,4 @@
 
 **Cost.** It is told even if neither had added anything. Its additions are still lost, as any update is under a key that another device changes.
 
-**Attempts to break it.** A tester raced 26 kinds of move on real processes. Whoever lost counts was told, and nobody was told of moves that had no rival.
+**Attempts to break it.** An independent check raced 26 kinds of move on real processes. Whoever lost counts was told, and nobody was told of moves that had no rival.

@@ -22,5 +22,5 @@ behind an operation that is never judged. It could do that before as well, in th
 That is open, as [liars-quota-grows](liars-quota-grows.md).
 `bench equivocate --colluders 2` on six replicas stores 25 branches, as before.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and ran no new attack. An operation of grants or a revocation cannot be empty, so a
+**Attempts to break it.** An independent check only read it, and ran no new attack. An operation of grants or a revocation cannot be empty, so a
 key that is above no role cannot make a valid one, and a mark has an id, so it excuses one operation. Nothing was found beyond the cost above.

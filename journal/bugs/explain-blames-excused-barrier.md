@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
+**Found by.** An independent check that attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
 
 **How it showed.** A member who was also a lead wrote offline. One change asked for a lead, and another added a check that the write failed. The explanation blamed the first.
 
@@ -14,4 +14,4 @@
 
 **Cost.** To explain a barred write reads it.
 
-**Attempts to break it.** A tester made three policy changes in every order, with two kinds of bar. The founder, and the writer after a restart, blamed the right one each time.
+**Attempts to break it.** An independent check made three policy changes in every order, with two kinds of bar. The founder, and the writer after a restart, blamed the right one each time.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core's promises, on real processes.
+**Found by.** An independent check of the core's promises, on real processes.
 
 **How it showed.** A task is Ann's, and a device that is offline gives it to Cy. Later another, in one transaction, gives it to Bob, deletes Ann and deletes the task. When they meet the task is back.
 Likewise `SET owner = NULL` lost to the earlier write, if its transaction deleted Ann under `ON DELETE SET NULL`.
@@ -15,4 +15,4 @@ Likewise `SET owner = NULL` lost to the earlier write, if its transaction delete
 
 **Cost.** These deletes and NULLs are now changes, so the policies must allow them, as they always had to if the first parent stayed.
 
-**Attempts to break it.** A tester raced 1,800 random transactions against earlier writes on real processes, each whole and statement by statement, and no delete or NULL was lost. An addition is still lost, as before, if its transaction then cascades over a row that another device has moved.
+**Attempts to break it.** An independent check raced 1,800 random transactions against earlier writes on real processes, each whole and statement by statement, and no delete or NULL was lost. An addition is still lost, as before, if its transaction then cascades over a row that another device has moved.

@@ -12,4 +12,4 @@
 
 **Cost.** One more copy of the bytes.
 
-**Attempts to break it.** A reviewer who did not write the fix stalled five exports and five exports to SQLite at once, wrote meanwhile, cancelled some and closed the replica. `Close` returned, and each export gave an error.
+**Attempts to break it.** An independent check stalled five exports and five exports to SQLite at once, wrote meanwhile, cancelled some and closed the replica. `Close` returned, and each export gave an error.

@@ -13,4 +13,4 @@
 
 **Cost.** The export reads the table again for each such expression, and the index's definition lists those rows' keys. SQLite does not use such a partial index for a query, just as a replica does not use one on a function that can fail.
 
-**Attempts to break it.** A reviewer who did not write the fix exported 3,000 rows, half of them failing, with keys that were REAL, BLOB, and 900 bytes of `NOCASE` text. Each file passed SQLite's integrity check, and its index had just the other 1,500. The last took 6.5 s on a busy machine.
+**Attempts to break it.** An independent check exported 3,000 rows, half of them failing, with keys that were REAL, BLOB, and 900 bytes of `NOCASE` text. Each file passed SQLite's integrity check, and its index had just the other 1,500. The last took 6.5 s on a busy machine.

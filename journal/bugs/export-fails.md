@@ -13,7 +13,7 @@ table with generated columns is not exported as `STRICT`, since nothing has held
 
 **Cost.** The export reads a table once more for each expression that can fail.
 
-**Attempts to break it.** A reviewer who did not write the fix found that it left things out in silence, and that one row could stall it
+**Attempts to break it.** An independent check found that it left things out in silence, and that one row could stall it
 ([export-stalls](export-stalls.md)). No plain SQLite can hold an index that fails on a row, and a partial or guarded one would serve none of its queries, so it
 was still left out, until [export-drops-index](export-drops-index.md). But the file now lists each omission with its definition in `tidewatch_omitted`, and the command line names them. Any other index, view or
 trigger that SQLite refuses is listed too, in place of failing the export.

@@ -12,4 +12,4 @@
 
 **Cost.** No backup can be made during a repair, until the loss is mended or accepted.
 
-**Attempts to break it.** A reviewer who did not write the fix destroyed an unsent write that no index named yet, and the export [went ahead](unnamed-own-write-lost.md). That is fixed. The test fails without the refusal. By reading: if `salvage.json` decays as well, the repair forgets what it had lost.
+**Attempts to break it.** An independent check destroyed an unsent write that no index named yet, and the export [went ahead](unnamed-own-write-lost.md). That is fixed. The test fails without the refusal. By reading: if `salvage.json` decays as well, the repair forgets what it had lost.

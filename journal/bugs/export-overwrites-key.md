@@ -12,7 +12,7 @@
 
 **Cost.** A backup that is kept in the replica's own folder needs a new name each time.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the real program with a link to the folder, a symbolic and a hard link to the key, `..`, a trailing slash and a relative path. The key outlasted them all.
+**Attempts to break it.** An independent check ran the real program with a link to the folder, a symbolic and a hard link to the key, `..`, a trailing slash and a relative path. The key outlasted them all.
 By reading, the key of a folder that had lost its log was still replaced. That is mended, and is in the test.
-A second reviewer replaced the key with `export a/missing/../key`: the check asked the system about that path, and the write used the cleaned one. Both now use the same. By reading, the log of a folder that had lost its key was also
+A second independent check replaced the key with `export a/missing/../key`: the check asked the system about that path, and the write used the cleaned one. Both now use the same. By reading, the log of a folder that had lost its key was also
 replaced. Both are in the test, which failed on the first with "unexpected command success". Nobody has attacked these mends.

@@ -15,4 +15,4 @@ in check/story/recovery.go, now passes.
 
 **Cost.** Availability: such a replica takes no write while it is cut off from the peers that it knows of, unless its owner says so.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. A file cannot set the flag with a forged operation, and the flag is saved before the import. If that save fails, a second import in the same run does not try it again. That was not run.
+**Attempts to break it.** An independent check only read it. A file cannot set the flag with a forged operation, and the flag is saved before the import. If that save fails, a second import in the same run does not try it again. That was not run.

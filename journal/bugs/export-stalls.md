@@ -13,4 +13,4 @@ index left out, and `tidewatch_omitted` says so.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix exported a row with texts of 100 to 400 KB under `rtrim` and `instr`, and under `trim` in an index, a partial index, a `CHECK`, a stored column that another reads, with computed arguments and with a long literal. Each took under 10 ms. The schema refuses `replace`, `LIKE` and `GLOB` of two columns.
+**Attempts to break it.** An independent check exported a row with texts of 100 to 400 KB under `rtrim` and `instr`, and under `trim` in an index, a partial index, a `CHECK`, a stored column that another reads, with computed arguments and with a long literal. Each took under 10 ms. The schema refuses `replace`, `LIKE` and `GLOB` of two columns.

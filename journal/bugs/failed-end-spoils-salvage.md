@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, for a crash or a second failure after the removal, and found nothing.
+**Attempts to break it.** An independent check only read it, for a crash or a second failure after the removal, and found nothing.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [failed-save-decides-access](failed-save-decides-access.md), on real processes.
+**Found by.** An independent check that attacked the fix of [failed-save-decides-access](failed-save-decides-access.md), on real processes.
 
 **How it showed.** Each fsync of a hub took 0.7 s and failed. A grant to a stranger was retried, and failed each time. The stranger linked meanwhile, and afterwards held the founder's rows, with no grant anywhere.
 
@@ -15,4 +15,4 @@ Links are judged again when the save ends. A peer's staged operations still coun
 
 **Cost.** A key that links during the fsync of its own grant is refused, and is then told to ask again.
 
-**Attempts to break it.** A tester made each fsync slow and fail under a wider grant, a grant for every scope, a withdrawal and a join, and asked for an export meanwhile. Nothing leaked, and a grant whose slow fsync succeeded let its key read.
+**Attempts to break it.** An independent check made each fsync slow and fail under a wider grant, a grant for every scope, a withdrawal and a join, and asked for an export meanwhile. Nothing leaked, and a grant whose slow fsync succeeded let its key read.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** With standard output on a full disk, `schema`, `sql`, `invite`, `replace` and others ended well, and left an empty file.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester sent the output of some twenty commands to a full disk. All exited with 1 but `help`. A piped script runs on to its end first, and a write whose rows cannot be printed does not say that it is saved.
+**Attempts to break it.** An independent check sent the output of some twenty commands to a full disk. All exited with 1 but `help`. A piped script runs on to its end first, and a write whose rows cannot be printed does not say that it is saved.

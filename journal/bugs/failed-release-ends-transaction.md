@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** `SAVEPOINT a` opened a transaction, and `RELEASE a` failed for a deferred foreign key. The next `DELETE` was saved at once, and `ROLLBACK` found no transaction.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester tried quoted, repeated, empty and non-ASCII names, a rollback to a savepoint after a failed `RELEASE`, and a migration under one. Each did what it does in SQLite.
+**Attempts to break it.** An independent check tried quoted, repeated, empty and non-ASCII names, a rollback to a savepoint after a failed `RELEASE`, and a migration under one. Each did what it does in SQLite.

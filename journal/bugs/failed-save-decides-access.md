@@ -13,4 +13,4 @@ With a revocation in place of the grant, a member got no later write. Either las
 
 **Cost.** Every link is judged again after such a failure, and after the dry run of an action.
 
-**Attempts to break it.** A tester repeated grants and revocations on a full disk, with slow fsyncs that failed, and as dry runs, while the peer linked. Later writes went to just the right peers, but during a slow failure the key with no grant read the earlier rows, which is [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md).
+**Attempts to break it.** An independent check repeated grants and revocations on a full disk, with slow fsyncs that failed, and as dry runs, while the peer linked. Later writes went to just the right peers, but during a slow failure the key with no grant read the earlier rows, which is [failed-grant-lets-stranger-read](failed-grant-lets-stranger-read.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** `tickets void` failed, and `tickets` said `void`. After a restart a stranger joined with the ticket.
 
@@ -10,8 +10,8 @@
 
 **Fix.** It takes it back, so the list shows what a restart would find.
 
-**Test.** `TestATicketIsNotListedAsVoidUntilThatIsSaved` in internal/node/invite, which fails without the fix. The tester's script passes.
+**Test.** `TestATicketIsNotListedAsVoidUntilThatIsSaved` in internal/node/invite, which fails without the fix. The independent check's script passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester failed the fsync, and then the rename, of two voids, repeated one, and killed the replica. The list was the same before and after, and only the ticket that it showed as open let anyone join.
+**Attempts to break it.** An independent check failed the fsync, and then the rename, of two voids, repeated one, and killed the replica. The list was the same before and after, and only the ticket that it showed as open let anyone join.

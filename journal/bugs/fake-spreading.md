@@ -15,5 +15,5 @@ keep the slot for about 15 s. Counting turns by time alone was tried, and gave a
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix gave both of the liar's links members' keys. One such pair held the honest reader up for 13.1 s, two for 13.4 s, and four or eight for under a second. A narrow uplink was not tried.
+**Attempts to break it.** An independent check gave both of the liar's links members' keys. One such pair held the honest reader up for 13.1 s, two for 13.4 s, and four or eight for under a second. A narrow uplink was not tried.
 The test fails with both parts of the fix undone, and passes in 13 s with only the test of membership undone.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and streams, on real processes.
+**Found by.** An independent check of the clients and streams, on real processes.
 
 **How it showed.** `tidewatch drop` took the position from 206 to 6. The client's `fates()` and `changes()` reconnected with the old position, and then yielded nothing and threw nothing while a write was overwritten.
 
@@ -14,4 +14,4 @@
 
 **Cost.** About 35 bytes and one SHA-256 of at most 528 bytes for each line. After such an event a client hears old changes again. A caller who keeps a bare position, and not the bookmark, is warned only if it is beyond the end.
 
-**Attempts to break it.** A tester forged bookmarks, which were refused, and resumed from 100 real ones after a random run with groups, which missed no overwrite. As before the fix, a replay after a restore lacks an overwrite if the winner was fetched first, a resumed replay can lose one by a revived write, and a malformed bookmark ends the subscriptions that were opened with it.
+**Attempts to break it.** An independent check forged bookmarks, which were refused, and resumed from 100 real ones after a random run with groups, which missed no overwrite. As before the fix, a replay after a restore lacks an overwrite if the winner was fetched first, a resumed replay can lose one by a revived write, and a malformed bookmark ends the subscriptions that were opened with it.

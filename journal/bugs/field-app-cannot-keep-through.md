@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A volunteer of two groups was revoked in one while a write there was unsent. Her phone was later stolen, and a synced steward picked the last honest change. The app said to sync first or to add a flag, and its button stayed disabled. Naming an operation in each live group through the API was refused too.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The app can name only the six latest changes. Older work in a third group is kept by choosing a time.
 
-**Attempts to break it.** A tester revoked a volunteer of three groups with an unsent, cancelled write, in a browser. Ticking the honest changes kept just those, and undoing the rest cancelled as many as the app had said.
+**Attempts to break it.** An independent check revoked a volunteer of three groups with an unsent, cancelled write, in a browser. Ticking the honest changes kept just those, and undoing the rest cancelled as many as the app had said.

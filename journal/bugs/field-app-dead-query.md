@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and streams, on real processes.
+**Found by.** An independent check of the clients and streams, on real processes.
 
 **How it showed.** After a suspension, or after a thief had entered 72 MB of shelters, the app said "No shelters have been entered yet" under "Up to date". It went on saying so after the thief was revoked, until the page was reloaded.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A query that keeps failing runs every 5 to 10 s. A list that is too large is still not current until the thief is revoked.
 
-**Attempts to break it.** A tester stopped the replica seven times under the open app, and its list never went blank. A list that is too large was not tried again.
+**Attempts to break it.** An independent check stopped the replica seven times under the open app, and its list never went blank. A list that is too large was not tried again.

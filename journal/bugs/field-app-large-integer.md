@@ -12,4 +12,4 @@
 
 **Cost.** The app shows an integer beyond 53 bits rounded.
 
-**Attempts to break it.** A reviewer who did not write the fix read the map and the schema for other values that could throw. Coordinates are bounded by a `CHECK`, and text reaches the map only as text. No new attack was run.
+**Attempts to break it.** An independent check read the map and the schema for other values that could throw. Coordinates are bounded by a `CHECK`, and text reaches the map only as text. No new attack was run.

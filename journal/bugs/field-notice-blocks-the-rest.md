@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** Two notices were unread when their group was dropped. After the first was dismissed none showed, nor did a new one of another group.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester read three notices across a dropped table, a killed replica and a reload. All three showed.
+**Attempts to break it.** An independent check read three notices across a dropped table, a killed replica and a reload. All three showed.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [file-export-ignores-revocation](file-export-ignores-revocation.md), on real processes.
+**Found by.** An independent check that attacked the fix of [file-export-ignores-revocation](file-export-ignores-revocation.md), on real processes.
 
 **How it showed.** A revoked hub's puppet, and a volunteer who had been revoked in another group, each got root rows that were written afterwards.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Holdings have a new field. A device that holds nothing yet must get its first file from one that has its grant.
 
-**Attempts to break it.** A tester asked a founder and another group's device for files for a puppet and two revoked volunteers, with their own credentials, none, other members' and junk. None got a later row, and a live volunteer who showed its credentials got the root and no other group.
+**Attempts to break it.** An independent check asked a founder and another group's device for files for a puppet and two revoked volunteers, with their own credentials, none, other members' and junk. None got a later row, and a live volunteer who showed its credentials got the root and no other group.

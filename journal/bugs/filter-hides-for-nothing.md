@@ -12,4 +12,4 @@
 
 **Cost.** Validity: such an operation costs 2,000 bytes more. A cost goes by the operation's own past, so one that has not heard of the rewording is not charged, as with a foreign key that is added later.
 
-**Attempts to break it.** A tester updated columns that a reworded `CHECK` reads directly, through a generated column and together with another, also after a restart, and each was charged. The estimate was not tried.
+**Attempts to break it.** An independent check updated columns that a reworded `CHECK` reads directly, through a generated column and together with another, also after a restart, and each was charged. The estimate was not tried.

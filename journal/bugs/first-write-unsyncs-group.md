@@ -16,4 +16,4 @@ A replica that has met no source of the group, and saves the write in between, h
 
 **Cost.** A replica that was already synced with a peer, which then really begins to download the group from a provisional source, says so for up to 5 s more.
 
-**Attempts to break it.** A tester ran 24 random rounds in which three devices filled one group from a hub or a leaver over links that were cut, and from each other, with writes and kills. Polled ten times a second, none called a part synced, so the grace was not seen to hide a download. The race itself was not widened.
+**Attempts to break it.** An independent check ran 24 random rounds in which three devices filled one group from a hub or a leaver over links that were cut, and from each other, with writes and kills. Polled ten times a second, none called a part synced, so the grace was not seen to hide a download. The race itself was not widened.

@@ -15,5 +15,5 @@ The last two tests in clients/typescript/test/access.test.ts play the squatter a
 **Cost.** After a restart, a new link is needed for the console, for a page that was closed or reloaded while `serve` was stopped, even with `remember`, and for one that is served over plain HTTP from another machine.
 One more call, `POST /v1/logins/secret`, and the header `Tidewatch-Run`.
 
-**Attempts to break it.** A reviewer who did not write the fix read the page's side and the server's, and found a way round the secret: see [squatter-keeps-connection](squatter-keeps-connection.md).
+**Attempts to break it.** An independent check read the page's side and the server's, and found a way round the secret: see [squatter-keeps-connection](squatter-keeps-connection.md).
 Its author had found that a squatter who gets to serve the page can lie in wait for the next link: see [squatters-script-stays](squatters-script-stays.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix inverted one bit at each of 30 places across the log of a running replica, both before and after it had a revocation. Each time there followed an import of the revocation, writes to the cancelled rows, `explain`, `verify` and an export. Nothing panicked or hung. The test panics with the fix undone.
+**Attempts to break it.** An independent check inverted one bit at each of 30 places across the log of a running replica, both before and after it had a revocation. Each time there followed an import of the revocation, writes to the cancelled rows, `explain`, `verify` and an export. Nothing panicked or hung. The test panics with the fix undone.

@@ -14,6 +14,6 @@ the first reproduction, under a new name, and now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix had the revoked key send 5,000 changing `Follow`s in a frame each, a millisecond apart, so that
+**Attempts to break it.** An independent check had the revoked key send 5,000 changing `Follow`s in a frame each, a millisecond apart, so that
 they could not be merged. The log was read 180 times, and no local write waited 2 ms. `Credentials` also have the access worked out at once, but a link may have
 only 16. A flood of new links with those was not tried.

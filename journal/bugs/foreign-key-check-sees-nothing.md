@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** It gave no rows, where SQLite lists the child. The commit was still refused.
 
@@ -14,4 +14,4 @@
 
 **Cost.** It does not list the rows.
 
-**Attempts to break it.** A tester broke a key from the child's side and the parent's, and asked with a table's name and through `pragma_foreign_key_check`. None passed a broken key, and a mended one passed. It also fails if it is asked about another table.
+**Attempts to break it.** An independent check broke a key from the child's side and the parent's, and asked with a table's name and through `pragma_foreign_key_check`. None passed a broken key, and a mended one passed. It also fails if it is asked about another table.

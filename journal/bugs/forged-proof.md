@@ -16,4 +16,4 @@ proof". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read the checks of a seal. The test held only the check on arrival, so a case was added in which the forged copy comes before its grant. The true proof was still taken.
+**Attempts to break it.** An independent check read the checks of a seal. The test held only the check on arrival, so a case was added in which the forged copy comes before its grant. The true proof was still taken.

@@ -12,4 +12,4 @@
 
 **Cost.** That of old-lifting-unheard.
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw the test fail as quoted. `mayBringBack` was read for a way to be let in, through its cut of 16 causes too, and none was found: a barrier returns only if all of its undoers fall, so any one of them will do. Its work had no bound, and now has that of [barriers-are-quadratic](barriers-are-quadratic.md), at which it refuses.
+**Attempts to break it.** An independent check took it out, and saw the test fail as quoted. `mayBringBack` was read for a way to be let in, through its cut of 16 causes too, and none was found: a barrier returns only if all of its undoers fall, so any one of them will do. Its work had no bound, and now has that of [barriers-are-quadratic](barriers-are-quadratic.md), at which it refuses.

@@ -15,5 +15,5 @@ called. A caller who is vouched for in this way displaces any other stranger, an
 **Cost.** Two notes, and one more round trip for an unknown member at a busy replica. Credentials of over 48 KiB, as when a thousand keys were granted at once, are not shown this early, and their holder has only its pass.
 A former member who floods the lobby instead is dealt with as in [neighbour-fills-lobby](neighbour-fills-lobby.md).
 
-**Attempts to break it.** A reviewer who did not write the fix ran its tests repeatedly on two cores, and those of the transport with the race detector, and otherwise only read it. Another key's credentials do not vouch, and notices are heeded.
+**Attempts to break it.** An independent check ran its tests repeatedly on two cores, and those of the transport with the race detector, and otherwise only read it. Another key's credentials do not vouch, and notices are heeded.
 Each call with a pass can have up to 48 KiB of signatures checked, outside the step's lock and outside any allowance. Only the lobby bounds that, and its cost was not measured.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** `import` and then `sql INSERT`, in a folder with only the founder's key, printed no warning and forked that key. A member that had joined by ticket was warned.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a folder warns before each command's first write, until it has synced or has been started with `--accept-old-disk`.
 
-**Attempts to break it.** A tester restored a backup from before the first grant: [early-founder-export-unwarned](early-founder-export-unwarned.md).
+**Attempts to break it.** An independent check restored a backup from before the first grant: [early-founder-export-unwarned](early-founder-export-unwarned.md).

@@ -14,5 +14,5 @@ vain". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a liar that lists the parent afresh five times a second, and pushes it for each new entry: see [the sieges](../sieges.md). It had about 11,000 signatures checked in a run, which is within
+**Attempts to break it.** An independent check ran a liar that lists the parent afresh five times a second, and pushes it for each new entry: see [the sieges](../sieges.md). It had about 11,000 signatures checked in a run, which is within
 a key's burst, and delayed no honest write. Each fresh key has a burst of its own, so what bounds strangers in all is how often they may link. That was only read.

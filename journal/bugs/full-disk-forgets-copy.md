@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes, who attacked the fix of [full-disk-unmarks-folder](full-disk-unmarks-folder.md).
+**Found by.** An independent check of the operator's tools, on real processes, who attacked the fix of [full-disk-unmarks-folder](full-disk-unmarks-folder.md).
 
 **How it showed.** An old copy was first served on a full disk, and caught up. After room was made and it was restarted, a ticket that had been used since the copy let in a second device. If that first run had `--follow`, the next answered without the device's own write in another group.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: a copy that is stopped while its disk is still full waits as a copy at its next start too. So does one whose invites.json cannot be read, until that is deleted as the log advises. An app that sets `Copied` itself has to call `SaveCopied`, which `mobile` does not offer.
 
-**Attempts to break it.** A tester tried five more ways on a full disk: `sync` with and without `serve`, room made while it ran, and kills, with and without `--follow`. The used ticket stayed void, and the narrowed copy still waited.
+**Attempts to break it.** An independent check tried five more ways on a full disk: `sync` with and without `serve`, room made while it ran, and kills, with and without `--follow`. The used ticket stayed void, and the narrowed copy still waited.

@@ -12,4 +12,4 @@
 
 **Cost.** One more small file.
 
-**Attempts to break it.** A reviewer who did not write the fix started `serve` three times on a full tmpfs. After a kill, no command reached it: [crash-uses-up-spare](crash-uses-up-spare.md). A folder that has never been served has no token yet, and `serve` then stops and says that the disk is full.
+**Attempts to break it.** An independent check started `serve` three times on a full tmpfs. After a kill, no command reached it: [crash-uses-up-spare](crash-uses-up-spare.md). A folder that has never been served has no token yet, and `serve` then stops and says that the disk is full.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** `serve` was stopped on a full disk, and the folder was copied. That copy was restored later with its peer down. It answered after 5 s without its own write, and forked its key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** One more small file is synced at each marking.
 
-**Attempts to break it.** It held when a tester stopped the folder with no blocks or no inodes left. A copy that was first served on a full disk gave [full-disk-forgets-copy](full-disk-forgets-copy.md).
+**Attempts to break it.** It held when an independent check stopped the folder with no blocks or no inodes left. A copy that was first served on a full disk gave [full-disk-forgets-copy](full-disk-forgets-copy.md).

@@ -13,5 +13,5 @@ passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 2,400 further seeds of the search of full contents, and 200 more with speculations and past
+**Attempts to break it.** An independent check ran 2,400 further seeds of the search of full contents, and 200 more with speculations and past
 views added, which all passed. It compares searches.

@@ -15,5 +15,5 @@ now passes.
 
 **Cost.** One more trigger for each row that a client writes to a table with a full-text index.
 
-**Attempts to break it.** A reviewer who did not write the fix ran `UPDATE OR REPLACE` onto a `UNIQUE` value and onto a key, a `REPLACE` of two rows,
+**Attempts to break it.** An independent check ran `UPDATE OR REPLACE` onto a `UNIQUE` value and onto a key, a `REPLACE` of two rows,
 `ROLLBACK TO`, and a delete and insert of one rowid. Every search was right, before and after the commit.

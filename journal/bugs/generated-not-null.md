@@ -15,5 +15,5 @@ first reproductions now pass.
 **Cost.** Validity has changed. Such a column cannot be added over old columns, read a counter or a `SET NULL` key, or call a function that only SQLite
 computes.
 
-**Attempts to break it.** A reviewer who did not write the fix forged rows on which the total functions give up, and broke it three ways:
+**Attempts to break it.** An independent check forged rows on which the total functions give up, and broke it three ways:
 [bounded-not-null](bounded-not-null.md).

@@ -17,4 +17,4 @@ No replica can know of a peer that it first met after its copy was made, or tell
 
 **Cost.** Protocol: a field in `Standing`. Availability: a copy waits while a peer that it remembers is away, or one that a restarted peer remembers, for ten seconds or, with fewer than two other members, until its owner gives `--accept-old-disk`. It takes no `stale` write before it is sure.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a hub that was restored while its peers started again and one stayed away. It would have waited for ever: [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md). What the fix leaves, a write that only an absent peer has, breaks a promise, and is now an open bug with a test: [absent-peer-outweighed](absent-peer-outweighed.md). By reading, a member who can grant a role can be both of the two who vouch.
+**Attempts to break it.** An independent check ran a hub that was restored while its peers started again and one stayed away. It would have waited for ever: [restored-hub-waits-for-ever](restored-hub-waits-for-ever.md). What the fix leaves, a write that only an absent peer has, breaks a promise, and is now an open bug with a test: [absent-peer-outweighed](absent-peer-outweighed.md). By reading, a member who can grant a role can be both of the two who vouch.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** An order was inserted, and then a transaction inserted a line with `last_insert_rowid()`. The line was saved with order 0. Outside a transaction that is refused.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester reran the case in Go and in the mobile package, and tried six more transactions in Go. After an insert of their own, `last_insert_rowid()` and `changes()` were right.
+**Attempts to break it.** An independent check reran the case in Go and in the mobile package, and tried six more transactions in Go. After an insert of their own, `last_insert_rowid()` and `changes()` were right.

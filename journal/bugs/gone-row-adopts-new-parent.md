@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the netting of row changes, on real processes.
+**Found by.** An independent check of the netting of row changes, on real processes.
 
 **How it showed.** One transaction inserts Di, makes her a task's helper, deletes the task's owner, which cascades, and deletes Di. Another device has given the task to another owner, so it survives.
 When someone inserts a new Di, the task shows with her as its helper.
@@ -15,4 +15,4 @@ When someone inserts a new Di, the task shows with her as its helper.
 
 **Cost.** The second case of [netting-misses-two-cases](netting-misses-two-cases.md) was open again for a time.
 
-**Attempts to break it.** A tester had the writer and another device enter Di again, in one transaction and in several, and refilled cascaded keys by an insert and by a change of key, on real processes. No row was adopted.
+**Attempts to break it.** An independent check had the writer and another device enter Di again, in one transaction and in several, and refilled cascaded keys by an insert and by a change of key, on real processes. No row was adopted.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix broke it with an accomplice who granted the stolen key its old role again. The old name then counted as live and as this device's own, and the grant went through unasked. A command now also asks about a key that has been revoked and has no live grant from this device. The end of lookalikes.txtar fails without that; nobody else has attacked it yet.
+**Attempts to break it.** An independent check broke it with an accomplice who granted the stolen key its old role again. The old name then counted as live and as this device's own, and the grant went through unasked. A command now also asks about a key that has been revoked and has no live grant from this device. The end of lookalikes.txtar fails without that; nobody else has attacked it yet.

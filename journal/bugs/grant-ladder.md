@@ -20,4 +20,4 @@ against the model, for puppets side by side, their own puppets and proofs, and s
 **Cost.** Validity has changed. Once a granter has five branches and has been revoked, a write that names or uses the work of its recruits has one more parent, or two if the grant was made in a group. Those recruits' operations are no longer
 left out of validation as ordinary parents. Only a thief above some ten ranks could make a head that needs more keepers than an operation has parents, and writers then leave that head unnamed.
 
-**Attempts to break it.** A reviewer who did not write the fix broke it twice. A ladder of revocations got past the rule ([revocation-ladder](revocation-ladder.md)), and a chain of keepers stopped an honest recruit ([keepers-crowd-out-a-write](keepers-crowd-out-a-write.md)). Both are fixed. The reviewer looked for a split by reading the quick path against the search, with withdrawn keepers, aborts, restarts and ordinary parents left out, and found none.
+**Attempts to break it.** An independent check broke it twice. A ladder of revocations got past the rule ([revocation-ladder](revocation-ladder.md)), and a chain of keepers stopped an honest recruit ([keepers-crowd-out-a-write](keepers-crowd-out-a-write.md)). Both are fixed. The independent check looked for a split by reading the quick path against the search, with withdrawn keepers, aborts, restarts and ordinary parents left out, and found none.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. No fix caused it. It is a gap in that of [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md).
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. No fix caused it. It is a gap in that of [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md).
 
 **How it showed.** A device had fetched 244 of the north's 600 rows when its hub went away. A new device of the north got the root from a member of the south, and gave up on the north. The first then linked to it, and after 6 s counted 244 rows with `"synced": true`. The second still named the north as unsynced. Without that link the first waits.
 
@@ -20,5 +20,5 @@ Availability: a new device whose only carrier holds a part of its group now wait
 The record has since got a second grade and a file of its own: see [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md).
 A device that has nothing of a group is still synced with a peer that has nothing either, as with any device that has been offline.
 
-**Attempts to break it.** A tester found that the reproduction holds, and so does a hub that is cut off while it fetches a dropped group again. But the echo remains in a group with no known source, as after the founder's restore from its key, and where the new device began with an import. A half-filled folder that loses `peers.json` answers. And the fix caused a wait: a founder who holds nothing of such a group, and passes by while it is still starting, leaves all its members unsynced and new ones waiting.
+**Attempts to break it.** An independent check found that the reproduction holds, and so does a hub that is cut off while it fetches a dropped group again. But the echo remains in a group with no known source, as after the founder's restore from its key, and where the new device began with an import. A half-filled folder that loses `peers.json` answers. And the fix caused a wait: a founder who holds nothing of such a group, and passes by while it is still starting, leaves all its members unsynced and new ones waiting.
 Another forged `Standing`. A key that is known to be revoked can have a half-filled group taken for whole. And a key with no right to a group with no known source can mark it as begun, so that its new members wait.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it.
 
 **How it showed.** A founder that held the north ran with `--follow south`, and gave out a ticket for the north. The `join` fetched every operation, and failed after a minute with "nothing has arrived". The device then refused reads and writes with "it has only a part of the database", also under `serve` with the founder up. So did a ticket for `*`, and a new hub whose only peer had left a group.
 If that peer follows the group, all is well. Before the fix the join ended at once, and the device answered after 5 s and named the group as unsynced.
@@ -17,4 +17,4 @@ The group stays unsynced until a follower is met. A first attempt, in 1b73ec77, 
 
 **Cost.** Protocol: a field in `Standing`.
 
-**Attempts to break it.** A tester joined for one group and for all over a slow link, through a founder that had left a group. Each join ended with every row. But a founder that had left after the group's first row ended a half-filled device's wait, which then answered from its part.
+**Attempts to break it.** An independent check joined for one group and for all over a slow link, through a founder that had left a group. Each join ended with every row. But a founder that had left after the group's first row ended a half-filled device's wait, which then answered from its part.

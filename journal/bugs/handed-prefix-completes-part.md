@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [handed-group-never-fills](handed-group-never-fills.md) caused it.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. The fix of [handed-group-never-fills](handed-group-never-fills.md) caused it.
 
 **How it showed.** A new device had 242 of 600 rows when its hub went away. The founder, who had left the group after its first row, handed that over. The device answered with 242, and a second one that fetched from it called that synced.
 
@@ -10,8 +10,8 @@
 
 **Fix.** A handover completes a download only if each of the reader's heads in the group is one that a leaver has offered and handed over. The reader then holds just what the leavers hold. So that it begins nothing that it may not complete, a leaver begins a download only provisionally, as in [sourceless-group-hears-its-echo](sourceless-group-hears-its-echo.md).
 
-**Test.** `TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome` in filling_test.go fails without the fix with "it answers with". Its second half holds that a leaver who has everything still completes the download.
+**Test.** `TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome` in filling_by_file_test.go fails without the fix with "it answers with". Its second half holds that a leaver who has everything still completes the download.
 
 **Cost.** Availability: a new device that has something beyond what the leavers hold, or more than 4,096 heads from one of them, waits for a follower of the group.
 
-**Attempts to break it.** A tester tried an early and a late leaver in turn, and new devices that came one at a time and wrote. Those held. A write before the handover has ended does not: [write-spoils-handover](write-spoils-handover.md).
+**Attempts to break it.** An independent check tried an early and a late leaver in turn, and new devices that came one at a time and wrote. Those held. A write before the handover has ended does not: [write-spoils-handover](write-spoils-handover.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed, as a conflict that a person settles. The rows are as they were until then.
 
-**Found by.** A tester who attacked the fix of [replace-leaves-parents-behind](replace-leaves-parents-behind.md), on real processes.
+**Found by.** An independent check that attacked the fix of [replace-leaves-parents-behind](replace-leaves-parents-behind.md), on real processes.
 
 **How it showed.** A row had the lost device's key in its primary key, and pointed at one of that device's rows. Another member edited it while the device was replaced. The edit showed nowhere, and was not in `tidewatch_hidden`. Its operation is still in the history.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [replace-leaves-parents-behind](replace-leaves-parents-behind.md), on real processes.
+**Found by.** An independent check that attacked the fix of [replace-leaves-parents-behind](replace-leaves-parents-behind.md), on real processes.
 
 **How it showed.** With `CHECK (owner = editor)`, and both compared with `author()`, the row kept the revoked key, and the new device could not change it.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. A row still stays, and is logged, if both columns are also parts of foreign keys or are pointed at.
 
-**Attempts to break it.** A tester tied two columns of the primary key, in a row with a counter. It was handed over with its count.
+**Attempts to break it.** An independent check tied two columns of the primary key, in a row with a counter. It was handed over with its count.

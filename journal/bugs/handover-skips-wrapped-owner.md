@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A policy says `coalesce(assignee, creator) = author()`. After `replace`, the rows still have the revoked key, and the new device may not change them.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None is known. A key that is only a part of a cell, as in `substr(id, 1, 64) = author()`, is still not rewritten.
 
-**Attempts to break it.** A tester replaced a device under policies with `lower` and `CASE` over columns of the key. The rows were handed over.
+**Attempts to break it.** An independent check replaced a device under policies with `lower` and `CASE` over columns of the key. The rows were handed over.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who tried to break the fix for leavers-ack-each-other, on real processes.
+**Found by.** An independent check that tried to break the fix for leavers-ack-each-other, on real processes.
 
 **How it showed.** A phone that was narrowed to the north handed 1 MB of the south to a slow peer. Meanwhile it fetched megabytes of the south from the hub, and a write in the north took 44 s to reach it instead of 0.1. That fix caused it.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A handover of something that has been cancelled ends about five seconds later. While a handover is stalled, what that one peer has of the followed groups still waits behind its backlog in the other.
 
-**Attempts to break it.** A tester reran the first case, in which the north's write now takes 0.1 s, and tried handovers to restored hubs, with kills, in 600 groups, in a busy group, and with a revoked giver, taker or author. Those held. The wait behind an unacknowledged write is real, and is [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md).
+**Attempts to break it.** An independent check reran the first case, in which the north's write now takes 0.1 s, and tried handovers to restored hubs, with kills, in 600 groups, in a busy group, and with a revoked giver, taker or author. Those held. The wait behind an unacknowledged write is real, and is [unsent-write-starves-followed-group](unsent-write-starves-followed-group.md).

@@ -14,4 +14,4 @@ operations stored". It is the first reproduction, under a new name, and now pass
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read how a lie reaches the key's account, and ran liars that hang up during a fetch, among others: see [slow-ancestors](slow-ancestors.md). The book forgets an account after 1,024 other keys have connected, and with it the lie. That was only read; the loans are kept apart, and still bound what is stored.
+**Attempts to break it.** An independent check read how a lie reaches the key's account, and ran liars that hang up during a fetch, among others: see [slow-ancestors](slow-ancestors.md). The book forgets an account after 1,024 other keys have connected, and with it the lie. That was only read; the loans are kept apart, and still bound what is stored.

@@ -33,6 +33,6 @@ The first guess was wrong because honest links do not split a backlog evenly. On
 That also answers liars who list each other's writes. The last row was found by printing the queues: a record that came before its parent spent a turn on being parked, and when woken went behind a thousand of its own descendants, which were then parked too.
 
 **What is left.** With one honest peer among twelve liars, the arithmetic above gives 53 s. Lists are spared only where the line has room. On a narrow or full line they are still ranked by what they bring.
-In one more run of the outside check's `own haste`, with four liars, the replica caught up in 8.5 s. It has not been run with twelve, and nobody but its author has tried to break the change.
+In one more run of the outside check's `own haste`, with four liars, the replica caught up in 8.5 s. It has not been run with twelve, and the change has had no independent check.
 
 **What it showed elsewhere.** `TestAShortOutageMakesNoLeaf` then failed on one seed. A receipt that was late just before an outage made the outage pass for a narrow line. Two seconds without receipts now end such a run of late receipts. One second was tried first, and slowed a phone that takes a backlog, whose receipts do come that far apart.

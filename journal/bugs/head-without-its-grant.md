@@ -16,6 +16,6 @@ live write". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** A tip's number now has a meaning. The grant comes three to six seconds late, with the second list. A strict opening names every chain.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 32 combinations in the simulator: a grant one or two steps below the restored key, few or
+**Attempts to break it.** An independent check ran 32 combinations in the simulator: a grant one or two steps below the restored key, few or
 many chains, a lost branch that is cancelled or live, one write or 600, and a link that breaks or not. All arrived, but six of those with 600 writes took 32 to
 171 s: see [many-heads-without-their-grant](many-heads-without-their-grant.md).

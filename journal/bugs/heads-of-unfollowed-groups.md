@@ -13,4 +13,4 @@ started with `--follow north`: it has the same heads as before, and another hash
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix gave a narrowed replica changes of the root whose only children were in a group that it does not follow. Its heads changed each time that its hash did.
+**Attempts to break it.** An independent check gave a narrowed replica changes of the root whose only children were in a group that it does not follow. Its heads changed each time that its hash did.

@@ -16,5 +16,5 @@ without the fix with "it is still catching up after 3600 s".
 **Cost.** A new message, `Signed`. Beside a member that has caught up and lacks much, a replica answers after a minute from part of the data, as not synced. A member that
 is the only source of the root or of a followed group can still hold it by delivering, as an honest one must be able to.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the liar as the only source of the root, of a group, and of a write of the device's own. Each held the gate for the whole hour:
+**Attempts to break it.** An independent check ran the liar as the only source of the root, of a group, and of a write of the device's own. Each held the gate for the whole hour:
 [sole-source-holds-gate](sole-source-holds-gate.md).

@@ -13,5 +13,5 @@
 
 **Cost.** After a failed save the parents of held operations are in memory too.
 
-**Attempts to break it.** A reviewer who did not write the fix paged out 21,552 operations, filled the disk, and saved twice without making room. The first save failed, the second succeeded in the space that the file gave back, and nothing was left waiting.
+**Attempts to break it.** An independent check paged out 21,552 operations, filled the disk, and saved twice without making room. The first save failed, the second succeeded in the space that the file gave back, and nothing was left waiting.
 A failure to read the file while it is brought back was only read: the file is then kept, and the history reports the damage.

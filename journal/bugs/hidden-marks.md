@@ -12,4 +12,4 @@
 
 **Cost.** The API's descriptions have a new field, `marks`.
 
-**Attempts to break it.** A reviewer who did not write the fix found the same hole as in backdated-proposal: with only a key, the doctored revocation was signed after a warning. A revocation with marks is now signed only after a review on a replica, or by force. Marks in a group that the revoked grant does not cover were tried too: see [marks-in-another-group](marks-in-another-group.md).
+**Attempts to break it.** An independent check found the same hole as in backdated-proposal: with only a key, the doctored revocation was signed after a warning. A revocation with marks is now signed only after a review on a replica, or by force. Marks in a group that the revoked grant does not cover were tried too: see [marks-in-another-group](marks-in-another-group.md).

@@ -12,4 +12,4 @@
 
 **Cost.** `tidewatch_hidden` no longer has a `rowid`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried keys that differ only in case or a trailing space, empty keys and blobs, under overlapping arms of an `OR`, `IN`, `RIGHT JOIN`, `FULL JOIN` and `DISTINCT`. All six counts were right.
+**Attempts to break it.** An independent check tried keys that differ only in case or a trailing space, empty keys and blobs, under overlapping arms of an `OR`, `IN`, `RIGHT JOIN`, `FULL JOIN` and `DISTINCT`. All six counts were right.

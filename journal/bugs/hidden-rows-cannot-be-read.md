@@ -13,4 +13,4 @@ and a mere count of 24 large ones passed the limit on a statement's time under t
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran self-joins, `IN`, `OR` and outer joins over the hidden rows of two tables. An `OR` and a `RIGHT JOIN` missed rows, from a cause that is older than this fix: see [hidden-or-loses-rows](hidden-or-loses-rows.md).
+**Attempts to break it.** An independent check ran self-joins, `IN`, `OR` and outer joins over the hidden rows of two tables. An `OR` and a `RIGHT JOIN` missed rows, from a cause that is older than this fix: see [hidden-or-loses-rows](hidden-or-loses-rows.md).

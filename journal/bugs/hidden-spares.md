@@ -12,4 +12,4 @@
 
 **Cost.** A founder whose replica lacks honest leftovers must review the proposal on one that has them, draft it again, or use `--force`.
 
-**Attempts to break it.** A reviewer who did not write the fix hid one unseen write among three honest leftovers, also in a change that has no policy. The review warned both times. It does not warn of a spared write that the replica already shows, which the change would also keep by descending from it.
+**Attempts to break it.** An independent check hid one unseen write among three honest leftovers, also in a change that has no policy. The review warned both times. It does not warn of a spared write that the replica already shows, which the change would also keep by descending from it.

@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a key of four columns (untyped, DATE, BOOLEAN and REAL), with texts, numbers, a boolean and
+**Attempts to break it.** An independent check tried a key of four columns (untyped, DATE, BOOLEAN and REAL), with texts, numbers, a boolean and
 a blob in them. Each of the three rows that could be inserted had its history. The HTTP calls were not tried.

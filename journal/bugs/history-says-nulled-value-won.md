@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** The parent of an `ON DELETE SET NULL` reference was deleted. The column read NULL, and `/v1/history` still gave the reference `won`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester compared the history with the row after each of a series of writes, with a key of two columns, two references to one table, a dropped column, and a parent that was entered again. They agreed.
+**Attempts to break it.** An independent check compared the history with the row after each of a series of writes, with a key of two columns, two references to one table, a dropped column, and a parent that was entered again. They agreed.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, on real processes.
+**Found by.** An independent check of earlier fixes, on real processes.
 
 **How it showed.** On a network of sticks, a hub opened the east, which stayed empty. The founder heard of it from a northerner, and then traded `--except` files with the hub. It still needed `partial` for every revocation, and could tighten no policy. Nothing is lost.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction again, and gave the check other spellings from a public peer: loopback, private and carrier addresses mapped into IPv6, unspecified, link-local, unique-local, zoned, broadcast and multicast addresses, and a name. All were refused.
+**Attempts to break it.** An independent check ran the first reproduction again, and gave the check other spellings from a public peer: loopback, private and carrier addresses mapped into IPv6, unspecified, link-local, unique-local, zoned, broadcast and multicast addresses, and a name. All were refused.

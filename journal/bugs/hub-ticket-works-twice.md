@@ -12,4 +12,4 @@
 
 **Cost.** Availability: a hub that knows of peers, has started again, and has met nobody who carries a group, answers that group's old tickets with `catching_up`. New tickets work.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and ran its test twice. A replica that knows of no peer is still exempt, as docs/operating.md says.
+**Attempts to break it.** An independent check only read it, and ran its test twice. A replica that knows of no peer is still exempt, as docs/operating.md says.

@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each addition. While a counter is that large, a client has to add integers, or recount it.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction, and read the check for sums just below its bound, negative ones and ones that overflow. Nothing came of that, and no new attack was run.
+**Attempts to break it.** An independent check ran the first reproduction, and read the check for sums just below its bound, negative ones and ones that overflow. Nothing came of that, and no new attack was run.

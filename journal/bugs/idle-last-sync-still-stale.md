@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [last-sync-stale-after-kill](last-sync-stale-after-kill.md), on real processes.
+**Found by.** An independent check that attacked the fix of [last-sync-stale-after-kill](last-sync-stale-after-kill.md), on real processes.
 
 **How it showed.** A replica was synced and idle for 200 s, and was killed. `last_sync_ms` was then the start of the link.
 
@@ -14,4 +14,4 @@
 
 **Cost.** An idle replica wakes once a minute.
 
-**Attempts to break it.** A tester killed replicas after 130 s of being idle, paused, or without their peer. The idle one was 10 s out, and the others said what they had said before the kill.
+**Attempts to break it.** An independent check killed replicas after 130 s of being idle, paused, or without their peer. The idle one was 10 s out, and the others said what they had said before the kill.

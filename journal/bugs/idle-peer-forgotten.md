@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test and first reproduction again, and read the other ways in which a quiet link ends: a pause, a drop and a restart. The first two go through `forget`, and a start counts every saved peer as seen. Nothing was found.
+**Attempts to break it.** An independent check ran its test and first reproduction again, and read the other ways in which a quiet link ends: a pause, a drop and a restart. The first two go through `forget`, and a start counts every saved peer as seen. Nothing was found.

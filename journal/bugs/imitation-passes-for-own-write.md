@@ -12,4 +12,4 @@
 
 **Cost.** If those two files have lost a submitted operation too, it is still salvaged, but no longer counted as unacknowledged.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and ran its test twice. Nothing was found.
+**Attempts to break it.** An independent check only read it, and ran its test twice. Nothing was found.

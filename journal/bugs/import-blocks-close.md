@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read `ImportCSV`, which takes in its whole file before it uses the node, and ran an import whose progress function stalled. That still hangs `Close`: [progress-blocks-close](progress-blocks-close.md).
+**Attempts to break it.** An independent check read `ImportCSV`, which takes in its whole file before it uses the node, and ran an import whose progress function stalled. That still hangs `Close`: [progress-blocks-close](progress-blocks-close.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A second founder imported a northerner's file, and then all that the first founder had. It opened the east, and was then refused revocations and a stricter policy.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester ran the first case again, and it held. An empty group that another device has opened can still hold up a network of files: see [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md).
+**Attempts to break it.** An independent check ran the first case again, and it held. An empty group that another device has opened can still hold up a network of files: see [new-group-cancelled-unfetched](new-group-cancelled-unfetched.md).

@@ -14,4 +14,4 @@
 
 **Cost.** The first operation that is offered in such a group, after a start, has the device read the grants in its log.
 
-**Attempts to break it.** A tester offered more of an imported group by link, as a member of it, of another group and of none, and after an invalid grant. Nothing was taken. A device whose grant fell and came back converged in four stories, with and without a kill.
+**Attempts to break it.** An independent check offered more of an imported group by link, as a member of it, of another group and of none, and after an invalid grant. Nothing was taken. A device whose grant fell and came back converged in four stories, with and without a kill.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A second founder imported a northern member's export, and had never had anything of the south. `revoke --keep-all` of a southerner, or a stricter policy, went through with no warning, and cancelled the south's settled rows everywhere.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Format: a fifth kind of note in an export. A lacked group that is really empty counts as fetched only after a link to one of its followers, a file from one that has its opening, or with `--accept-old-disk`.
 
-**Attempts to break it.** A tester found that a second file does end the refusals, and that a first file from a founder with empty groups brings none. But after a first file that lacked a group, each later empty group blocks revocations and stricter policies, even one that the device opens itself. This fix caused that.
+**Attempts to break it.** An independent check found that a second file does end the refusals, and that a first file from a founder with empty groups brings none. But after a first file that lacked a group, each later empty group blocks revocations and stricter policies, even one that the device opens itself. This fix caused that.

@@ -21,6 +21,6 @@ reproduction now passes.
 **Cost.** A computed column of a view that reads the counter anywhere is taken to come from it, so some harmless recounts from such a column are
 refused. That refusal comes when the row changes, so it aborts an interactive transaction.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 16 more statements against an earlier addition: aliases called `old` and
+**Attempts to break it.** An independent check ran 16 more statements against an earlier addition: aliases called `old` and
 `excluded`, row values, `UPDATE FROM`, a common table expression, `USING` joins, a change of key under a foreign key to the same table, and writes to
 a view. An insert into a view still made an addition a recount: see [view-hides-counter-intent](view-hides-counter-intent.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** `serve` ended with "saving the API's token: no space left on device".
 
@@ -10,8 +10,8 @@
 
 **Fix.** `init` writes it too.
 
-**Test.** output.txtar, in internal/cli, sees that the files are there. The tester's script, which needs root, fills a real disk.
+**Test.** output.txtar, in internal/cli, sees that the files are there. The independent check's script, which needs root, fills a real disk.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester filled the disk straight after `init`, `join` and `import`. Each folder served, and did again after a kill. The two that held grants took a write once there was room.
+**Attempts to break it.** An independent check filled the disk straight after `init`, `join` and `import`. Each folder served, and did again after a kill. The two that held grants took a write once there was room.

@@ -14,7 +14,7 @@ is only staged. The stamper took the second whenever anything was staged, and ga
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a renamed table, a dropped column, a dropped table, two schema changes, a direct delete and
+**Attempts to break it.** An independent check tried a renamed table, a dropped column, a dropped table, two schema changes, a direct delete and
 a savepoint. Those held. But a row that the transaction had itself inserted and deleted before the schema change counted as removed, though nothing is saved of
 it, and the total was again 3. Now only a row that was there before that part counts. `TestARowThatATransactionTookBackEndsNoCount` in intent_test.go fails
 without that with "got [[3]], want [[7]]". Nobody else has attacked that addition.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and streams, on real processes.
+**Found by.** An independent check of the clients and streams, on real processes.
 
 **How it showed.** `db.revoke({ key, since: new Date("14:00") })` succeeded with the default cut, which kept all of the thief's work. As a parameter, such a date became NULL.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester gave an invalid date to `revoke`, `dryRun`, `replace`, a named parameter and a live query: each was refused, and other subscriptions went on. A caller who turns it into `null` first still gets the default cut.
+**Attempts to break it.** An independent check gave an invalid date to `revoke`, `dryRun`, `replace`, a named parameter and a live query: each was refused, and other subscriptions went on. A caller who turns it into `null` first still gets the default cut.

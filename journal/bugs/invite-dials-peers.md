@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test again, and otherwise only read it. Learnt and lost addresses are dialled only by discovery, which is off, and the mesh hands them back unchanged to be saved. Nothing was found.
+**Attempts to break it.** An independent check ran its test again, and otherwise only read it. Learnt and lost addresses are dialled only by discovery, which is off, and the mesh hands them back unchanged to be saved. Nothing was found.

@@ -16,5 +16,5 @@ passes.
 
 **Cost.** Validity has changed. A few short JSON texts, such as `[1234]`, no longer pass a JSON rule as blobs. They pass as text.
 
-**Attempts to break it.** A reviewer who did not write the fix forged blobs of 8 bytes that begin with `{"`, blobs that are not UTF-8, and the blob form of each
+**Attempts to break it.** An independent check forged blobs of 8 bytes that begin with `{"`, blobs that are not UTF-8, and the blob form of each
 text tried for [json-guard-halts](json-guard-halts.md). The fold took them all.

@@ -20,6 +20,6 @@ passes.
 **Cost.** Each such call crosses into a second SQLite connection, which is opened when it is first needed. Columns with `CHECK (json_valid(...))` are spared
 that. The stored tables' text has changed.
 
-**Attempts to break it.** A reviewer who did not write the fix forged 27 texts and blobs, among them 1,000 levels of nesting, numbers of 400 KB and lone
+**Attempts to break it.** An independent check forged 27 texts and blobs, among them 1,000 levels of nesting, numbers of 400 KB and lone
 surrogates, under every JSON function that `CHECK (json_valid)` leaves to SQLite. Those held, and so did dropping the `CHECK` under an index, and patterns with
 4,000 wildcards. A very long path did not: [deep-json-path-crashes](deep-json-path-crashes.md).

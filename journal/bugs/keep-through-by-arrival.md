@@ -12,4 +12,4 @@
 
 **Cost.** The format of operations changes: one that follows its author's last into another partition has 16 more bytes, which no allowance counts. Members of a group can tell that an author has written elsewhere in between. Such a cut reads all of the key's operations.
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw the test fail in both directions. A thief with a copy of the key could choose what was kept, if the owner's device went on writing, which is fixed as [thief-redirects-trace](thief-redirects-trace.md). The two cases that only warned are refused since [broken-trace-cancels-work](broken-trace-cancels-work.md). What a trace shows to other groups was only reasoned about. It names no group, but like a mark it lets a reader test a guess at the whole operation, which takes knowing its parents.
+**Attempts to break it.** An independent check took it out, and saw the test fail in both directions. A thief with a copy of the key could choose what was kept, if the owner's device went on writing, which is fixed as [thief-redirects-trace](thief-redirects-trace.md). The two cases that only warned are refused since [broken-trace-cancels-work](broken-trace-cancels-work.md). What a trace shows to other groups was only reasoned about. It names no group, but like a mark it lets a reader test a guess at the whole operation, which takes knowing its parents.

@@ -12,4 +12,4 @@
 
 **Cost.** The order of arrival could mislead, and no longer counts: see [keep-through-by-arrival](keep-through-by-arrival.md).
 
-**Attempts to break it.** A reviewer who did not write the fix ran a replica that had fetched the root before the group. Earlier honest work in the group was cancelled, with only a warning. That part was fixed as keep-through-by-arrival. The rule for the root, which goes by ancestry, was read and no fault was found.
+**Attempts to break it.** An independent check ran a replica that had fetched the root before the group. Earlier honest work in the group was cancelled, with only a warning. That part was fixed as keep-through-by-arrival. The rule for the root, which goes by ancestry, was read and no fault was found.

@@ -12,4 +12,4 @@
 
 **Cost.** Where the marked operation uses another grant than the one that it keeps, a reader may have to look the mark up, and so to save the write's parents first.
 
-**Attempts to break it.** A reviewer who did not write the fix read it against the parent rule, and ran only the existing tests. A keeper with marks is in the root, so its mark always counts for the operation that names it. The opener that is counted is the one that is named. Nothing was found. Keepers can still double with each rank, so a head under some ten ranks of forked keys is left unnamed.
+**Attempts to break it.** An independent check read it against the parent rule, and ran only the existing tests. A keeper with marks is in the root, so its mark always counts for the operation that names it. The opener that is counted is the one that is named. Nothing was found. Keepers can still double with each rank, so a head under some ten ranks of forked keys is left unnamed.

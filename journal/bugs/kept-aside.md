@@ -16,4 +16,4 @@ that its honest peer holds". It is the first reproduction, under a new name, and
 
 **Cost.** While copies are aside, each costs four lookups of its grants a second.
 
-**Attempts to break it.** A reviewer who did not write the fix read the review of the copies that are aside, and found no way for a link to put it off. The test fails with the review switched off. No new attack was run.
+**Attempts to break it.** An independent check read the review of the copies that are aside, and found no way for a link to put it off. The test fails with the review switched off. No new attack was run.

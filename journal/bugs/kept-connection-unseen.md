@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A reviewer of the fix of [squatter-keeps-connection](squatter-keeps-connection.md).
+**Found by.** An independent check of the fix of [squatter-keeps-connection](squatter-keeps-connection.md).
 
 **How it showed.** By reading, and on Linux with the tables of sockets hidden. By its kernel's source, macOS refuses to bind beside another user's socket, but not if that socket has opted out.
 
@@ -17,4 +17,4 @@ It tries that for two minutes, and logs that it is waiting.
 **Cost.** With no table, the last run's closed connections look like a squatter's. So on macOS and Android a restart on a fixed port waits for them to expire, and does not sync meanwhile.
 That took 58 seconds on Linux with the tables hidden. The default, a free port, never waits.
 
-**Attempts to break it.** A tester restarted `serve` on a fixed port with a client still connected, on Linux. It started at once with the tables of sockets, and after 59 seconds with them hidden, a wait that an interrupt ends. It did not listen beside a squatter's connection in either case.
+**Attempts to break it.** An independent check restarted `serve` on a fixed port with a client still connected, on Linux. It started at once with the tables of sockets, and after 59 seconds with them hidden, a wait that an interrupt ends. It did not listen beside a squatter's connection in either case.

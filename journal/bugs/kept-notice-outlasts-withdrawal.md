@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A coordinator revoked a volunteer, and was retired. A lead withdrew that revocation, and a device of another group heard of it. The lead was retired too, which reached that device in a file. It refused the volunteer again.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A revocation has 16 more bytes for each such notice.
 
-**Attempts to break it.** A tester retired the lead or the coordinator who had withdrawn a revocation, and the volunteer was let in each time. But a notice that a retired coordinator had given of another's revocation lapsed where the revoker did not hold it, and the revoked volunteer read the root again.
+**Attempts to break it.** An independent check retired the lead or the coordinator who had withdrawn a revocation, and the volunteer was let in each time. But a notice that a retired coordinator had given of another's revocation lapsed where the revoker did not hold it, and the revoked volunteer read the root again.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** A phone started from its key alone, with two peers. One brought its first write, and the other, which alone had its second, was paused. After 5.5 s it answered without that write, as `synced`, and its next write forked its key.
 
@@ -16,4 +16,4 @@ At first any folder became a copy in that way. A random run with groups, which r
 
 **Cost.** Availability: such a device waits for every address that it is given, as a copy does.
 
-**Attempts to break it.** A tester killed the device while it waited, and started it with fewer peers, and it went on waiting. But the fix makes it wait without end if its only peer has restarted and misses a peer of its own (restored-key-waits-for-ever), and a command without `serve` still forks its key (command-forks-half-filled-folder).
+**Attempts to break it.** An independent check killed the device while it waited, and started it with fewer peers, and it went on waiting. But the fix makes it wait without end if its only peer has restarted and misses a peer of its own (restored-key-waits-for-ever), and a command without `serve` still forks its key (command-forks-half-filled-folder).

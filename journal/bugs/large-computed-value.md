@@ -16,6 +16,6 @@ first reproduction now passes.
 
 **Cost.** The bound assumes the worst, so under such a column a long text is refused even if its result would have been small. docs/schema.md gives the budgets.
 
-**Attempts to break it.** A reviewer who did not write the fix found that the bound could make a `NOT NULL` column read NULL:
-[bounded-not-null](bounded-not-null.md). The reviewer also grew one row through a series of `ADD COLUMN`s. At 146 columns, about 15 MiB, the honest writer was
+**Attempts to break it.** An independent check found that the bound could make a `NOT NULL` column read NULL:
+[bounded-not-null](bounded-not-null.md). The independent check also grew one row through a series of `ADD COLUMN`s. At 146 columns, about 15 MiB, the honest writer was
 refused for memory, and the row folded on a new replica and after a restart. A liar's further writes to such a row were not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who tried to break the fix for leavers-ack-each-other, on real processes.
+**Found by.** An independent check that tried to break the fix for leavers-ack-each-other, on real processes.
 
 **How it showed.** A phone that was narrowed to the north imported one write in the south and then 1,100 in the north. `sync` said "In sync", and the hub never got the south's write on that link.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A narrowed device reads the index entry of each imported operation once more.
 
-**Attempts to break it.** A tester reran the first case on real processes, and the hub had the write when `sync` ended. No other kind of import was tried.
+**Attempts to break it.** An independent check reran the first case on real processes, and the hub had the write when `sync` ended. No other kind of import was tried.

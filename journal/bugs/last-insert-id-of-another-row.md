@@ -14,5 +14,5 @@ of an earlier row of another table.
 
 **Cost.** `Session.LastInsertID` has a second result.
 
-**Attempts to break it.** A reviewer who did not write the fix ran inserts into tables of both kinds in turn, with `REPLACE`, `OR IGNORE`, an upsert
+**Attempts to break it.** An independent check ran inserts into tables of both kinds in turn, with `REPLACE`, `OR IGNORE`, an upsert
 and a rollback. An insert that inserts nothing leaves the earlier id, as in SQLite. Nothing else gave one.

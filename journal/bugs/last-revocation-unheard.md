@@ -14,4 +14,4 @@ reproductions. They fail without the fix with "it did not come about within 20s 
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 90 random stories of grants and revocations in three groups and the root, with a phone that was narrowed or not, and linked, paused or stopped. After each step it had to follow just its groups, show no other's rows, be synced only as a member, and not be behind. Two failed: [regained-group-unheard](regained-group-unheard.md) and [old-loss-hides-revocation](old-loss-hides-revocation.md).
+**Attempts to break it.** An independent check ran 90 random stories of grants and revocations in three groups and the root, with a phone that was narrowed or not, and linked, paused or stopped. After each step it had to follow just its groups, show no other's rows, be synced only as a member, and not be behind. Two failed: [regained-group-unheard](regained-group-unheard.md) and [old-loss-hides-revocation](old-loss-hides-revocation.md).

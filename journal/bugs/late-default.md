@@ -16,6 +16,6 @@ records is filled again.
 
 **Cost.** A replica that takes both changes at once fills the table again, as one that takes them singly already did.
 
-**Attempts to break it.** A reviewer who did not write the fix added a column, changed its default three times around a stored column that reads it, and had an
-offline device insert meanwhile. Both replicas and a rebuild agreed. The reviewer also ran 2,400 further seeds of the search of full contents, and 200 more with
+**Attempts to break it.** An independent check added a column, changed its default three times around a stored column that reads it, and had an
+offline device insert meanwhile. Both replicas and a rebuild agreed. The independent check also ran 2,400 further seeds of the search of full contents, and 200 more with
 speculations and past views added, which all passed.

@@ -15,4 +15,4 @@ had caught up, though it was not synced itself.
 
 **Cost.** A device that starts beside such a replica waits for it, as for any that is catching up.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. Between a late hub's linking and its first batch the replica still vouches, which is part of given-up-peer-vouches. Nothing else was found.
+**Attempts to break it.** An independent check only read it. Between a late hub's linking and its first batch the replica still vouches, which is part of given-up-peer-vouches. Nothing else was found.

@@ -12,4 +12,4 @@
 
 **Cost.** An operation that fits a late mark is admitted within a save, and not in a step.
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw the two tests in the ledger fail as quoted, and that of the order with "the marked operation gets <nil>". Random histories with late marks were given to a ledger that worked them out on a copy, and to one that did not. They differed, which is fixed as [copy-keeps-false-mark](copy-keeps-false-mark.md). The wait was still not timed.
+**Attempts to break it.** An independent check took it out, and saw the two tests in the ledger fail as quoted, and that of the order with "the marked operation gets <nil>". Random histories with late marks were given to a ledger that worked them out on a copy, and to one that did not. They differed, which is fixed as [copy-keeps-false-mark](copy-keeps-false-mark.md). The wait was still not timed.

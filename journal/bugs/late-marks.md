@@ -15,5 +15,5 @@ Until then it could not tell the branches from a flood.
 
 **Cost.** Validity has changed. A postponed parent is fetched twice if the reader has no room to keep it meanwhile.
 
-**Attempts to break it.** A reviewer who did not write the fix read which marks count against what a writer names, with merges and proposals, and found no split and no honest write that is refused. `TestAChainOfKeepersStopsNoRecruit` runs writes that rest on a mark in the root. The backward fetch was run with long chains before and behind the branches. It broke where they lay 8,192 steps deep:
+**Attempts to break it.** An independent check read which marks count against what a writer names, with merges and proposals, and found no split and no honest write that is refused. `TestAChainOfKeepersStopsNoRecruit` runs writes that rest on a mark in the root. The backward fetch was run with long chains before and behind the branches. It broke where they lay 8,192 steps deep:
 the path was thinned as the first branch was met, and lost the child that `Walk.postpone` needs. Thinning now keeps that step. `TestMarkedBranchesArriveWhereThePathIsThinned` fails without that, with "the reader holds 268 operations of 8603". Nobody else has attacked this addition yet.

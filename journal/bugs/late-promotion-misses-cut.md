@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A founder held a leaver's barred write, and revoked her with the default cut before her concurrent promotion had arrived. The write stayed cancelled when that came. Had the promotion come first, it would have stayed.
 
@@ -15,4 +15,4 @@ No default is right. One that keeps barred writes was built and taken out, since
 
 **Cost.** Whoever retires a device whose last write is barred must choose a cut, even if no role could allow that write. That is the refusal which [barred-write-blocks-leaving](barred-write-blocks-leaving.md) had taken away, now with its true reason.
 
-**Attempts to break it.** A tester retired a member whose last write was barred, with and without `serve`. The default was refused with the true reason, by `revoke` and by `replace`, and `--keep-live`, `--since 0s` and `--keep-none` were each accepted.
+**Attempts to break it.** An independent check retired a member whose last write was barred, with and without `serve`. The default was refused with the true reason, by `revoke` and by `replace`, and `--keep-live`, `--since 0s` and `--keep-none` were each accepted.

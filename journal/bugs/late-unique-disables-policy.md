@@ -15,5 +15,5 @@ passes.
 
 **Cost.** Such a change is now invalid.
 
-**Attempts to break it.** A reviewer who did not write the fix made the `UNIQUE` and the policy concurrently. Both are accepted, so the policy then allows no
+**Attempts to break it.** An independent check made the `UNIQUE` and the policy concurrently. Both are accepted, so the policy then allows no
 update until it is replaced. `migrate` refused the schema that this gave: [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md).

@@ -16,4 +16,4 @@ The search of full contents now rewords `CHECK`s.
 **Cost.** The rule for which rows show. `ALTER CHECK` has every replica decide afresh which rows of that table, and of those below it, show. Whoever may write such a column can now hide the row and its children, until it is revoked.
 To insert the row again makes a new one, without the old one's children.
 
-**Attempts to break it.** A reviewer who did not write the fix ran it with `UNIQUE`, `SET NULL`, a full-text index, a dropped column, a dropped foreign key, and a row that was entered again and then a loosening or a revocation. A replica that folded the history afresh agreed, also after a restart. Entering the row again and then revoking the write that hid it adds the two totals up, which is [retyped-total-adds-up](retyped-total-adds-up.md). Two new bugs were found: [returning-rows-unseen](returning-rows-unseen.md) and [filter-hides-for-nothing](filter-hides-for-nothing.md).
+**Attempts to break it.** An independent check ran it with `UNIQUE`, `SET NULL`, a full-text index, a dropped column, a dropped foreign key, and a row that was entered again and then a loosening or a revocation. A replica that folded the history afresh agreed, also after a restart. Entering the row again and then revoking the write that hid it adds the two totals up, which is [retyped-total-adds-up](retyped-total-adds-up.md). Two new bugs were found: [returning-rows-unseen](returning-rows-unseen.md) and [filter-hides-for-nothing](filter-hides-for-nothing.md).

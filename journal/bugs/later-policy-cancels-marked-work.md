@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the rules for rows and schemas, on real processes.
+**Found by.** An independent check of the rules for rows and schemas, on real processes.
 
 **How it showed.** A founder tightened the policy of `tasks`, and kept a task of the north that it forbids. A second founder heard of that from a phone of the south, and changed the policy of `notes`.
 The task was then cancelled everywhere, with no warning, against P127 and P78.
@@ -16,4 +16,4 @@ To repeat the marks would have needed no refusal, but one that never came would 
 
 **Cost.** A founder must sync the groups first, even if the earlier change forbids nothing there. If a marked operation is lost for good, one policy change must be made with `--give-up-lost-work`.
 
-**Attempts to break it.** A tester, on real processes, had the marked write revoked or barred before a second founder fetched it, over a link and in a file. The refusal never lasted. But `--accept-old-disk` waives the check for the whole run, also for changes that arrive later, and the kept task was then cancelled with no warning.
+**Attempts to break it.** An independent check, on real processes, had the marked write revoked or barred before a second founder fetched it, over a link and in a file. The refusal never lasted. But `--accept-old-disk` waives the check for the whole run, also for changes that arrive later, and the kept task was then cancelled with no warning.

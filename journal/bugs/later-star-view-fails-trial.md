@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The author of the fix of [replaced-view-fails-trial](replaced-view-fails-trial.md) named it, and a tester confirmed it on real processes. That fix left it, and did not cause it.
+**Found by.** The author of the fix of [replaced-view-fails-trial](replaced-view-fails-trial.md) named it, and an independent check confirmed it on real processes. That fix left it, and did not cause it.
 
 **How it showed.** Two founders each added `t.line`, and a trigger that reads it and the view `n`. After the merge `n` was replaced with `SELECT * FROM (SELECT count(line) k FROM t)`. Inserts then failed with "could not be respelt". With `k` in place of `*` they work.
 
@@ -10,8 +10,8 @@
 
 **Fix.** A change that follows the merge no longer takes part in the check: see [remade-table-fails-trial](remade-table-fails-trial.md). For a concurrent one, a table always stands in for the view, with the columns that the view has on that side.
 
-**Test.** `TestARespeltTriggerReadsALaterViewThatSelectsAll` in migration_test.go.
+**Test.** `TestARespeltTriggerReadsALaterViewThatSelectsAll` in renames_test.go.
 
 **Cost.** None.
 
-**Attempts to break it.** A tester ran 104 random histories of one device against SQLite, in which views were replaced, some with `*`, and every view read alike. A trigger also outlived a view that was dropped before a merge and made again after it.
+**Attempts to break it.** An independent check ran 104 random histories of one device against SQLite, in which views were replaced, some with `*`, and every view read alike. A trigger also outlived a view that was dropped before a merge and made again after it.

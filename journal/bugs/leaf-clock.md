@@ -13,4 +13,4 @@ minutes, and has not listed it". It is the first reproduction, under a new name,
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the test's case with the clock set back by a second and by a year, and set forward by an hour. The leaf went on relaying.
+**Attempts to break it.** An independent check ran the test's case with the clock set back by a second and by a year, and set forward by an hour. The leaf went on relaying.

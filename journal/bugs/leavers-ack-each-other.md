@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** Two phones wrote in the south while the hub was off, were narrowed to the north, and met. When the hub returned it got neither write, while `sync` said "In sync" and nothing was unacknowledged.
 The same came of a follower that acknowledged a write and was then narrowed, and of a hub that was restored from before a write which it had acknowledged to a narrowed phone.
@@ -16,9 +16,9 @@ It says what it is narrowed to (`Narrowed`), and vouches for nothing else.
 To ignore a lingering peer's acknowledgements would have mended only the first case. To list those groups always, without reading them, was reasoned about and not built:
 the device would go on listing what has since been cancelled, and a reader that passes an operation over acknowledges nothing after it.
 
-**Test.** The tests in linger_test.go. Without the fix, three fail because the follower never gets the write, and one with "the south is said to be synced". The last holds that a handover ends. The tester's script passes.
+**Test.** The tests in linger_test.go. Without the fix, three fail because the follower never gets the write, and one with "the south is said to be synced". The last holds that a handover ends. The independent check's script passes.
 
 **Cost.** Three new messages. A narrowed device that holds other groups sends each follower their heads once on a link. A follower that is behind, or that lies, makes it sync such a group again, unshown, for as long as that lasts; a drop ends that.
 The handover begins a second after the link does. A narrowed device does not look for followers of those groups, and hands over others' writes only where it still has a grant.
 
-**Attempts to break it.** A tester tried restored hubs, kills, revoked devices, 4,500 groups, and a follower that lies in its answers or floods offers, and the write was handed over wherever it should be. But a write that came early in an import of over 1,024 operations was not, and a slow follower made a phone fetch the backlog of the group that it had left, behind which a write in its own group waited 44 s, against 0.1 s before the fix.
+**Attempts to break it.** An independent check tried restored hubs, kills, revoked devices, 4,500 groups, and a follower that lies in its answers or floods offers, and the write was handed over wherever it should be. But a write that came early in an import of over 1,024 operations was not, and a slow follower made a phone fetch the backlog of the group that it had left, behind which a write in its own group waited 44 s, against 0.1 s before the fix.

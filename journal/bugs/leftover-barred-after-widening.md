@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md), on real processes.
+**Found by.** An independent check that attacked the fix of [seen-leftover-barred-jointly](seen-leftover-barred-jointly.md), on real processes.
 
 **How it showed.** One founder folded two policies into one. Another, who held a cancelled write, tightened the one that had not allowed it. The revocation was withdrawn, and the write stayed cancelled, against P87.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A policy change reads every leftover that is not spared or barred already, and lists more of them, at 32 bytes each.
 
-**Attempts to break it.** A tester tried 18 pairs of concurrent changes that narrow, widen, restate or drop two policies, on real processes. The withdrawal brought the write back on both founders each time.
+**Attempts to break it.** An independent check tried 18 pairs of concurrent changes that narrow, widen, restate or drop two policies, on real processes. The withdrawal brought the write back on both founders each time.

@@ -15,5 +15,5 @@ record.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a leftover chain of 3,000 beside a live twin's, with the reader holding none or half of the live one, and with the leftovers at the sender. Each took 4 s at most.
+**Attempts to break it.** An independent check ran a leftover chain of 3,000 beside a live twin's, with the reader holding none or half of the live one, and with the leftovers at the sender. Each took 4 s at most.
 Liars that plant the twin while the honest peer is linked are among [the sieges](../sieges.md).

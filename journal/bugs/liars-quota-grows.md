@@ -11,7 +11,7 @@ Until its last ancestor has come, its link looks just like a liar's that will wi
 **Fix.** None. A fixed quota was built first, and it split honest replicas for good, which is worse. While ancestors are stored for good before the verdict, any quota either refuses a valid operation or grows.
 A cure has to judge the operation against a scratch copy of the log, which can be thrown away, or take leftovers out of the log. Neither was built.
 
-Since [late-marks](late-marks.md) no single valid operation is known to need the timed raise, so a reviewer took it out. The first test below then passed, and so did those of exempt branches. But a member
+Since [late-marks](late-marks.md) no single valid operation is known to need the timed raise, so an independent check took it out. The first test below then passed, and so did those of exempt branches. But a member
 whose walks had been cut off, and whose operations were lost, had its next valid operation refused for good (`TestAQuotaThatAbandonedWalksHaveFilledRefusesNothingForEver` in internal/testing/liar/carry_test.go).
 On the link that member is just like a liar who withholds a parent, so the raise was put back. To lend beyond the quota only when the whole past is in the cache would serve short walks, and not one that is larger than the cache. That was not built.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** `batch([...], "write")` updated a row that a peer was updating 90 times a second. 5 of 300 failed with `SQLITE_BUSY`, which these clients do not retry.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a transaction runs at least twice. A statement that fails only in the later run is reported at `COMMIT`. A transaction that goes on after a failed statement, or that `SAVEPOINT` has opened, is not run again.
 
-**Attempts to break it.** A tester ran 18 transactions, as batches, pipelines and scripts, on a quiet replica and beside a peer that overtook them: with savepoints, pragmas, schema changes and 3,000 statements. Answers and tables were equal, except after a failed statement, as the cost says. Where the rerun matched no row, failed, or returned too much, nothing was saved twice or in part, and no saved transaction had the first try's rows.
+**Attempts to break it.** An independent check ran 18 transactions, as batches, pipelines and scripts, on a quiet replica and beside a peer that overtook them: with savepoints, pragmas, schema changes and 3,000 statements. Answers and tables were equal, except after a failed statement, as the cost says. Where the rerun matched no row, failed, or returned too much, nothing was saved twice or in part, and no saved transaction had the first try's rows.

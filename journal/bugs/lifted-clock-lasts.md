@@ -22,5 +22,5 @@ Two designs were only reasoned about. To work out from the graph what a write ha
 **Cost.** The format of a change. A write to a row that a fast clock has written has an anchor of about 50 bytes for each such write, up to 128 while they are live and 16 once they are cancelled, until real time gets there.
 Making such a write, and folding it, reads the row's history back to the fast write. After a volunteer had spent its allowance on fast writes or anchors in one row, an honest write to it took up to 70 ms on a loaded machine, and about 20 ms after as many ordinary writes. A live write that is at most a second ahead is still followed for good, so that honest clocks cost nothing, and a thief can leave that second behind.
 
-**Attempts to break it.** A reviewer who did not write the fix ran crafted anchors in the search under [live-thief-parts-retypers](live-thief-parts-retypers.md), also in speculations and past views, and found no split.
+**Attempts to break it.** An independent check ran crafted anchors in the search under [live-thief-parts-retypers](live-thief-parts-retypers.md), also in speculations and past views, and found no split.
 Together with causes, anchors gave [thiefs-clock-fakes-cause](thiefs-clock-fakes-cause.md). The writer's choice of anchors was only read, and groups were not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [chmod-voids-open-tickets](chmod-voids-open-tickets.md), which caused it, on real processes. That fix had noted the gap as a cost.
+**Found by.** An independent check that attacked the fix of [chmod-voids-open-tickets](chmod-voids-open-tickets.md), which caused it, on real processes. That fix had noted the gap as a cost.
 
 **How it showed.** An inviter with an open ticket for one device was backed up with `cp -al`. It dropped a group, a device joined, and the backup was renamed back. The inviter knew that it was a copy, caught up with two members who lacked the new grant, and let a second device in. After `cp -a` the ticket is void.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. One restore was still not noticed: the log got a new file after the backup, the run in which the ticket was used was killed, and before any other run the backup's files are moved or linked into the original folder.
 
-**Attempts to break it.** A tester reran the first case on real processes, and the ticket was void. The restore under Cost does reopen it: [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md).
+**Attempts to break it.** An independent check reran the first case on real processes, and the ticket was void. The restore under Cost does reopen it: [moved-back-backup-reopens-ticket](moved-back-backup-reopens-ticket.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** A subscription with `at` and `from` stayed empty after its device had regained the group with the rows. The same query gave them.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester kept three past views open while the device's groups changed five times, also to `*` and back. Their rows always matched a fresh query's.
+**Attempts to break it.** An independent check kept three past views open while the device's groups changed five times, also to `*` and back. Their rows always matched a fresh query's.

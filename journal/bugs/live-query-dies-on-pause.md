@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and streams, on real processes.
+**Found by.** An independent check of the clients and streams, on real processes.
 
 **How it showed.** A replica was stopped for 11 s while a query of some milliseconds was running. The subscription ended with `timeout`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A live query that is too slow in itself is refused only once it has had a whole turn.
 
-**Attempts to break it.** A tester stopped a replica three times for 11 s under ten live queries, half of them of past views, and all answered. But of 17 or more that are each too slow in themselves only eight were refused, and the rest ran again without end or rest, so that other queries waited 8 s; the fix caused that.
+**Attempts to break it.** An independent check stopped a replica three times for 11 s under ten live queries, half of them of past views, and all answered. But of 17 or more that are each too slow in themselves only eight were refused, and the rest ran again without end or rest, so that other queries waited 8 s; the fix caused that.

@@ -14,5 +14,5 @@ now passes.
 
 **Cost.** Availability: live queries beyond that budget are refused.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. An answer's escapes in JSON were not charged, and now are: see
+**Attempts to break it.** An independent check only read it. An answer's escapes in JSON were not charged, and now are: see
 [reader-takes-writers-room](reader-takes-writers-room.md).

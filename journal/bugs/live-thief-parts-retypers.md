@@ -14,6 +14,6 @@ The same follows if the two hold different honest writes to the old row: when a 
 
 **Cost.** The format of a change, as that page says. An insert that was concurrent with the cascade, and that the retyper had not seen, is now always added to the retyped row: [stale-insert-adds-up](stale-insert-adds-up.md).
 
-**Attempts to break it.** A reviewer who did not write the fix looked for a split. It read the fold, and ran 900 dense random histories against the naive replay: three authors, two keys a table, crafted dots, causes and anchors,
+**Attempts to break it.** An independent check looked for a split. It read the fold, and ran 900 dense random histories against the naive replay: three authors, two keys a table, crafted dots, causes and anchors,
 late arrivals, changing verdicts, dropped tables and columns, speculations and past views. None differed. Reading found [dropped-table-keeps-ending](dropped-table-keeps-ending.md).
 After the fixes that the review led to, 1,200 shorter ones with more speculations passed too. Groups, dropping and regaining one, and colliding tags were only read, and nothing was found. No way was found to make two concurrent inserts end one another.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix put a new file in the place of `lock`, and then opened the folder twice each by its path, by a symbolic link and by `dir/.`, and ran `Init` on it. All were refused, and the folder opened once its holder had closed it. The test fails with the fix undone. Windows and network file systems were not tried.
+**Attempts to break it.** An independent check put a new file in the place of `lock`, and then opened the folder twice each by its path, by a symbolic link and by `dir/.`, and ran `Init` on it. All were refused, and the folder opened once its holder had closed it. The test fails with the fix undone. Windows and network file systems were not tried.

@@ -16,4 +16,4 @@ An honest writer bounds its own terms, since it takes over those of a parent's c
 
 **Cost.** Validity: the bound and the charge. An insert after a cascade pays about 100 bytes more. An addition to a row still costs time in proportion to the live causes and ends that a thief's allowance has paid for there.
 
-**Attempts to break it.** A reviewer who did not write the fix read the index and the writer's bounds, and ran [random histories with groups](../stamps-and-theft.md#groups) over the index. Those found nothing. The bound on a body was not attacked. Crafted anchors did stall the writer: see [anchors-stall-writer](anchors-stall-writer.md).
+**Attempts to break it.** An independent check read the index and the writer's bounds, and ran [random histories with groups](../stamps-and-theft.md#groups) over the index. Those found nothing. The bound on a body was not attacked. Crafted anchors did stall the writer: see [anchors-stall-writer](anchors-stall-writer.md).

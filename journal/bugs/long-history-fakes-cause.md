@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** A reviewer attacked the fix of [cancelled-write-loses-delivery](cancelled-write-loses-delivery.md) at the bounds of the writer's search. A volunteer planted an item at a shelter that had once been closed, and wrote to it 300 times.
+**How it showed.** An independent check attacked the fix of [cancelled-write-loses-delivery](cancelled-write-loses-delivery.md) at the bounds of the writer's search. A volunteer planted an item at a shelter that had once been closed, and wrote to it 300 times.
 Two honest devices then entered that item apart, before or after the revocation, and the later insert ended the earlier for good. 300 cancelled generations brought back [retypers-end-one-another](retypers-end-one-another.md) in the same way.
 
 **Cause.** The writer read a row's last 256 writes, whoever had made them and whatever their verdicts. When there were that many, it assumed honest ones among the rest.
@@ -16,6 +16,6 @@ The fix of [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md) has since
 
 **Cost.** Entering a row again reads what a thief wrote to it. That took 0.15 s after 100,000 cancelled writes, on a loaded machine.
 
-**Attempts to break it.** A reviewer who did not write the fix had a thief sign 1 or 600 additions to the old stock, deletes of it, or replacements of its shelter, and revoked it before or after two honest devices entered that stock apart.
+**Attempts to break it.** An independent check had a thief sign 1 or 600 additions to the old stock, deletes of it, or replacements of its shelter, and revoked it before or after two honest devices entered that stock apart.
 The number never changed the outcome. All gave 520 but the deletes that were still live, of which one is enough: that is [live-thief-parts-retypers](live-thief-parts-retypers.md).
 Five keys and 256 planted children were run too, and both lose honest work, which was [thiefs-company-fakes-cause](thiefs-company-fakes-cause.md). Restarts and groups were not tried.

@@ -12,4 +12,4 @@
 
 **Cost.** A replica that has lost peers for good makes up to three failing dials a minute, for each kind of peer.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 12 more seeds, in which half of the near side's linked peers also go for good every four hours. Each found the far side within ten minutes. That is the policy alone, on a simulated clock.
+**Attempts to break it.** An independent check ran 12 more seeds, in which half of the near side's linked peers also go for good every four hours. Each found the far side within ten minutes. That is the policy alone, on a simulated clock.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who tried to break the fix for slow-link-taken-for-silent, on real processes in network namespaces.
+**Found by.** An independent check that tried to break the fix for slow-link-taken-for-silent, on real processes in network namespaces.
 
 **How it showed.** A downlink of 12 kbit/s had a queue of 20 s. A write of 60 KB, which that line carries in about 42 s, had not crossed after 100 s, on a direct link or through a relay. Each link ended about 15 s into the write, and the next began it again (P8).
 
@@ -14,4 +14,4 @@
 
 **Cost.** A path that dies just after it has brought data is given up a few seconds later: a relayed link was back 10 to 18 s after a change of address, against 10 to 16. One that loses only large packets, in one direction, is left to the heartbeat's 25 s. Only Linux has the longer timeout. A queue longer than the heartbeat allows can still end a link: behind one of 30 s, the write took 85 s.
 
-**Attempts to break it.** A tester cut a busy relayed link in each direction, dropped its large packets, and paused and killed the relay. It was back within 2 s of each, and 11 to 12 s after a change of address. The 60 KB crossed a downlink of 12 kbit/s in 51 s, and such an uplink in 46 s.
+**Attempts to break it.** An independent check cut a busy relayed link in each direction, dropped its large packets, and paused and killed the relay. It was back within 2 s of each, and 11 to 12 s after a change of address. The 60 KB crossed a downlink of 12 kbit/s in 51 s, and such an uplink in 46 s.

@@ -16,4 +16,4 @@ with `got [[2] [5]], want [[1]]`. The first reproduction now passes, and skips i
 
 **Cost.** Validity has changed. A `UNIQUE` that has `||` or `replace` is evaluated once more for each change.
 
-**Attempts to break it.** A reviewer who did not write the fix only read `failsOn` and the claims, and found nothing.
+**Attempts to break it.** An independent check only read `failsOn` and the claims, and found nothing.

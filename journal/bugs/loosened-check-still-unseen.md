@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** A reworded `CHECK` hid a row and its child. `DROP CHECK` and `DROP FOREIGN KEY`, in one transaction or migration, brought back the parent and deleted the child for good. An `UPDATE` that matched only the returning row changed nothing, and a tighter `CHECK` or a new `UNIQUE` hid it again.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The refusal is wider than it must be: it takes in statements on other tables, and two loosenings of which each brings back its own rows. It came only at the commit, until [open-query-misses-returning-rows](open-query-misses-returning-rows.md) was fixed. With no row to bring back, nothing is refused.
 
-**Attempts to break it.** A tester ran 193 random mixes of loosened `CHECK`s, other schema changes and writes over hidden rows, as one transaction and, where possible, as one migration, on real processes. Each was refused, or ended as its statements did when run apart.
+**Attempts to break it.** An independent check ran 193 random mixes of loosened `CHECK`s, other schema changes and writes over hidden rows, as one transaction and, where possible, as one migration, on real processes. Each was refused, or ended as its statements did when run apart.

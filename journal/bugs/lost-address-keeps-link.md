@@ -12,4 +12,4 @@
 
 **Cost.** None known. Linux before 5.4 does not report the window, and so still waits for the silence.
 
-**Attempts to break it.** A tester removed the address under an idle link, a busy one, and one whose peer had been paused with a backlog. Each ended in 10 to 12 s, and the two converged once the address was back.
+**Attempts to break it.** An independent check removed the address under an idle link, a busy one, and one whose peer had been paused with a backlog. Each ended in 10 to 12 s, and the two converged once the address was back.

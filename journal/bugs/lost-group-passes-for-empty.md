@@ -2,7 +2,7 @@
 
 **Status:** fixed. It is what the fix of [hub-repair-loses-groups-tail](hub-repair-loses-groups-tail.md) leaves, and no fix caused it.
 
-**Found by.** The author of that fix, by reasoning. A tester showed it on real processes.
+**Found by.** The author of that fix, by reasoning. An independent check showed it on real processes.
 
 **How it showed.** The damage to a hub's log took all three rows of the south. The hub kept its `reason`, and refused a revocation there. But a new member of the south answered with no rows as synced. Nothing was lost.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A founder dropped the south, and `peers.json` was removed, which the documents call harmless. `revoke --keep-all` then cancelled a settled row with no warning, and a write in the south forked the founder's key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** After the loss, groups that really are empty count as unfollowed too, until they have been synced. A device that has lost `dropped.*.ops` as well can still fork its key.
 
-**Attempts to break it.** It held when a tester removed or emptied the file after a drop. After `--follow` alone, that gave [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md).
+**Attempts to break it.** It held when an independent check removed or emptied the file after a drop. After `--follow` alone, that gave [lost-peers-file-forgets-narrowing](lost-peers-file-forgets-narrowing.md).

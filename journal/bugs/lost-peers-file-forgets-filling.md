@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A first download was cut at 241 of 600 rows, and `peers.json` was removed. `export` gave a backup of the part, and `serve` answered with it.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: one more file. A folder from which that is removed counts as complete, as operating.md says.
 
-**Attempts to break it.** A tester removed `peers.json` after a killed `join`. `sql` was refused until the join had been run again.
+**Attempts to break it.** An independent check removed `peers.json` after a killed `join`. `sql` was refused until the join had been run again.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A founder held one row of the south, and ran with `--follow north` while three more settled. `peers.json` was removed, or the founder was restored from its key and its latest export. `revoke --keep-all` then cancelled the three with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `unfetched` in `catching-up.json`. After a restore, the refusals last until a link, or another device's file, brings the group.
 
-**Attempts to break it.** A tester killed a narrowed founder and removed each of the two files in turn. The revocation was refused, and was allowed after a sync and another kill. But on a network of files, a group that an export wrongly calls lacked keeps its importer from tightening a policy for good.
+**Attempts to break it.** An independent check killed a narrowed founder and removed each of the two files in turn. The revocation was refused, and was allowed after a sync and another kill. But on a network of files, a group that an export wrongly calls lacked keeps its importer from tightening a policy for good.

@@ -10,7 +10,7 @@
 In the record, the south's head is on one member's disk when that is wiped, and on both at the end. The wiped member had fetched it back from the other, whose download it had probably begun, and each waited for the other.
 
 **What was tried.** One fix was built and landed, in f4e92972. A folder recorded who had begun its download. If all those were back and had no more, and so on for their sources, the download counted as complete. The run above then held, twice.
-But that a device's sources have lost a group does not show that everybody has. A tester left the founder, who had every row, switched off, and the members answered from a quarter of them: see [wiped-source-ends-wait-for-part](wiped-source-ends-wait-for-part.md). So the fix was taken back.
+But that a device's sources have lost a group does not show that everybody has. An independent check left the founder, who had every row, switched off, and the members answered from a quarter of them: see [wiped-source-ends-wait-for-part](wiped-source-ends-wait-for-part.md). So the fix was taken back.
 A sound rule would have to hear from every key that may hold the group, the founders included. That was only reasoned. It would not mend this run, whose founders never link, and a part need not even show every grant.
 So the members cannot tell that the last copy is lost, and only their owner can. The refusal names `--accept-old-disk`, which ends the wait.
 

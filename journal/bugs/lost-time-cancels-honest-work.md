@@ -12,4 +12,4 @@
 
 **Cost.** A second kind of record in `first-received`. The warning is given whichever key's operations lost their times.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran the case of two bad bits. A warning is not the promised cut, so that is now [destroyed-time-cuts-early](destroyed-time-cuts-early.md).
+**Attempts to break it.** An independent check read it, and ran the case of two bad bits. A warning is not the promised cut, so that is now [destroyed-time-cuts-early](destroyed-time-cuts-early.md).

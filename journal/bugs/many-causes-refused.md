@@ -12,5 +12,5 @@
 
 **Cost.** Each operation in a transaction's causes takes 32 bytes of its 1 MiB. While some cause awaits an operation, the fold looks up the id of each one that comes.
 
-**Attempts to break it.** A reviewer who did not write the fix ran megabytes of crafted terms, dots and long keys, which gave [long-causes-stop-fold](long-causes-stop-fold.md), and causes that await an operation, which gave
+**Attempts to break it.** An independent check ran megabytes of crafted terms, dots and long keys, which gave [long-causes-stop-fold](long-causes-stop-fold.md), and causes that await an operation, which gave
 [ending-unforeseen](ending-unforeseen.md). The search under [live-thief-parts-retypers](live-thief-parts-retypers.md) has causes whose operations come late.

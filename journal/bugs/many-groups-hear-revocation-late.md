@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of groups and access, on real processes.
+**Found by.** An independent check of groups and access, on real processes.
 
 **How it showed.** A hub revoked a linked volunteer of 30 groups. The volunteer took 50 s to hear of them all, and meanwhile answered writes in the rest, which were cancelled.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None that is known. The sender charges for each opening as before.
 
-**Attempts to break it.** A tester revoked a device in 30 groups and granted them again, three times on one link. It heard of all each time, in 2, 12 and 15 s. A lying sender was not tried.
+**Attempts to break it.** An independent check revoked a device in 30 groups and granted them again, three times on one link. It heard of all each time, in 2, 12 and 15 s. A lying sender was not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** A reviewer suspected it while attacking [second-group-credentials](second-group-credentials.md), and another ran it. Two volunteers were each enrolled in the same 40 groups by a different coordinator, and were then linked only to each other. After 30 s they had traded 31 of those groups. They did not claim to be synced. With 20 groups they traded all.
+**How it showed.** An independent check suspected it while attacking [second-group-credentials](second-group-credentials.md), and another ran it. Two volunteers were each enrolled in the same 40 groups by a different coordinator, and were then linked only to each other. After 30 s they had traded 31 of those groups. They did not claim to be synced. With 20 groups they traded all.
 
 **Cause.** A reader could send 16 `Credentials` on a link, one for each group that its list left out, and the sender kept 64 operations of them. Groups that the two did not share used up both bounds too, and every new link began with the same groups.
 
@@ -16,4 +16,4 @@ A stranger may still send 16, and make a link hold 64 operations and 1 MiB.
 **Cost.** Protocol: the bound of 16 now counts only `Credentials` that are empty or precede the first `Start`. A member can make a link hold twice the bytes, and a member or a former one can have its whole allowance of waste spent on checking them.
 Two devices that share hundreds of such groups link again for each 250 or so. A reader looks up its grant in each group that is left out whenever grants change.
 
-**Attempts to break it.** A tester tried 64 to 1,000 groups, with unshared ones, both sides dialling and a kill, and all were traded. It took 6 s for 300, but 29 to 40 s for 600 and 108 s for 1,000, mostly in waiting, which is [many-groups-still-slow](many-groups-still-slow.md).
+**Attempts to break it.** An independent check tried 64 to 1,000 groups, with unshared ones, both sides dialling and a kill, and all were traded. It took 6 s for 300, but 29 to 40 s for 600 and 108 s for 1,000, mostly in waiting, which is [many-groups-still-slow](many-groups-still-slow.md).

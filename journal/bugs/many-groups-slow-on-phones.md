@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The engineer who fixed [many-groups-still-slow](many-groups-still-slow.md), in the simulator.
+**Found by.** The work on [many-groups-still-slow](many-groups-still-slow.md), in the simulator.
 
 **How it showed.** Two volunteers of the same 600 groups, enrolled by different coordinators, are linked only to each other on lines whose uplink has 0.75 Mbit/s. They take 66 to 82 s, and P8 promises 30. Nothing is lost.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A member who shares many groups with a replica can have four times as many credentials looked at whenever grants change. Devices that share over a thousand such groups still link again, with the same delay on phones' lines.
 
-**Attempts to break it.** A tester ran it on real processes, through a proxy of 0.75 Mbit/s. 600 groups took 10 s, against 29 s before the fix, and 1,000 took 18 s. 1,100 took 40 s, which is still more than P8 allows.
+**Attempts to break it.** An independent check ran it on real processes, through a proxy of 0.75 Mbit/s. 600 groups took 10 s, against 29 s before the fix, and 1,000 took 18 s. 1,100 took 40 s, which is still more than P8 allows.

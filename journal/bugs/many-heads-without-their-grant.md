@@ -16,5 +16,5 @@ It fails without the fix with "the reader waited 2m22s for the writes".
 
 **Cost.** Some records that would have been good are fetched again in full form.
 
-**Attempts to break it.** A reviewer who did not write the fix ran up to 5,000 writes by 1 to 100 volunteers, in one chain and side by side, on lossy paths and on phones' lines.
+**Attempts to break it.** An independent check ran up to 5,000 writes by 1 to 100 volunteers, in one chain and side by side, on lossy paths and on phones' lines.
 One of those cases took 109 s: see [unknown-grants-in-turn](unknown-grants-in-turn.md).

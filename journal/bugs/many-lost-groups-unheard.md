@@ -2,7 +2,7 @@
 
 **Status:** fixed under rules 2.
 
-**Found by.** The engineer who fixed [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md), in the simulator. It is the same without that fix.
+**Found by.** The work on [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md), in the simulator. It is the same without that fix.
 
 **How it showed.** A volunteer that was revoked in 70 groups had heard of 65 after 12 minutes on one link to a hub, and one of 200 groups had heard of 71. It still takes the rest for its own. The other replicas are right.
 

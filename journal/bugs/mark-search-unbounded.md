@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix put the marks that matter first, last and on either side of a call's budget among 4,096 revocations, and added a revocation between any two calls. The operation was found valid each time, in 11 to 23 calls.
+**Attempts to break it.** An independent check put the marks that matter first, last and on either side of a call's budget among 4,096 revocations, and added a revocation between any two calls. The operation was found valid each time, in 11 to 23 calls.

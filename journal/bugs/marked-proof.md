@@ -14,4 +14,4 @@ cancelled its task". The first reproduction now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix undid it, and saw its test fail. By reading, a marked proof is also exempt from the wait for a voucher, as it must be. Nothing was found.
+**Attempts to break it.** An independent check undid it, and saw its test fail. By reading, a marked proof is also exempt from the wait for a voucher, as it must be. Nothing was found.

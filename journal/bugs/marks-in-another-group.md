@@ -12,4 +12,4 @@
 
 **Cost.** A new rule of validity.
 
-**Attempts to break it.** A reviewer who did not write the fix ran revocations of five sets of scopes, with marks in a covered, an uncovered and an invented group, each beside another key's grant for `*`. Just the covered ones were valid. A plan that was split over more than 4,096 grants, and one made after a scope's grant had been revoked already, kept all honest work, the second also in 20 orders of arrival. By reading, the rule rests only on the operation's past. No fault was found.
+**Attempts to break it.** An independent check ran revocations of five sets of scopes, with marks in a covered, an uncovered and an invented group, each beside another key's grant for `*`. Just the covered ones were valid. A plan that was split over more than 4,096 grants, and one made after a scope's grant had been revoked already, kept all honest work, the second also in 20 orders of arrival. By reading, the rule rests only on the operation's past. No fault was found.

@@ -15,6 +15,6 @@ passes.
 
 **Cost.** These functions are slower, in queries too. Their last digit can differ from the one that they gave before.
 
-**Attempts to break it.** A reviewer who did not write the fix compared the functions that a schema may call with those that are replaced. The rest, such as
+**Attempts to break it.** An independent check compared the functions that a schema may call with those that are replaced. The rest, such as
 `sqrt`, `mod` and `radians`, are single exact operations. Queries at the edges gave the expected values, or NULL outside the domain: overflow, subnormal
 results, infinities, `cos(1e22)`, negative bases, and arguments that are no numbers. This ran on amd64 alone.

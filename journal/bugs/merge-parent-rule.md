@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, undid it to see its test fail, and found no fault in the order of the merges. The search for an exempting mark had no budget, which is fixed as [mark-search-unbounded](mark-search-unbounded.md). Another ran five marked branches among 1,015, 1,022 and 2,100 heads of the group, alone and with 1,100 heads of the root that came before or after the marks, each after a restart. A lead's write, a founder's write and a proposal were all valid, and each write left the group one head.
+**Attempts to break it.** An independent check read it, undid it to see its test fail, and found no fault in the order of the merges. The search for an exempting mark had no budget, which is fixed as [mark-search-unbounded](mark-search-unbounded.md). Another ran five marked branches among 1,015, 1,022 and 2,100 heads of the group, alone and with 1,100 heads of the root that came before or after the marks, each after a restart. A lead's write, a founder's write and a proposal were all valid, and each write left the group one head.

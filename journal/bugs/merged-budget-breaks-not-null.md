@@ -13,4 +13,4 @@ then read NULL in the first.
 
 **Cost.** The bounds now decide which rows show, in such a table alone.
 
-**Attempts to break it.** A reviewer who did not write the fix wrote values of just the bound and of more, after the merge. The first showed whole. An insert and an update of more were refused with the bound, and not hidden in silence.
+**Attempts to break it.** An independent check wrote values of just the bound and of more, after the merge. The first showed whole. An insert and an update of more were refused with the bound, and not hidden in silence.

@@ -15,6 +15,6 @@ refused. A search of 337 random merged schemas then found no refusal. In 9 of th
 
 **Cost.** `Diff` compiles the present schema once more.
 
-**Attempts to break it.** A reviewer who did not write the fix gave back, with one more table, six merged schemas: five in which a pending key had met a
+**Attempts to break it.** An independent check gave back, with one more table, six merged schemas: five in which a pending key had met a
 concurrent change, and one whose view and trigger had been respelt into bad SQL. Each was accepted. By reading, only `Diff` makes a lenient catalog, so validity
 does not depend on one.

@@ -18,6 +18,6 @@ now pass.
 
 **Cost.** The two names, the rowid in a generated column, and contradictory clauses in one schema are now invalid.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 2,400 further seeds of the search of full contents, and 200 more with speculations and past
+**Attempts to break it.** An independent check ran 2,400 further seeds of the search of full contents, and 200 more with speculations and past
 views added, which all passed. Concurrent changes around a pending foreign key did break: [pending-key-splits](pending-key-splits.md) and
 [misfit-parent-freezes-schema](misfit-parent-freezes-schema.md). So did [merged-schema-cannot-be-given-back](merged-schema-cannot-be-given-back.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core promises, on real processes.
+**Found by.** An independent check of the core promises, on real processes.
 
 **How it showed.** A migration added a `UNIQUE` or tightened a `CHECK` while another client inserted a row. Both were answered with success, and the row did not show.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Local writes wait while a migration is vetted, which can take a scan of a table. A migration waits for an open transaction that has written.
 
-**Attempts to break it.** A tester raced 40 migrations against quick writes, slow writes and open libSQL transactions while another founder changed the schema, and no answered row was hidden. A proposal that is drafted before such a write and submitted after it still hides the row with no warning, as it did before the fix.
+**Attempts to break it.** An independent check raced 40 migrations against quick writes, slow writes and open libSQL transactions while another founder changed the schema, and no answered row was hidden. A proposal that is drafted before such a write and submitted after it still hides the row with no warning, as it did before the fix.

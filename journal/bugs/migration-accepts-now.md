@@ -13,5 +13,5 @@ passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix found by reading that the rows were not tried if the expression read a column that the same
+**Attempts to break it.** An independent check found by reading that the rows were not tried if the expression read a column that the same
 migration added or renamed. They now are, through `Table.RowsOf`, and `TestAMigrationTriesItsExpressionsOnColumnsThatItAddsOrRenames` holds that.

@@ -15,4 +15,4 @@ pass.
 
 **Cost.** Such a migration must be made on a device that follows every group.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and found nothing. `ALTER CHECK` now depends on rows too, and has the same refusal.
+**Attempts to break it.** An independent check only read it, and found nothing. `ALTER CHECK` now depends on rows too, and has the same refusal.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester suspected it, and a test confirmed it.
+**Found by.** An independent check suspected it, and a test confirmed it.
 
 **How it showed.** With `v AS SELECT a FROM t`, one migration swapped the names of `a` and `b`. The view then gave the other column's values. In SQLite it keeps its column.
 
@@ -10,8 +10,8 @@
 
 **Fix.** A text is also checked if a migration gives one of its names to another thing that existed before (`hasMissed` in internal/core/schema/original.go). A device refuses to draft a migration after which a text would fail the check, and says what to do.
 
-**Test.** `TestAMigrationThatSwapsNamesChangesNoView` in migration_test.go, and `TestATextThatAMigrationsRenameHasMissedIsMisspelt` in internal/store/sandbox.
+**Test.** `TestAMigrationThatSwapsNamesChangesNoView` in renames_test.go, and `TestATextThatAMigrationsRenameHasMissedIsMisspelt` in internal/store/sandbox.
 
 **Cost.** Such a migration must create the text again, or its renames be sent as SQL. That now also holds for one that renames a column in `UPDATE OF`, which used to be accepted and leave the trigger refusing every update. A text still follows its name to a thing that the migration itself makes, or that a later migration gives the name.
 
-**Attempts to break it.** A tester sent ten kinds of rename both as migrations and as SQL. Swaps of columns and of tables are refused. But a migration was accepted, and changed a text's meaning, where the old name fell to another table's column or to an alias, as it did before the fix.
+**Attempts to break it.** An independent check sent ten kinds of rename both as migrations and as SQL. Swaps of columns and of tables are refused. But a migration was accepted, and changed a text's meaning, where the old name fell to another table's column or to an alias, as it did before the fix.

@@ -14,6 +14,6 @@ either table.
 
 **Cost.** Validity has changed.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and ran its test. By that reading a refused binding changes nothing, and the
+**Attempts to break it.** An independent check only read it, and ran its test. By that reading a refused binding changes nothing, and the
 outcome depends only on the version's past. A key that stays pending cannot be named in `DROP FOREIGN KEY`, so its column or one of the tables has to go or be
 renamed. Two parents that both fit are [two-parents-split](two-parents-split.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** `(SELECT body FROM msgs WHERE user = users.id ORDER BY rowid DESC LIMIT 1)` gave the first message, and a `DELETE` with such a subquery removed rows that SQLite keeps.
 
@@ -14,5 +14,5 @@
 
 **Cost.** See [aliased-rowid-falls-to-outer-query](aliased-rowid-falls-to-outer-query.md), which replaced the first form of the check.
 
-**Attempts to break it.** A tester found three texts that still take the outer `rowid`: one with `AS rowid` anywhere in it, one in which the inner and the outer table have one alias, and one that names the table by a string. Views and full-text searches held.
+**Attempts to break it.** An independent check found three texts that still take the outer `rowid`: one with `AS rowid` anywhere in it, one in which the inner and the outer table have one alias, and one that names the table by a string. Views and full-text searches held.
 The check also refuses sound queries: an outer table's real `oid` beside a table that was declared `WITHOUT ROWID`, and an alias `oid` with no `AS`.

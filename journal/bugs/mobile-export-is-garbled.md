@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** `call("POST", "/v1/export", "")` returned a string in which a third of the characters were U+FFFD, and which no import took. `execute` and `revoke` also dropped their answers' warnings.
 
@@ -14,4 +14,4 @@
 
 **Cost.** `Revoke` and `RevokeKeepingLive` return a `Result`, and no longer a string.
 
-**Attempts to break it.** A tester used the real Java bindings. `call` refused both kinds of export, the bytes of `callBytes` were imported whole on the phone and in a new folder, and a counter's warning arrived. `stream` still takes an export for lines of text.
+**Attempts to break it.** An independent check used the real Java bindings. `call` refused both kinds of export, the bytes of `callBytes` were imported whole on the phone and in a new folder, and a counter's warning arrived. `stream` still takes an export for lines of text.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the second fixes to revocations.
+**Found by.** An independent check that attacked the second fixes to revocations.
 
 **How it showed.** `Revoke` with no time was refused for a key with cancelled work, and told the caller to give `keep_live`. Only `Call` could.
 
@@ -14,4 +14,4 @@
 
 **Cost.** There is a new method. Like `Revoke`, it returns no warning.
 
-**Attempts to break it.** A tester revoked a live key, a revoked one, and one in part. It held. Cancelled work was not tried.
+**Attempts to break it.** An independent check revoked a live key, a revoked one, and one in part. It held. Cancelled work was not tried.

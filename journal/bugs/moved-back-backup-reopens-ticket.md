@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The author of the fix of [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md), by reasoning. A tester then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
+**Found by.** The author of the fix of [linked-backup-reopens-ticket](linked-backup-reopens-ticket.md), by reasoning. An independent check then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
 
 **How it showed.** An inviter with an open ticket for one device was backed up with `cp -al`. It dropped a group, a device joined, and the inviter was killed. The folder was emptied, and the backup's files were moved into it.
 The inviter caught up with two members who lacked the new grant, and let a second device in, which breaks P96. If it is stopped and not killed, the ticket is void.
@@ -15,4 +15,4 @@ The inviter caught up with two members who lacked the new grant, and let a secon
 
 **Cost.** One more fsync for each ticket that is issued, used or voided.
 
-**Attempts to break it.** A tester ran the first case again on real processes, and also with a start and a clean stop after the kill. The ticket let no second device in. An unused ticket outlasted a use followed by a kill, and one followed by a stop and a `chmod`.
+**Attempts to break it.** An independent check ran the first case again on real processes, and also with a start and a clean stop after the kill. The ticket let no second device in. An unused ticket outlasted a use followed by a kill, and one followed by a stop and a `chmod`.

@@ -14,4 +14,4 @@ without its own write".
 
 **Cost.** One more message when a device first fetches its group.
 
-**Attempts to break it.** A reviewer who did not write the fix restored a phone that had gained a second group and kept its first, by a grant in that group and by one in the root, beside a hub at 50 kB a second. It was not ready before it had its own write.
+**Attempts to break it.** An independent check restored a phone that had gained a second group and kept its first, by a grant in that group and by one in the root, beside a hub at 50 kB a second. It was not ready before it had its own write.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core's promises, on real processes.
+**Found by.** An independent check of the core's promises, on real processes.
 
 **How it showed.** A device that is offline adds an item to the list `current`. Another, in one transaction, renames that list and inserts a new `current`. When they meet the item is in the new list.
 So it was after a `DELETE` and an `INSERT` in one transaction, under `NO ACTION`.
@@ -18,4 +18,4 @@ A delete has since taken the place of those ends, unless a cascade removed the r
 **Cost.** Such an insert reads its row's history, looks for children once under each foreign key, and has a dot for each author. In a table that has `NO ACTION` or `RESTRICT` children, a `DELETE` and an `INSERT` no longer
 count as saving the row back, so they replace earlier concurrent additions, as they do in two transactions. `REPLACE` is unchanged.
 
-**Attempts to break it.** A tester raced random and hand-made transactions on real processes, and the children of an insert that the writer had seen were not inherited. They still are if the other device had itself inserted or replaced the old parent, though not if the statements are separate transactions.
+**Attempts to break it.** An independent check raced random and chosen transactions on real processes, and the children of an insert that the writer had seen were not inherited. They still are if the other device had itself inserted or replaced the old parent, though not if the statements are separate transactions.

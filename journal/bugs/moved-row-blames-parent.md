@@ -12,4 +12,4 @@
 
 **Cost.** See [stamps and theft](../stamps-and-theft.md#what-it-costs).
 
-**Attempts to break it.** A reviewer who did not write the fix had the thief move the task 8 times. If an honest cascade had removed it before, its old assignments come back: [retyped-row-inherits](retyped-row-inherits.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-review).
+**Attempts to break it.** An independent check had the thief move the task 8 times. If an honest cascade had removed it before, its old assignments come back: [retyped-row-inherits](retyped-row-inherits.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-searches).

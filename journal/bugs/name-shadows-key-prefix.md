@@ -12,4 +12,4 @@
 
 **Cost.** A script must give the key of a device that named itself.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, for upper case, first names and prefixes of eight digits, and found no way to reach a decoy without a question. Another ran `revoke`, `replace` and `top-up` against a decoy named with seven digits, and `revoke` against one whose first name was five, also with the seven after the stolen key was revoked and after `invites.json` was deleted. All were refused, and eight digits meant the key. But once that file was deleted, `grant` acted without a question on an ordinary name that a device had chosen, which is open as [asked-name-forgotten](asked-name-forgotten.md).
+**Attempts to break it.** An independent check only read it, for upper case, first names and prefixes of eight digits, and found no way to reach a decoy without a question. Another ran `revoke`, `replace` and `top-up` against a decoy named with seven digits, and `revoke` against one whose first name was five, also with the seven after the stolen key was revoked and after `invites.json` was deleted. All were refused, and eight digits meant the key. But once that file was deleted, `grant` acted without a question on an ordinary name that a device had chosen, which is open as [asked-name-forgotten](asked-name-forgotten.md).

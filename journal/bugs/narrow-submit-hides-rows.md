@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to schema changes, on real processes. The fix of [submitted-check-hides-own-write](submitted-check-hides-own-write.md) left it, and did not cause it.
+**Found by.** An independent check that attacked the fixes to schema changes, on real processes. The fix of [submitted-check-hides-own-write](submitted-check-hides-own-write.md) left it, and did not cause it.
 
 **How it showed.** A proposal tightened a `CHECK` of a partitioned table, and a row that fails it was then written in the south. A device that follows only the north, and was linked to the writer, submitted it. Neither that nor the dry run warned, and the row was hidden. A device that follows every group refuses it. docs/schema.md says that only such a device may make this change. The row returns when the `CHECK` is loosened.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a proposal must be submitted on a device that follows every group, or be forced.
 
-**Attempts to break it.** A tester submitted a `CHECK` and a `UNIQUE` index on a device that follows one group. Both were warned of and refused, and a new column and a plain index were accepted.
+**Attempts to break it.** An independent check submitted a `CHECK` and a `UNIQUE` index on a device that follows one group. Both were warned of and refused, and a new column and a plain index were accepted.

@@ -12,4 +12,4 @@
 
 **Cost.** On such a device, a live query that calls `has_role()` may run again at every save.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and compared its test with the first reproduction. It found nothing beyond what is said above.
+**Attempts to break it.** An independent check only read it, and compared its test with the first reproduction. It found nothing beyond what is said above.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. The fixes of [command-answers-part-of-second-group](command-answers-part-of-second-group.md) and [half-filled-folder-exports](half-filled-folder-exports.md) caused it.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. The fixes of [command-answers-part-of-second-group](command-answers-part-of-second-group.md) and [half-filled-folder-exports](half-filled-folder-exports.md) caused it.
 
 **How it showed.** A first download was cut off, and the owner went on with `--follow south`. `serve` answered and exported, but `sql` and `export` without it were refused for good.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. A run that is not narrowed ends that, and the commands wait again until the other group is complete.
 
-**Attempts to break it.** A tester ran `sql`, `import`, `export` and `sync` in such a folder. All worked, and `sync` ended the narrowing. But the export has the part: [exported-part-passes-for-whole](exported-part-passes-for-whole.md).
+**Attempts to break it.** An independent check ran `sql`, `import`, `export` and `sync` in such a folder. All worked, and `sync` ended the narrowing. But the export has the part: [exported-part-passes-for-whole](exported-part-passes-for-whole.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix missed this case.
+**Found by.** An independent check that attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix missed this case.
 
 **How it showed.** The retry ran on no rows, and kept that answer once the write was back. After a drop of the group it ran afresh too.
 
@@ -14,4 +14,4 @@
 
 **Cost.** 48 bytes for each such receipt. A device that has never fetched the write still cannot know of it.
 
-**Attempts to break it.** A tester reran the reproduction on real processes, which held, and retried dozens of requests of two groups with one dropped, before and after restores. Each got its first operation and count.
+**Attempts to break it.** An independent check reran the reproduction on real processes, which held, and retried dozens of requests of two groups with one dropped, before and after restores. Each got its first operation and count.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A hub's folder was restored from a copy, and synced with `--follow north`. Later it followed every group, and reached no peer. It answered without its own later write in south, and took one that forked its key there.
 
@@ -15,4 +15,4 @@ That ends when they are all the groups of its grants, when it catches up without
 
 **Cost.** A field in `peers.json`, and the method `DB.IsPartlyRestored`.
 
-**Attempts to break it.** A tester had a copy catch up one group at a time, with kills between, and it waited for just the groups that were left. But a narrowed run still ends the wait of a cut log or an empty disk for its other groups (narrowed-run-ends-other-waits).
+**Attempts to break it.** An independent check had a copy catch up one group at a time, with kills between, and it waited for just the groups that were left. But a narrowed run still ends the wait of a cut log or an empty disk for its other groups (narrowed-run-ends-other-waits).

@@ -14,5 +14,5 @@
 **Cost.** 90 more bytes in a call's first packet, and twice the places. A device that is still to join cannot knock, and a former member can. So a joiner against any neighbour, and a member against a former one, has only a fair chance: 63 in 64 of
 outlasting each of the other's calls during its own handshake. By arithmetic that is three tries in four at 100 calls a second and a round trip of 200 ms, and one in 23 at 1,000. A known member is safe once Noise is done.
 
-**Attempts to break it.** A reviewer who did not write the fix played the lobby alone 200 times for each pair of callers at one address. A member that knocks always outlasted 200 calls of a stranger's, and a known member those of a former one.
+**Attempts to break it.** An independent check played the lobby alone 200 times for each pair of callers at one address. A member that knocks always outlasted 200 calls of a stranger's, and a known member those of a former one.
 Among equals the arithmetic holds: 138 and 145 outlasted 20 calls, and 5 and 13 outlasted 200. So a flood by an equal, which includes a live member that lies, delays a caller by some tries at those rates. A faster one shuts it out, which is open as [former-member-floods-lobby](former-member-floods-lobby.md).

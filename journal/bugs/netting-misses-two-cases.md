@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, who raced random transactions on real processes, each whole and statement by statement.
+**Found by.** An independent check of the fixes to rows, who raced random transactions on real processes, each whole and statement by statement.
 
 **How it showed.** One transaction deletes row 2, moves row 1 onto that key and adds 1,000. Another device's earlier addition of 4 to the deleted row is in the moved one: 1,014 for 1,010.
 And one transaction adds 1,000 to a row and deletes its parent. Another device has moved the row, so it survives, with 10 for 1,010.
@@ -26,4 +26,4 @@ A `UNIQUE` value that a row held only within the transaction may not be claimed.
 **Cost.** What used to net to nothing is now saved, so the policies, the rule of one group and the limit of 10,000 changes apply to it, as in separate transactions. That is a write to a row which a later cascade removes,
 and the delete of a row that an earlier statement inserted. A row whose counters are written before its delete takes two changes. A counter that is saved back with another value, and then with the first, is recounted.
 
-**Attempts to break it.** A tester ran 2,400 random transactions on real processes, each whole, with a savepoint that was rolled back, and statement by statement, against earlier and later writes, and none differed. Of 1,500 more with triggers, one did, over a `UNIQUE` value that was held only within the transaction. Some 6,800 long transactions with deferred keys and triggers gave the same rows and refusals as before the fix. A saved change that points at a missing parent can have a commit refused: see [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md).
+**Attempts to break it.** An independent check ran 2,400 random transactions on real processes, each whole, with a savepoint that was rolled back, and statement by statement, against earlier and later writes, and none differed. Of 1,500 more with triggers, one did, over a `UNIQUE` value that was held only within the transaction. Some 6,800 long transactions with deferred keys and triggers gave the same rows and refusals as before the fix. A saved change that points at a missing parent can have a commit refused: see [commit-misses-arrived-cascade](commit-misses-arrived-cascade.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the netting of row changes, on real processes.
+**Found by.** An independent check of the netting of row changes, on real processes.
 
 **How it showed.** In three cases, each of which is right if its statements are separate transactions.
 
@@ -19,4 +19,4 @@ In the third, it takes a removal for a cascade's only if the row has not been re
 
 **Cost.** See there.
 
-**Attempts to break it.** A tester's random transactions, which include `REPLACE` before a cascade, found nothing: see [netting-misses-two-cases](netting-misses-two-cases.md).
+**Attempts to break it.** An independent check's random transactions, which include `REPLACE` before a cascade, found nothing: see [netting-misses-two-cases](netting-misses-two-cases.md).

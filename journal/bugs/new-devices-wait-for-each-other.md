@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it, together with that of [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md).
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. The fix of [empty-disk-answers-part-of-group](empty-disk-answers-part-of-group.md) caused it, together with that of [empty-disks-vouch-for-each-other](empty-disks-vouch-for-each-other.md).
 
 **How it showed.** Two new devices of the north started up to two seconds apart, linked to each other and to a member of the south. Nothing had been written in the north. Both had the whole database, and refused reads with "it has only a part of the database" for as long as they were watched, also after a restart. Two new hubs did the same.
 If the second starts once the first is ready, both answer. Before the fix both answered within a second. The wait ends when another carrier of the group comes.
@@ -15,4 +15,4 @@ If the second starts once the first is ready, both answer. Before the fix both a
 
 **Cost.** A device whose carrier stalls before anything of the group has come answers without that group.
 
-**Attempts to break it.** A tester enrolled two devices of an empty group, by grants and by tickets, through a founder that followed another group. Both answered, as synced. A tester broke the first form.
+**Attempts to break it.** An independent check enrolled two devices of an empty group, by grants and by tickets, through a founder that followed another group. Both answered, as synced. An independent check broke the first form.

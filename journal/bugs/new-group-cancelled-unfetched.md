@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A hub opened the east while the founder was away, and three rows settled. The founder heard of the east from a northerner. A stricter policy, or `revoke --keep-all --partial`, cancelled all three without saying so.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A thief of every group can hold up a stricter policy by opening a group that nobody serves, until its opening is cancelled or the founder meets another hub. It cannot hold up its revocation, since `partial` with any chosen cut is accepted.
 
-**Attempts to break it.** A tester imported files of a member of another group, and of a hub that lacked the new group, and the policy change stayed refused. It went through, and cancelled three rows, when that hub exported while it ran with `--accept-old-disk`. An empty group that was first heard of from an outsider is met by a whole export, and by no file for the device's holdings.
+**Attempts to break it.** An independent check imported files of a member of another group, and of a hub that lacked the new group, and the policy change stayed refused. It went through, and cancelled three rows, when that hub exported while it ran with `--accept-old-disk`. An empty group that was first heard of from an outsider is met by a whole export, and by no file for the device's holdings.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of groups and access, by reading and then on real processes.
+**Found by.** An independent check of groups and access, by reading and then on real processes.
 
 **How it showed.** A device was off while the founder created a role, and gave it to a device of another group. The two then linked. The first fetched the new schema, but went on refusing the second, which lacked its root write after 90 s.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Memory: a link, even a stranger's, may hold another 64 operations and 1 MiB.
 
-**Attempts to break it.** A tester let in the holder of a new role that another new role had granted, and then revoked it. It held. Thirty strangers then each showed 64 junk credentials to a hub that made 250 grants in a minute. They were told of no operation, and a join took half a second. The hub peaked at 155 MB and used 9 s of processor time, against 73 MB and 3 s before the fix.
+**Attempts to break it.** An independent check let in the holder of a new role that another new role had granted, and then revoked it. It held. Thirty strangers then each showed 64 junk credentials to a hub that made 250 grants in a minute. They were told of no operation, and a join took half a second. The hub peaked at 155 MB and used 9 s of processor time, against 73 MB and 3 s before the fix.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A founder wrote three rows in the south, and dropped it. It followed the south again from a member who had been off since before those rows. It answered no rows, with no `unsynced_groups`, and took a write there that forked its key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** If no peer within reach has the old heads, the group stays unsynced, and a device that had written there takes no write there, until one has or it syncs the group with `--accept-old-disk`.
 
-**Attempts to break it.** The group came back for a tester after its last writer, that writer's coordinator, or the device itself had been revoked. If a policy change has barred its last write, it stays unsynced beside every follower, `sync` fails, and no message names `--accept-old-disk`. If that write was the device's own, it can write there no more. The build before did not refuse that.
+**Attempts to break it.** The group came back for an independent check after its last writer, that writer's coordinator, or the device itself had been revoked. If a policy change has barred its last write, it stays unsynced beside every follower, `sync` fails, and no message names `--accept-old-disk`. If that write was the device's own, it can write there no more. The build before did not refuse that.

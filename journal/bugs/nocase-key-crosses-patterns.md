@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md), on real processes. No fix caused it.
+**Found by.** An independent check that attacked the fix of [nocase-key-crosses-scopes](nocase-key-crosses-scopes.md), on real processes. No fix caused it.
 
 **How it showed.** The policy was `has_role('admin') OR has_role('m') AND k NOT GLOB 'sys.*'`. With `COLLATE NOCASE` on `k`, a member who was apart inserted `'SYS.url'`, and hid `'sys.url'` on every replica, against P80 and P82. With a `UNIQUE` on another column, it hid the row by taking its value.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Validity has changed. Some safe schemas are refused too: one that tests a `NOCASE` key only by its collation, and one whose several policies all make the same test of the key, which belongs in a `CHECK`. Each version is judged by its own past, so two founders who each add one of two such policies concurrently are not stopped.
 
-**Attempts to break it.** A tester tried a generated column, a `CASE` and a second policy added later, which were all refused. A table's only policy does not bind founders, and concurrent policies are not checked: see [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), whose fix has since removed the exception.
+**Attempts to break it.** An independent check tried a generated column, a `CASE` and a second policy added later, which were all refused. A table's only policy does not bind founders, and concurrent policies are not checked: see [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), whose fix has since removed the exception.

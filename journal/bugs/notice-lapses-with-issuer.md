@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A reviewer of the fix of [notices-cross-groups](notices-cross-groups.md). The first form of notices had held this.
+**Found by.** An independent check of the fix of [notices-cross-groups](notices-cross-groups.md). The first form of notices had held this.
 
 **How it showed.** A coordinator revoked a volunteer, and a device of another group heard of that. The coordinator was then retired, with a cut that kept the revocation. That device let the volunteer read the root again,
 until a new notice reached it from another superior that followed the group. The same happened if the coordinator was suspended in the root.
@@ -24,4 +24,4 @@ The tests beside it have a witness, a suspension, second revocations, five kinds
 **Cost.** The format of a revocation changes: it has one more byte, and 16 for each notice, up to 256 KiB. A suspended thief's false notices last until it is revoked, like those of any other thief.
 A thief who outranks an issuer can list that one's false notices in a revocation. They last while that stands, or until the issuer is revoked again.
 
-**Attempts to break it.** A tester ran twelve orders of retirements, cuts, withdrawals and kills on real devices, and the revoked volunteer never read. But a reinstated one was locked out again once the lead who had withdrawn its revocation was retired, and a folder of the build before, if it held a revocation, was taken for damaged and cut there, since no version had been raised.
+**Attempts to break it.** An independent check ran twelve orders of retirements, cuts, withdrawals and kills on real devices, and the revoked volunteer never read. But a reinstated one was locked out again once the lead who had withdrawn its revocation was retired, and a folder of the build before, if it held a revocation, was taken for damaged and cut there, since no version had been raised.

@@ -13,4 +13,4 @@ Once the thief was revoked the revocation stood again, but other groups' devices
 
 **Cost.** No format changes. After such a lie, the honest answer can be corrected only by its own issuer, or by a follower whose log has grown longer than the issuer's then was.
 
-**Attempts to break it.** A tester forged notices in the last round, the last but one, and the last that is answered. Once the thief was revoked, the outsider refused the revoked volunteer each time.
+**Attempts to break it.** An independent check forged notices in the last round, the last but one, and the last that is answered. Once the thief was revoked, the outsider refused the revoked volunteer each time.

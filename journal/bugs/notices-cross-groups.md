@@ -19,6 +19,6 @@ an altered notice, a stale follower that would keep a withdrawn revocation alive
 - An issuer speaks for others' revocations only until it has 512 notices about that group.
 - A new issuer that is sent a group's log before the list may repeat what the list says.
 
-**Attempts to break it.** A reviewer who did not write the fix ran lies in very late rounds, which made an honest notice final: see [notice-rounds-run-out](notice-rounds-run-out.md). Two limits broke promises:
+**Attempts to break it.** An independent check ran lies in very late rounds, which made an honest notice final: see [notice-rounds-run-out](notice-rounds-run-out.md). Two limits broke promises:
 [notice-lapses-with-issuer](notice-lapses-with-issuer.md), which is fixed, and [false-notice-locks-out](false-notice-locks-out.md). By reading, a suspension needs no notice: a suspended key keeps its grant, and may read from its own group too.
 The keys that it enrolled do go on reading the root from outsiders, until they or it are revoked.

@@ -15,4 +15,4 @@ passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, with triggers and upserts in mind, and found nothing.
+**Attempts to break it.** An independent check only read it, with triggers and upserts in mind, and found nothing.

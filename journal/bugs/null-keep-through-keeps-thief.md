@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** The API gives `"op": null` for a write that changed nothing. Passed on as `keep_through`, that was taken for the default cut.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A client that sends null for a field that it means to leave out is refused.
 
-**Attempts to break it.** A tester gave null, `[null]`, empty texts, an empty list and the field's name in capitals, in revocations and proposals, and the like through the command line and the TypeScript client. All were refused.
+**Attempts to break it.** An independent check gave null, `[null]`, empty texts, an empty list and the field's name in capitals, in revocations and proposals, and the like through the command line and the TypeScript client. All were refused.

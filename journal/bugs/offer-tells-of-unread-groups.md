@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who read the fix for leavers-ack-each-other. A test then confirmed it.
+**Found by.** An independent check that read the fix for leavers-ack-each-other. A test then confirmed it.
 
 **How it showed.** A member of the north alone sent `Offer` with an id from the south, and `Lacking` told it that the operation was held. A revoked device learnt the same of operations after its revocation. The peer had to know the id.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A device that has lost a grant without knowing it lingers in that group until it has read its revocation.
 
-**Attempts to break it.** A tester revoked a narrowed device's grant in the group that it had left, behind a backlog of 6 MB, and it fetched none of that. `Offer` was only read, not attacked. But `Confirm` gives the same answers away, which is [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md).
+**Attempts to break it.** An independent check revoked a narrowed device's grant in the group that it had left, behind a backlog of 6 MB, and it fetched none of that. `Offer` was only read, not attacked. But `Confirm` gives the same answers away, which is [confirm-tells-of-unread-groups](confirm-tells-of-unread-groups.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [position-escapes-check](position-escapes-check.md). That fix left it, and did not cause it.
+**Found by.** An independent check that attacked the fix of [position-escapes-check](position-escapes-check.md). That fix left it, and did not cause it.
 
 **How it showed.** `t` and `h` have the same columns. One founder creates a view of `SELECT *, 0 AS last FROM t UNION ALL SELECT 0, * FROM h`, while another adds `c` to both tables. After the merge `last` has the `c` of `h` and not its `b`, with no error. SQLite does the same if the changes are made in turn.
 

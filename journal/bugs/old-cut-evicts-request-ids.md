@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who tried to break the fix for destroyed-record-loses-results, on real processes.
+**Found by.** An independent check that tried to break the fix for destroyed-record-loses-results, on real processes.
 
 **How it showed.** After 70,000 inserts with request ids, one bit was flipped in the record of number 4,400, and the log was repaired from a hub. Retries of numbers 5,100 to 8,800, all among the last 65,536, each inserted a second row. The bug is older than that fix.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A start that finds such a memo looks up each of the ring's witnesses once.
 
-**Attempts to break it.** A tester reran the first case, and then damaged the old part of one log twice, with kills during each repair, after 69,000 writes and after 66,000 requests that wrote nothing. No retry wrote again. Damage to the ring itself was not tried.
+**Attempts to break it.** An independent check reran the first case, and then damaged the old part of one log twice, with kills during each repair, after 69,000 writes and after 66,000 requests that wrote nothing. No retry wrote again. Damage to the ring itself was not tried.

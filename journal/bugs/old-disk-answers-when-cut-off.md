@@ -17,6 +17,6 @@ reproduction now passes.
 **Cost.** Availability: such a replica takes no write while it is cut off, unless its owner says so. An app that embeds the library has to say itself that it has restored
 a folder.
 
-**Attempts to break it.** A reviewer who did not write the fix gave a copy only a member of another group, which ended its wait: [outsider-ends-copys-wait](outsider-ends-copys-wait.md).
+**Attempts to break it.** An independent check gave a copy only a member of another group, which ended its wait: [outsider-ends-copys-wait](outsider-ends-copys-wait.md).
 So did a relay that had given up: [given-up-peer-vouches](given-up-peer-vouches.md). A restore from an export was not noticed at all:
 [export-restore-answers-when-cut-off](export-restore-answers-when-cut-off.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md), on real processes.
+**Found by.** An independent check that attacked the fix of [later-policy-cancels-marked-work](later-policy-cancels-marked-work.md), on real processes.
 
 **How it showed.** A founder had been started with `--accept-old-disk`, after a restore. It later heard of another's policy change without the task that this kept in the north, and changed a policy itself. The task was cancelled with no warning, against P127 and P78.
 
@@ -14,4 +14,4 @@
 
 **Cost.** One more option.
 
-**Attempts to break it.** A tester started a founder with each flag before the change came, and with the new one after it, and then without it. Only the run with the new flag that began after the change could alter a policy.
+**Attempts to break it.** An independent check started a founder with each flag before the change came, and with the new one after it, and then without it. Only the run with the new flag that began after the change could alter a policy.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of upgrades, as a lead. It was confirmed on real processes.
+**Found by.** An independent check of upgrades, as a lead. It was confirmed on real processes.
 
 **How it showed.** The enrolment worked, and the link for syncing was then closed for its version. After a minute `join` said that no peer had answered, and to see that one is serving and join again.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Protocol: a field in the reply.
 
-**Attempts to break it.** A tester joined in both directions, and found [other-build-spends-ticket](other-build-spends-ticket.md).
+**Attempts to break it.** An independent check joined in both directions, and found [other-build-spends-ticket](other-build-spends-ticket.md).

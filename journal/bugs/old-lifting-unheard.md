@@ -13,4 +13,4 @@ has seen lifted. So it is refused and is not synced, but goes on taking writes t
 
 **Cost.** The first question after a start reads every revocation and withdrawal, and the index has a few bytes for each, cancelled or not. The work of one question is bounded: see [barriers-are-quadratic](barriers-are-quadratic.md).
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw the test fail as quoted. Thousands of cancelled barriers about one puppet made each question quadratic, which is fixed as [barriers-are-quadratic](barriers-are-quadratic.md).
+**Attempts to break it.** An independent check took it out, and saw the test fail as quoted. Thousands of cancelled barriers about one puppet made each question quadratic, which is fixed as [barriers-are-quadratic](barriers-are-quadratic.md).

@@ -16,4 +16,4 @@ among the operations that a schema change spares (`ledger/allowance.go`). So it 
 **Cost.** Validity has changed. A raise takes 32 bytes for each operation that it lists, and a further schema change, or proposal, for each 16,384. It must be drafted on a device that follows every group.
 An honest grant that a coordinator made concurrently with the raise is the same bytes as a thief's, and so keeps the allowance that was paid for, until the raise is repeated.
 
-**Attempts to break it.** A reviewer who did not write the fix found that it weakened the promise that a raise holds for the grants that exist. A grant that is cancelled and comes back was missed ([raise-misses-revived-grant](raise-misses-revived-grant.md), fixed), and so is a concurrent one ([raise-misses-concurrent-grant](raise-misses-concurrent-grant.md), open). A repeated raise was run, and works. By reading, the allowance depends only on the operation's past: the latest catalog is asked only whether a role has an allowance, which never changes.
+**Attempts to break it.** An independent check found that it weakened the promise that a raise holds for the grants that exist. A grant that is cancelled and comes back was missed ([raise-misses-revived-grant](raise-misses-revived-grant.md), fixed), and so is a concurrent one ([raise-misses-concurrent-grant](raise-misses-concurrent-grant.md), open). A repeated raise was run, and works. By reading, the allowance depends only on the operation's past: the latest catalog is asked only whether a role has an allowance, which never changes.

@@ -14,6 +14,6 @@ A replica with one peer never took that write. Any member could do this with a r
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix sent 200 random histories over a lone link. In each a revoked key had 200 operations on up to
+**Attempts to break it.** An independent check sent 200 random histories over a lone link. In each a revoked key had 200 operations on up to
 three branches, and one more on a fourth. A write named 27 of the 200 at random, and up to three cancelled operations that each named 20. Every write arrived
 within 30 s, whether or not the sender knew of the revocations.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** Two devices have each inserted the list `current`, or one has replaced it, and that one adds an item. Later the other, in one transaction, renames the list and inserts a new `current`. When they meet the item is in the new list.
 In two transactions it is not.
@@ -22,4 +22,4 @@ The other case is part of [stale-insert-adds-up](stale-insert-adds-up.md).
 In any table, a `DELETE` and an `INSERT` no longer save a row back: they replace earlier concurrent additions, as they do in two transactions.
 The change stream treats it as any delete: a device that updated the old row meanwhile is told that it was overwritten, even if its update is the later and so applies to the new row.
 
-**Attempts to break it.** A tester's random transactions found nothing in the second fix: see [netting-misses-two-cases](netting-misses-two-cases.md). A tester tried the first with twin transactions, schema changes, interactive transactions, the history, and a revocation that was withdrawn after a kill, which all held.
+**Attempts to break it.** An independent check's random transactions found nothing in the second fix: see [netting-misses-two-cases](netting-misses-two-cases.md). An independent check tried the first with twin transactions, schema changes, interactive transactions, the history, and a revocation that was withdrawn after a kill, which all held.

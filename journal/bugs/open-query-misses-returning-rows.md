@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A reviewer, in the cost that the earlier fix's entry admitted.
+**Found by.** An independent check, in the cost that the earlier fix's entry admitted.
 
 **How it showed.** After `DROP CHECK` in an open transaction, a `SELECT` left out the rows that the `CHECK` had hidden. Only the commit was refused.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a transaction flushes the tables and scans the hidden rows once more for each schema that it runs statements under.
 
-**Attempts to break it.** A tester followed the drop with queries of eight forms, a `DELETE ... RETURNING`, a rename, and a rollback to a savepoint and a second drop, on a real process. Each that would miss the row was refused.
+**Attempts to break it.** An independent check followed the drop with queries of eight forms, a `DELETE ... RETURNING`, a rename, and a rollback to a savepoint and a second drop, on a real process. Each that would miss the row was refused.

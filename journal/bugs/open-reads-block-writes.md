@@ -15,5 +15,5 @@ now passes.
 
 **Cost.** Up to 66 forks can be open, where 32 could.
 
-**Attempts to break it.** A reviewer who did not write the fix had the read-only token fill the budget for answers, which made a writer's `COMMIT`
+**Attempts to break it.** An independent check had the read-only token fill the budget for answers, which made a writer's `COMMIT`
 fail: see [reader-takes-writers-room](reader-takes-writers-room.md).

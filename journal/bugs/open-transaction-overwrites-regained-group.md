@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, on real processes.
+**Found by.** An independent check of the clients and the apps, on real processes.
 
 **How it showed.** A device had lost its grant in a group, so those rows read as empty. It began a transaction, was granted the group again, and ran `INSERT … ON CONFLICT DO NOTHING`. That replaced another member's row on every replica, and nobody was told.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a transaction must be run again. If the followed groups have changed during a transaction, its commit reads the whole history of each row that it writes.
 
-**Attempts to break it.** A tester tried 16 orders, with a `UNIQUE` value, a parent, a change of key, a grant for `*`, a group that was regained twice, and one that was dropped. No row was overwritten, and an addition to a row that the transaction had read was still saved.
+**Attempts to break it.** An independent check tried 16 orders, with a `UNIQUE` value, a parent, a change of key, a grant for `*`, a group that was regained twice, and one that was dropped. No row was overwritten, and an addition to a row that the transaction had read was still saved.

@@ -13,4 +13,4 @@ until one held work in a new group, or they linked again.
 
 **Cost.** A link's stray proofs are fetched again at the first lull after a change of grants or verdicts. Row changes still do not cause that.
 
-**Attempts to break it.** A tester gave a hub a forged proof in a group that did not exist. Its peer passed over it, and had it 3 s after a grant had opened the group.
+**Attempts to break it.** An independent check gave a hub a forged proof in a group that did not exist. Its peer passed over it, and had it 3 s after a grant had opened the group.

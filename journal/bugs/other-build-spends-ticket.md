@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A join between 7a117e8 and a later build used the ticket up and left a live grant, and then failed. The next try was told that the ticket was used, as if by a thief.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Tickets that were issued before an upgrade are refused.
 
-**Attempts to break it.** A tester tried joins both ways with 5121491. Each was refused, the old inviter made no grant, and the new one's ticket still worked afterwards. That build's folder and export were refused too.
+**Attempts to break it.** An independent check tried joins both ways with 5121491. Each was refused, the old inviter made no grant, and the new one's ticket still worked afterwards. That build's folder and export were refused too.

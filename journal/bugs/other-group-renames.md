@@ -12,4 +12,4 @@
 
 **Cost.** A device that has no name in its first scope has none, whatever its other grants say.
 
-**Attempts to break it.** A reviewer who did not write the fix named a device that had no name, from another group. That worked, and by reading `replace` would have copied the name and made it last. A name now comes only from the first scope or `*`. `TestAnotherGroupCannotNameAnUnnamedDevice` fails without that; nobody else has attacked it yet.
+**Attempts to break it.** An independent check named a device that had no name, from another group. That worked, and by reading `replace` would have copied the name and made it last. A name now comes only from the first scope or `*`. `TestAnotherGroupCannotNameAnUnnamedDevice` fails without that; nobody else has attacked it yet.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The author of the fix of [early-export-without-ticket](early-export-without-ticket.md), by reasoning. A tester then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
+**Found by.** The author of the fix of [early-export-without-ticket](early-export-without-ticket.md), by reasoning. An independent check then showed it on real processes, three times of three. It is what remains of that bug, and that fix did not cause it.
 
 **How it showed.** A device was enrolled with `grant`. The founder made an export, and then acknowledged the device's first write. The export was imported into a folder with only the device's key, which was started while the founder was away.
 After 5 s it answered without its own write, with `"synced": false`, which breaks P7 and P16. Its next write forked its key. Nothing was lost. From its own export of the same moment, it waits.
@@ -17,4 +17,4 @@ An import into an empty folder is a restore unless that file names the folder's 
 **Cost.** Folder: one more file. Availability: a key that was made elsewhere and put in the folder counts as used. After a first join by file it waits for a peer or `--accept-old-disk`, unless whoever put it there also writes `new-key`, as the outside check does.
 A copy of the whole folder from before it held a database has that file too: see [early-copy-passes-for-new](early-copy-passes-for-new.md).
 
-**Attempts to break it.** A tester joined by file in eight ways: before the grant, during `serve`, after a cut file, with a staged folder, and with `new-key` written by hand, among others. None waited. The bug remained in a folder that a peer had begun to fill before the import, and in a copy of the folder from before it held a database.
+**Attempts to break it.** An independent check joined by file in eight ways: before the grant, during `serve`, after a cut file, with a staged folder, and with `new-key` written by hand, among others. None waited. The bug remained in a folder that a peer had begun to fill before the import, and in a copy of the folder from before it held a database.

@@ -13,4 +13,4 @@ is the first reproduction, under a new name, and now passes.
 
 **Cost.** A narrow line is recognised up to one late round trip later.
 
-**Attempts to break it.** A reviewer who did not write the fix ran outages of 1 and 8 s, links that come back up to 0.5 or 3 s apart, and two outages 0.2 or 1 s apart, on 12 seeds each. None made a leaf.
+**Attempts to break it.** An independent check ran outages of 1 and 8 s, links that come back up to 0.5 or 3 s apart, and two outages 0.2 or 1 s apart, on 12 seeds each. None made a leaf.

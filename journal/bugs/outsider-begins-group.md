@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester with crafted messages, on real processes. The fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) caused it.
+**Found by.** An independent check with crafted messages, on real processes. The fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) caused it.
 
 **How it showed.** A member of the south, a revoked key or a stranger stated the north as begun to one of its members. They were all unsynced from then on, and a new member never answered.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. A member of the group, or a key that holds an operation of it which the replica lacks, can still do this where no honest member is a final source.
 
-**Attempts to break it.** A tester cut off a download from an honest member whose grant came after the backlog. It counted as begun, its echo did not complete it, and that member did. No crafted messages were tried.
+**Attempts to break it.** An independent check cut off a download from an honest member whose grant came after the backlog. It counted as begun, its echo did not complete it, and that member did. No crafted messages were tried.

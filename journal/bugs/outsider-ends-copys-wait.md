@@ -16,4 +16,4 @@ internal/node/waits_test.go. They fail without the fix with "the copy answers, t
 
 **Cost.** Availability: a sole hub that is a copy or has had its log cut, and misses both a group's members and a peer that it remembers, needs `--accept-old-disk`.
 
-**Attempts to break it.** A reviewer who did not write the fix broke it with a peer that links and then stalls, in a test of the gate: see [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md).
+**Attempts to break it.** An independent check broke it with a peer that links and then stalls, in a test of the gate: see [stalled-peer-ends-copys-wait](stalled-peer-ends-copys-wait.md).

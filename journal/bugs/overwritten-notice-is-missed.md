@@ -18,6 +18,6 @@ now pass.
 
 **Cost.** A stream reads a part of the log again when a verdict changes on a row that its device has written, and may then repeat a line.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. A thief who flips verdicts on a watched row makes a stream read the log
+**Attempts to break it.** An independent check only read it. A thief who flips verdicts on a watched row makes a stream read the log
 again, but outside the step's lock, and once for each batch however many flips that covers. So it delays the stream and nothing else. The delay was
 not measured.

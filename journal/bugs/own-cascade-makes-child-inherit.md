@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fix of [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md), which caused it, on real processes.
+**Found by.** An independent check of the fix of [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md), which caused it, on real processes.
 
 **How it showed.** A list has once been moved to a board. A thief deletes its card, which has a count of 40 and a note. One transaction deletes the board, and enters the list and the card again.
 After the revocation the card has 41, and the old note.
@@ -15,4 +15,4 @@ After the revocation the card has 41, and the old note.
 
 **Cost.** None.
 
-**Attempts to break it.** A tester reran the case, and 275 random thefts with such transactions, two of which had shown the bug. No row inherited. 6,500 transactions by eight clients at once matched SQLite.
+**Attempts to break it.** An independent check reran the case, and 275 random thefts with such transactions, two of which had shown the bug. No row inherited. 6,500 transactions by eight clients at once matched SQLite.

@@ -12,4 +12,4 @@
 
 **Cost.** A new replica may drop an honest peer whose grant has not arrived within 30 seconds, and go on with another.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test and first reproduction again, and read the choice. Strangers that seem useful go too, oldest first, so none keeps its place. A liar with endless fresh keys can still make the honest peer's turn come late.
+**Attempts to break it.** An independent check ran its test and first reproduction again, and read the choice. Strangers that seem useful go too, oldest first, so none keeps its place. A liar with endless fresh keys can still make the honest peer's turn come late.

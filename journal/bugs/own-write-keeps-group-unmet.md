@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A founder entered the first task of a group that a hub had opened, and files then went both ways. It needed `partial` for every revocation. A second founder whose first copy was its export could tighten no policy either, whatever files followed.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `old` in `catching-up.json`. An old file counts, as a peer that is out of date does.
 
-**Attempts to break it.** Both first cases now hold. But a tester found that a file counts as bringing a group even if all that it has of the group is refused. After such a failed import, `revoke --keep-all` cancelled four settled rows that the device had never held. This fix caused that.
+**Attempts to break it.** Both first cases now hold. But an independent check found that a file counts as bringing a group even if all that it has of the group is refused. After such a failed import, `revoke --keep-all` cancelled four settled rows that the device had never held. This fix caused that.

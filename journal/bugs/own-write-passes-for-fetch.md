@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A second founder had met only a northern peer, and was rightly refused a revocation. It inserted one row in the south. `revoke --keep-all` of a southerner, or a stricter policy, then went through with no warning, and cancelled the south's settled rows everywhere.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a device is refused those changes until it has met the group, even if nobody else has written there. A member who has just joined, and holds nothing yet, still counts as a follower.
 
-**Attempts to break it.** A tester had the device enrol a member or a hub in the unfetched group, and import that one's writes. The revocation was still refused. A coordinator that gained an empty group by a file could revoke there.
+**Attempts to break it.** An independent check had the device enrol a member or a hub in the unfetched group, and import that one's writes. The revocation was still refused. A coordinator that gained an empty group by a file could revoke there.

@@ -15,5 +15,5 @@ not within 1s".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran eight honest writes on 2,048 paced ancestors, with a thief that then withholds ancestors, hangs up during the fetch, or also brings another's write on them.
+**Attempts to break it.** An independent check ran eight honest writes on 2,048 paced ancestors, with a thief that then withholds ancestors, hangs up during the fetch, or also brings another's write on them.
 The last write came within 0.2 s of the honest link each time.

@@ -12,4 +12,4 @@
 
 **Cost.** A cause has a term for each operation that it rests on. A row under over 256 hidden ancestors, each moved or entered again by another operation, or over 32 in a large transaction, can inherit as in [many-keys-row-inherits](many-keys-row-inherits.md).
 
-**Attempts to break it.** A reviewer who did not write the fix broke the first one. A key ended a shelter under a grant that a thief had made, and then moved a task there under its own. The cause kept only the move, and the task's assignment stayed lost after the revocation. The reviewer removed the shortening, and nobody has attacked that.
+**Attempts to break it.** An independent check broke the first one. A key ended a shelter under a grant that a thief had made, and then moved a task there under its own. The cause kept only the move, and the task's assignment stayed lost after the revocation. The independent check removed the shortening, and nobody has attacked that.

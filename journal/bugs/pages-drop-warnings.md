@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and the apps, by reading. The tests below confirmed it in a browser.
+**Found by.** An independent check of the clients and the apps, by reading. The tests below confirmed it in a browser.
 
 **How it showed.** A top-up or a replacement left out a role that another member had given, and neither page said so. The console's editor and SQL box did not say that a count had been taken for no recount.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A revocation's warning can show twice: in its preview, and afterwards.
 
-**Attempts to break it.** A tester made four replacements in the app that each left out a role, and each showed its warning. The console was not tried.
+**Attempts to break it.** An independent check made four replacements in the app that each left out a role, and each showed its warning. The console was not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
+**Found by.** An independent check that attacked the fixes to revocations and to [promoted-writer-barred](promoted-writer-barred.md), on real processes.
 
 **How it showed.** A lead that had followed every group restarted with `--follow north`. A volunteer had grants from the north and the south. `revoke --partial` failed, since the device does not follow the south, and the thief went on writing in the north.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester had a narrowed lead revoke keys with grants in both groups, in the left-out one alone, and in that one and `*`, and the founder end the rest. Each was refused or warned of as it should be, and no kept write was lost.
+**Attempts to break it.** An independent check had a narrowed lead revoke keys with grants in both groups, in the left-out one alone, and in that one and `*`, and the founder end the rest. Each was refused or warned of as it should be, and no kept write was lost.

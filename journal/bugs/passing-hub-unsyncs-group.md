@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. The fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) caused it.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. The fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) caused it.
 
 **How it showed.** Two members of the north worked with each other. The founder, who had nothing of it, ran for 3 s and stopped while it was still waiting for an absent peer. Both were then unsynced, and a new device that had every operation refused to answer.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A download that only a waiting hub has begun can be completed by any provisional source, and so is more exposed to [stale-source-completes-part](stale-source-completes-part.md).
 
-**Attempts to break it.** A tester killed a waiting copy of the founder beside the group's only member, restarted that member, and added a device. It answered at once, with everything.
+**Attempts to break it.** An independent check killed a waiting copy of the founder beside the group's only member, restarted that member, and added a device. It answered at once, with everything.

@@ -12,4 +12,4 @@
 
 **Cost.** After a bad sector, up to 1 GiB is copied, and as much stays in use until the sector can be read or the file is removed.
 
-**Attempts to break it.** A reviewer who did not write the fix made each sector of a log in several files unreadable for a run, which [lost writes](unread-frame-across-parts.md), and tried a log of one sector, which [did not start](small-log-blocks-start.md). The run of disasters found that [a sector which failed after its replay was copied as zeros](replayed-sector-copied-as-zeros.md). All three are fixed. Sixty seeds of a bad sector with other reads failing at random lost nothing (`TestFlakyReadsAroundAnUnreadableSectorLoseNothing`). The test fails if the file is not set aside. By reading: a file with two bad sectors is salvaged again only once both can be read, and is kept meanwhile.
+**Attempts to break it.** An independent check made each sector of a log in several files unreadable for a run, which [lost writes](unread-frame-across-parts.md), and tried a log of one sector, which [did not start](small-log-blocks-start.md). The run of disasters found that [a sector which failed after its replay was copied as zeros](replayed-sector-copied-as-zeros.md). All three are fixed. Sixty seeds of a bad sector with other reads failing at random lost nothing (`TestFlakyReadsAroundAnUnreadableSectorLoseNothing`). The test fails if the file is not set aside. By reading: a file with two bad sectors is salvaged again only once both can be read, and is kept meanwhile.

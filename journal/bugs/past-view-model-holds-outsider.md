@@ -18,6 +18,6 @@ The engine is unchanged. The same record passes under the mended model, in all 1
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer tried the other explanation, that the engine's view depends on today's verdicts or on an earlier view. The second test is that experiment.
+**Attempts to break it.** An independent check tried the other explanation, that the engine's view depends on today's verdicts or on an earlier view. The second test is that experiment.
 The view has the same rows before and after a revocation cancels the named operation, in either order of arrival, and after each of three other views.
 The test fails if the engine is altered to count the operations of `from` as live.

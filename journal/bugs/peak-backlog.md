@@ -23,6 +23,13 @@ Appending held operations to the log would lift the first bound alone, and the t
 
 **On the new design.** With 128 heads, and 32 while behind, the surge of the benchmark holds about 80,000 operations and needs almost no merges ([recovery.md](../recovery.md)). Both bounds remain, and the test still fails.
 
+**At 74a559d5** the simulated surge needs no merge, and has all shown 0.75 s after its last write. **But the simulated partition of 90 s missed its 30 s there: it took 31 s.**
+It took 27.75 s without [the last changes to the frontier and the stripes](../how-long-a-write-is-held.md), 25 s with only the first, and 32.25 s with only the second.
+Three other seeds took 25.75, 27.5 and 28.5 s without them, and 25, 25.5 and 28.5 s with them. Our first guess was that the changes only dealt the seed another run.
+But all three builds that asked for every stripe at once missed (31, 31.5 and 32.25 s), and all three that did not passed (25, 26.75 and 27.75 s). **So that change was taken out,** and the test takes 26.75 s. The margin is still thin.
+In the run that misses, one replica serves three quarters of what the other side pulls. Its answers fill its uplink, its own pulls take over a second, and its processor has too little to do for ten seconds.
+A smaller window for the holder of the upload slot while `Uplink.Interleaved` is set changed nothing, since that run never sets it. A smaller window on any fast uplink with a queue was not tried.
+
 **Test.** `TestBugALongSurgeShowsMoreHeadsThanAWriteCanName` in internal/history/bug_peak_backlog_test.go is expected to fail, with "after 180000 writes it shows 10000 heads".
 The reproductions are in internal/testing/sim/peak_test.go, and need `-peak-backlog`. Without the changes they took 68 s and 42 s.
 `TestABacklogOfHeldOperationsDoesNotFillTheWindow` and `TestTheFrontierWidensSoonAfterABacklog` in internal/history/paging_test.go, and `TestNamesSeldomMeanAChainThatOnlyTheReaderKnows`
@@ -31,6 +38,6 @@ in internal/sync/names/names_test.go, each fail without one of the three. The si
 **Cost.** An entry takes one more byte in a large database. The scratch file may take about 1 GiB, and is read and written, without an fsync, under the step's lock. The simulator charges no time for that.
 A save that must take all that is held at once, as after a failed one, brings it all back into memory, at about 2 KB an operation.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a full disk and a crash, which showed [held-pages-keep-the-disk](held-pages-keep-the-disk.md), and a page that cannot be read when its child comes,
+**Attempts to break it.** An independent check ran a full disk and a crash, which showed [held-pages-keep-the-disk](held-pages-keep-the-disk.md), and a page that cannot be read when its child comes,
 which gives an error and no verdict (`TestAChildOfAnUnreadablePageIsNotInvalid`). With a frontier of two heads and everything held paged out, 233 seeds of chaos passed, with their crashes, failed writes and checks of
 acknowledgements. A repair and a drop were only read: both close the history, and nothing in the window is acknowledged. A liar adds to the file only by valid operations, and only up to its limit.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** The founder's folder was copied before its first link, and restored later. `serve` logged that it was a copy, answered without its own acknowledged write, and took another.
 
@@ -15,4 +15,4 @@ The fix at first covered a folder that is restored from an export too. The outsi
 
 **Cost.** Availability: a copied folder of a database that is synced only by files needs `--accept-old-disk` for its first `serve`. A copy from before the first grant shows no other member, and still answers at once.
 
-**Attempts to break it.** A tester moved a founder's folder before its first link, with and without groups. It waited, and it and its first device answered once that had linked. If the other members are only founders' keys, a moved folder cannot even invite without `--accept-old-disk`, which the refusal names.
+**Attempts to break it.** An independent check moved a founder's folder before its first link, with and without groups. It waited, and it and its first device answered once that had linked. If the other members are only founders' keys, a moved folder cannot even invite without `--accept-old-disk`, which the refusal names.

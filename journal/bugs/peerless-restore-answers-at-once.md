@@ -17,4 +17,4 @@ That is a restore with no peer, and to expect an answer from it is to expect thi
 
 **Cost.** Availability: a restored device of a database that is synced only by files needs `--accept-old-disk` for its first `serve`.
 
-**Attempts to break it.** A tester restored devices with no peer, also by importing while `serve` ran, and across kills and a failed `sync`. Each waited. It found two more costs: `database/sql` has no option to accept the disk, and a device that is synced only by files needs the flag again after a file has brought back its later writes.
+**Attempts to break it.** An independent check restored devices with no peer, also by importing while `serve` ran, and across kills and a failed `sync`. Each waited. It found two more costs: `database/sql` has no option to accept the disk, and a device that is synced only by files needs the flag again after a file has brought back its later writes.

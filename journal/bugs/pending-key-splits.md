@@ -15,6 +15,6 @@ against bound keys, so neither version saw the clash. `evict` then took out a ro
 
 **Cost.** Validity has changed: a text is refused at once that would have been refused when the parent came.
 
-**Attempts to break it.** A reviewer who did not write the fix gave a pending `SET NULL` key of two columns its parent while another founder dropped a column,
+**Attempts to break it.** An independent check gave a pending `SET NULL` key of two columns its parent while another founder dropped a column,
 renamed one, added a `UNIQUE`, dropped the table, or made the parent too. A later `CHECK` and a generated `NOT NULL` on the column were refused. All but the
 second parent held. That split the replicas for another reason: [two-parents-split](two-parents-split.md).

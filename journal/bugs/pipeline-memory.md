@@ -16,5 +16,5 @@ such. All answers that are being sent, by /v1/query too, and all stored texts sh
 **Cost.** Availability: a batch with more than 64 MB of results must be split, and a large query is refused while other large answers wait to be read.
 The budget counts rows as they are in memory, with their escapes in JSON. A plain copy as JSON comes on top.
 
-**Attempts to break it.** A reviewer who did not write the fix ran unfinished requests, requests that decode into many values, and answers that JSON
+**Attempts to break it.** An independent check ran unfinished requests, requests that decode into many values, and answers that JSON
 makes six times as long. All three escaped the budget: see [reader-takes-writers-room](reader-takes-writers-room.md).

@@ -15,4 +15,4 @@ It no longer stores a suggestion as if the owner had chosen it.
 
 **Cost.** The status and `joined.json` each have one more field, and a backup should have that file beside the key. A device that has no ticket on record, has never written, and holds no grant but the thief's cannot tell that from its enrolment.
 
-**Attempts to break it.** A reviewer who did not write the fix had a lesser planted grant reach a new steward before the founders', with and without groups. Its writes used the planted one: that is fixed as [planted-grant-before-the-founders](planted-grant-before-the-founders.md). The app and `joined.json` were only read.
+**Attempts to break it.** An independent check had a lesser planted grant reach a new steward before the founders', with and without groups. Its writes used the planted one: that is fixed as [planted-grant-before-the-founders](planted-grant-before-the-founders.md). The app and `joined.json` were only read.

@@ -12,4 +12,4 @@
 
 **Cost.** None known. A device whose own grant is not the founders', and that has neither a ticket nor a write, still goes by arrival: see [planted-grant-chosen](planted-grant-chosen.md).
 
-**Attempts to break it.** A reviewer who did not write the fix found it incomplete. Only the key's first grant from the founders was moved, so a key that they had made an observer and then a steward wrote its rows under a coordinator's grant that a lead had planted in between. Now each of their grants goes ahead of anyone else's lesser one. `TestALaterGrantFromTheFoundersIsUsedBeforeAPlantedOne` failed before that, naming the planted grant. Nobody has attacked this addition.
+**Attempts to break it.** An independent check found it incomplete. Only the key's first grant from the founders was moved, so a key that they had made an observer and then a steward wrote its rows under a coordinator's grant that a lead had planted in between. Now each of their grants goes ahead of anyone else's lesser one. `TestALaterGrantFromTheFoundersIsUsedBeforeAPlantedOne` failed before that, naming the planted grant. Nobody has attacked this addition.

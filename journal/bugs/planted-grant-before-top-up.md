@@ -12,4 +12,4 @@
 
 **Cost.** A device cannot tell two strangers apart: see [planted-grant-chosen](planted-grant-chosen.md).
 
-**Attempts to break it.** A reviewer who did not write the fix broke it by planting another role or another scope, both before a top-up and at a restored device. That is fixed as [planted-grant-of-another-scope](planted-grant-of-another-scope.md). A top-up by a stranger, a thief in the line, and a lower grant at a restored device were run too, and are open as planted-grant-chosen.
+**Attempts to break it.** An independent check broke it by planting another role or another scope, both before a top-up and at a restored device. That is fixed as [planted-grant-of-another-scope](planted-grant-of-another-scope.md). A top-up by a stranger, a thief in the line, and a lower grant at a restored device were run too, and are open as planted-grant-chosen.

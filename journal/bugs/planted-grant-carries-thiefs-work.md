@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**Found by.** A tester who attacked the second fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the second fixes to revocations, on real processes.
 
 **How it showed.** A stolen coordinator wrote 50 rows and then made a grant to an honest volunteer. Only the founder held those when a lead revoked the thief. The founder later revoked the volunteer, and a bystander came to store all 51 operations, with no warning, which P118 rules out. They stay cancelled, and no row is wrong.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix planted five roles and scopes, each with and without a second grant like the volunteer's own, had her lead top her up, and restarted. The top-up was used in all ten. What remains is [planted-grant-chosen](planted-grant-chosen.md).
+**Attempts to break it.** An independent check planted five roles and scopes, each with and without a second grant like the volunteer's own, had her lead top her up, and restarted. The top-up was used in all ten. What remains is [planted-grant-chosen](planted-grant-chosen.md).

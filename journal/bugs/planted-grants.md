@@ -12,4 +12,4 @@
 
 **Cost.** One more table entry in memory for each key and scope, and one SHA-256 whenever a grant is made, ended or read at a start. With 400,000 grants to one key, a start and their cancellation each took about a third longer, on a busy machine.
 
-**Attempts to break it.** A reviewer who did not write the fix attacked the table of ranks with `TestPlantedGrantsLetNoRankDoWhatItCannot`, in one group and in several. Each rank from observer to steward plants every role on itself and on each member that it does not outrank, tries to write in both groups and to change the schema, revokes what it can, and is revoked. No victim lost work or its group, and no thief gained a right. Planting in order to mark did cross groups, and is fixed as [marks-in-another-group](marks-in-another-group.md). A planted grant that arrives first is open as [planted-grant-chosen](planted-grant-chosen.md). The rows for founders and for keys with no grant were only read.
+**Attempts to break it.** An independent check attacked the table of ranks with `TestPlantedGrantsLetNoRankDoWhatItCannot`, in one group and in several. Each rank from observer to steward plants every role on itself and on each member that it does not outrank, tries to write in both groups and to change the schema, revokes what it can, and is revoked. No victim lost work or its group, and no thief gained a right. Planting in order to mark did cross groups, and is fixed as [marks-in-another-group](marks-in-another-group.md). A planted grant that arrives first is open as [planted-grant-chosen](planted-grant-chosen.md). The rows for founders and for keys with no grant were only read.

@@ -12,4 +12,4 @@
 
 **Cost.** See [stamps and theft](../stamps-and-theft.md#what-it-costs).
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction and the judge, and read how a planted row gets its cause. The attack that worked on planted rows is [long-history-fakes-cause](long-history-fakes-cause.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-review).
+**Attempts to break it.** An independent check ran the first reproduction and the judge, and read how a planted row gets its cause. The attack that worked on planted rows is [long-history-fakes-cause](long-history-fakes-cause.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-searches).

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix topped up volunteers to whom a coordinator of another group had given one role, or two. Each top-up worked, with a warning.
+**Attempts to break it.** An independent check topped up volunteers to whom a coordinator of another group had given one role, or two. Each top-up worked, with a warning.

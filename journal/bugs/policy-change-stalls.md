@@ -12,4 +12,4 @@
 
 **Cost.** Such a change is saved later, even if it bars nothing. The save still reads the record of each operation that it cancels, for its parents, as a revocation's does. The rows are still judged under the lock if another schema change overtakes the speculation, or if the change passes unexamined in a backlog of barriers.
 
-**Attempts to break it.** A tester sent two founders' concurrent policy changes against up to 150,000 rows, in ten runs with groups, kills and other orders of arrival. Every replica matched a model and a fresh import, and the slowest honest write took 0.38 s.
+**Attempts to break it.** An independent check sent two founders' concurrent policy changes against up to 150,000 rows, in ten runs with groups, kills and other orders of arrival. Every replica matched a model and a fresh import, and the slowest honest write took 0.38 s.

@@ -18,7 +18,7 @@ reproduction now passes.
 **Cost.** A program that sends `BEGIN` and `COMMIT` as separate calls on a `sql.DB`, and relies on getting the same connection, now gets an error. It
 must use `Begin` or a `sql.Conn`.
 
-**Attempts to break it.** A reviewer who did not write the fix ran scripts that leave a `SAVEPOINT` or a `BEGIN` open, with and without a failure, and
+**Attempts to break it.** An independent check ran scripts that leave a `SAVEPOINT` or a `BEGIN` open, with and without a failure, and
 `BEGIN` and `COMMIT` as separate calls, on a pool of one. A script that ends with its transaction open succeeds and is rolled back, and the next call
 fails and says so. A caller who ignores that failure and sends another statement has that one saved by itself. No write outside such a transaction was
 lost. Pools of several connections were only read.

@@ -14,8 +14,8 @@
 - It may sort or group a `*` by a number. It then fails unless each table and view that it reads is unchanged in that many first columns.
 - It may number the columns of a full-text index, or take its `*`. It then fails if an edit of the index has moved one.
 
-**Test.** `TestANewViewSortsByTheColumnThatItsAuthorNumbered` and `TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses` in migration_test.go.
+**Test.** `TestANewViewSortsByTheColumnThatItsAuthorNumbered` and `TestANewTextFailsIfAConcurrentChangePutsAnotherColumnInAPlaceThatItUses` in underlying_test.go.
 
 **Cost.** Some sound texts fail too, and must be created again. One is a copy by position between two tables with different columns, if both gain or lose the same one. Another has a `*` and an unrelated `ORDER BY 1`. A text whose count a concurrent `ADD COLUMN` has broken no longer recovers when the other table gains that column later. All of this needs two founders who change the schema concurrently.
 
-**Attempts to break it.** A tester merged 27 new views and triggers with ten concurrent changes, in both orders and with a restart, on this build and the one before. The replicas always agreed, and the only new failures were texts with a `*` and a number in `ORDER BY`. Two things remain. Tables that change alike are trusted even where their stars are offset, so `SELECT *, 0 FROM t UNION ALL SELECT 0, * FROM h` shifts: see [offset-stars-shift-values](offset-stars-shift-values.md). And once one `ADD COLUMN` was concurrent with 200 migrations that each made a view with a `*`, the next schema change took 3.8 s and not 0.14 s, and a start 7 s and not 3 s, in one run on a busy machine.
+**Attempts to break it.** An independent check merged 27 new views and triggers with ten concurrent changes, in both orders and with a restart, on this build and the one before. The replicas always agreed, and the only new failures were texts with a `*` and a number in `ORDER BY`. Two things remain. Tables that change alike are trusted even where their stars are offset, so `SELECT *, 0 FROM t UNION ALL SELECT 0, * FROM h` shifts: see [offset-stars-shift-values](offset-stars-shift-values.md). And once one `ADD COLUMN` was concurrent with 200 migrations that each made a view with a `*`, the next schema change took 3.8 s and not 0.14 s, and a start 7 s and not 3 s, in one run on a busy machine.

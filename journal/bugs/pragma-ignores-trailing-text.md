@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [pragma-swallows-later-statements](pragma-swallows-later-statements.md), on real processes. That fix missed this case.
+**Found by.** An independent check that attacked the fix of [pragma-swallows-later-statements](pragma-swallows-later-statements.md), on real processes. That fix missed this case.
 
 **How it showed.** `PRAGMA foreign_keys = ON`, a line break and an `INSERT` ended well and inserted nothing.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester tried twenty forms, with quoted names, signs, comments and missing semicolons. No write was dropped. Of the sound forms only `PRAGMA name == value` was refused.
+**Attempts to break it.** An independent check tried twenty forms, with quoted names, signs, comments and missing semicolons. No write was dropped. Of the sound forms only `PRAGMA name == value` was refused.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** `PRAGMA foreign_keys = ON; INSERT ...`, sent as one statement, got 200 and inserted nothing. `SELECT 1; INSERT ...` was refused.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester put an insert after 37 pragmas and other statements, through the API, libSQL's protocol and the command line. None that followed a semicolon was dropped. One still was if the semicolon after `PRAGMA foreign_keys = ON` or `defer_foreign_keys` was missing, which SQLite refuses.
+**Attempts to break it.** An independent check put an insert after 37 pragmas and other statements, through the API, libSQL's protocol and the command line. None that followed a semicolon was dropped. One still was if the semicolon after `PRAGMA foreign_keys = ON` or `defer_foreign_keys` was missing, which SQLite refuses.

@@ -13,4 +13,4 @@ another test was starting, which has a copy of each socket until its `exec`.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test again, and otherwise only read it. A port that `TIDEWATCH_LISTEN` fixes is never traded for another, and a ticket has the port that was bound. Nothing was found.
+**Attempts to break it.** An independent check ran its test again, and otherwise only read it. A port that `TIDEWATCH_LISTEN` fixes is never traded for another, and a ticket has the port that was bound. Nothing was found.

@@ -12,4 +12,4 @@
 
 **Cost.** A slow progress function misses reports, and no longer slows the job. A panic in such a job is no longer on the caller's goroutine, so the caller cannot recover from it, as was already so for an export.
 
-**Attempts to break it.** A reviewer who did not write the fix called `Close` from inside an import's progress function, and both calls returned. A reader that panics ends the process, but it is read on a goroutine that this fix did not add. `Verify`, `ImportCSV` and a progress function that panics were only read.
+**Attempts to break it.** An independent check called `Close` from inside an import's progress function, and both calls returned. A reader that panics ends the process, but it is read on a goroutine that this fix did not add. `Verify`, `ImportCSV` and a progress function that panics were only read.

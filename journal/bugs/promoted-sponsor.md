@@ -12,4 +12,4 @@
 
 **Cost.** One read of the log, for an operation whose grant was made by a promoted key.
 
-**Attempts to break it.** A reviewer who did not write the fix gave the thief its roles in three other orders, one of them twice, and restarted. Its puppets had it for their sponsor, and none was independent.
+**Attempts to break it.** An independent check gave the thief its roles in three other orders, one of them twice, and restarted. Its puppets had it for their sponsor, and none was independent.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the rules for rows and schemas, on real processes.
+**Found by.** An independent check of the rules for rows and schemas, on real processes.
 
 **How it showed.** A member was also made a lead, knew that, and wrote offline. The founder changed the policy to ask for a lead. The write was cancelled, against P78, though the same write was allowed once the device had seen the change.
 
@@ -18,10 +18,10 @@ An earlier, partial fix had the writer use a promotion by the founders. It is go
 **Cost.** It changes which operations are live. A barred write can come back when a concurrent grant arrives, and that is not worked out on a copy first.
 The barred writes of a key with several roles or scopes are read again at each start, and when a grant that bears on them changes. Each change of authority looks at the grants of every key that has a barred write.
 
-**Attempts to break it.** A tester, on real processes, promoted a device whose writes need two lower roles, and wrote until its allowances were spent. It went back to the lower grants, and the log verified. But its rows use up the allowance from which it makes grants, so an enrolment that used to succeed was refused until a top-up.
-That was the partial fix. Another tester ran 60 random stories of promotions, policy changes and revocations on real processes. (Their withdrawals went to a wrong path, and so did nothing. Later stories, in [standby-grants-stall-replica](standby-grants-stall-replica.md), have some.) Replicas agreed in every order, after restarts and with their dry runs, and a demoted lead kept no forbidden write.
+**Attempts to break it.** An independent check, on real processes, promoted a device whose writes need two lower roles, and wrote until its allowances were spent. It went back to the lower grants, and the log verified. But its rows use up the allowance from which it makes grants, so an enrolment that used to succeed was refused until a top-up.
+That was the partial fix. Another independent check ran 60 random stories of promotions, policy changes and revocations on real processes. (Their withdrawals went to a wrong path, and so did nothing. Later stories, in [standby-grants-stall-replica](standby-grants-stall-replica.md), have some.) Replicas agreed in every order, after restarts and with their dry runs, and a demoted lead kept no forbidden write.
 But with 20,000 standby grants and 100,000 barred rows, each further grant from a thief stopped a replica's writes for 10 to 14 s. `explain` blamed a change that a standby had satisfied.
 The default cut was refused needlessly for a key with two scopes, and in two cases silently left out a write that a standby would have brought back.
 All but [late-promotion-misses-cut](late-promotion-misses-cut.md) are fixed: [standby-grants-stall-replica](standby-grants-stall-replica.md), [explain-blames-excused-barrier](explain-blames-excused-barrier.md), [barred-write-blocks-leaving](barred-write-blocks-leaving.md) and [standby-cut-drops-leftover](standby-cut-drops-leftover.md).
-A reviewer wrote the rule into the outside check's model from the documents alone, and tried it on real processes: promotions before, beside and after a barrier, revoked ones, ones in another scope or in a group, and two barriers together (check/liar/promotions.go, and a story).
+An independent check wrote the rule into the outside check's model from the documents alone, and tried it on real processes: promotions before, beside and after a barrier, revoked ones, ones in another scope or in a group, and two barriers together (check/liar/promotions.go, and a story).
 The engine agreed each time, and the check fails with any of seven wrong versions of the rule. The protocol did not spell out one consequence, and now does: a barrier on another table can make a late promotion count against two barriers together.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the first, partial fix of [promoted-writer-barred](promoted-writer-barred.md), which caused it.
+**Found by.** An independent check that attacked the first, partial fix of [promoted-writer-barred](promoted-writer-barred.md), which caused it.
 
 **How it showed.** A member whom the founder had made a lead wrote 1 MB of rows. It could then enrol one member in place of two, though its first grant was untouched.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester attacked the standby grants that replaced that fix: see [promoted-writer-barred](promoted-writer-barred.md). The allowances were not measured again.
+**Attempts to break it.** An independent check attacked the standby grants that replaced that fix: see [promoted-writer-barred](promoted-writer-barred.md). The allowances were not measured again.

@@ -14,5 +14,5 @@ good, and nothing past 13 counts as saved".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix undid the ordering, and the test still passed: a later change keeps a proof out while the fifth branch waits. With both undone it fails.
+**Attempts to break it.** An independent check undid the ordering, and the test still passed: a later change keeps a proof out while the fifth branch waits. With both undone it fails.
 `TestAnOperationThatTheLedgerMadeFirstIsStagedInItsPlace` now holds the ordering alone.

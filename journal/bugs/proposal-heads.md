@@ -12,4 +12,4 @@
 
 **Cost.** While there are over a thousand heads, a founder with no grant of its own must wait for any member's write, or let a member draft the change. Drafting may save merges.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, with the ways in which a draft could leave out a head or a group, and found no fault. Another ran it with 1,019, 1,021, 1,023 and 2,100 puppets' heads, on both sides of what a proposal can name. The founder drafted the first two and was refused the others, which a member then drafted. The old report survived each time. Groups were not tried.
+**Attempts to break it.** An independent check only read it, with the ways in which a draft could leave out a head or a group, and found no fault. Another ran it with 1,019, 1,021, 1,023 and 2,100 puppets' heads, on both sides of what a proposal can name. The founder drafted the first two and was refused the others, which a member then drafted. The old report survived each time. Groups were not tried.

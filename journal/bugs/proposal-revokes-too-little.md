@@ -12,6 +12,6 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and found no fault.
+**Attempts to break it.** An independent check only read it, and found no fault.
 
-A second reviewer ran it against a steward who had given itself three lesser roles, and kept all its work. Without groups, every grant ended. With groups, a volunteer's grant outlived the first proposal, and the draft, the review and `submit` each said so.
+A second independent check ran it against a steward who had given itself three lesser roles, and kept all its work. Without groups, every grant ended. With groups, a volunteer's grant outlived the first proposal, and the draft, the review and `submit` each said so.

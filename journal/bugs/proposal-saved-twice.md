@@ -14,6 +14,6 @@ longer write".
 
 **Cost.** An operation that forks its chain costs one more search by id.
 
-**Attempts to break it.** A reviewer who did not write the fix undid `StageBefore`, and saw the test fail; and ran three seeds of `TestRandomRunsWithGroups` 96 times each on two cores of a loaded machine, with no failure.
+**Attempts to break it.** An independent check undid `StageBefore`, and saw the test fail; and ran three seeds of `TestRandomRunsWithGroups` 96 times each on two cores of a loaded machine, with no failure.
 Those can submit a proposal at two replicas. The paths of an import and of a peer were only read. The first reproduction no longer compiles, since `Submit` has gained an argument; the
 test differs from it only in that, its name and two comments.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** A reviewer found it while attacking the fix of [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md). A member proved that it held a write of this device, and its link broke.
+**How it showed.** An independent check found it while attacking the fix of [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md). A member proved that it held a write of this device, and its link broke.
 The copy still answered after 5 s if another member had vouched for every group, or if the first one's last word was a refusal. A write could then fork its key.
 
 **Cause.** The gate kept that proof only as a property of one peer's wait, which ended with that peer's patience.
@@ -13,4 +13,4 @@ The copy still answered after 5 s if another member had vouched for every group,
 
 **Cost.** Protocol: the layout of `Signed`. Availability: if the only holder of such a write stays away, or holds it back, the replica waits until its owner gives `--accept-old-disk`. A proof that comes after the replica has begun to answer does not stop it.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, for a liar's proof from another database, from a dropped group or of a cancelled write, and for a proof that outlasts `--accept-old-disk` in `peers.json`. None keeps a replica waiting once an honest member has brought the write. The like case of a device that has dropped its own writes was run, and forked its key: [dropped-group-forks-key](dropped-group-forks-key.md).
+**Attempts to break it.** An independent check only read it, for a liar's proof from another database, from a dropped group or of a cancelled write, and for a proof that outlasts `--accept-old-disk` in `peers.json`. None keeps a replica waiting once an honest member has brought the write. The like case of a device that has dropped its own writes was run, and forked its key: [dropped-group-forks-key](dropped-group-forks-key.md).

@@ -12,5 +12,5 @@
 
 **Cost.** At a full relay, a member of the largest group can lose its place, and the links that go through it.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test with the race detector, and read the choice. Keys that the relay does not know count as strangers, and go first. Puppets can still keep out their own group's members, and those
+**Attempts to break it.** An independent check ran its test with the race detector, and read the choice. Keys that the relay does not know count as strangers, and go first. Puppets can still keep out their own group's members, and those
 of a key with a grant for every group can pose as 128 groups, until it is revoked.

@@ -15,6 +15,6 @@ revocation.
 
 **Cost.** Two `SET NULL` keys that share a cell are still cleared together, as by any write to that cell.
 
-**Attempts to break it.** A reviewer who did not write the fix had a thief's cascade hide rows that had a counter, a `UNIQUE` value and children of their own.
+**Attempts to break it.** An independent check had a thief's cascade hide rows that had a counter, a `UNIQUE` value and children of their own.
 The founder then dropped another foreign key, its column, the `UNIQUE`, or both constraints in one text. After the revocation every row and value was back, and
 two replicas agreed. Partitioned tables and keys that share a cell were not tried.

@@ -15,4 +15,4 @@ does not end in the time that it is given. The first reproduction now passes.
 **Cost.** A query cannot use an index on such a call, nor can an upsert name it as its target. The call fails on two long values of which one is a blob that is
 no text.
 
-**Attempts to break it.** A reviewer who did not write the fix exported such a row, and the export stalled: [export-stalls](export-stalls.md).
+**Attempts to break it.** An independent check exported such a row, and the export stalled: [export-stalls](export-stalls.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A link that never answers costs each fruitless search 5 s. A quick liar can still slow a descent to one operation in 20 ms, though it can no longer stop it.
 
-**Attempts to break it.** A reviewer who did not write the fix read that an honest peer can still be too late if its answers take seconds, and ran a whole repair over a slow link. That failed even with no liar: [slow-link-starves-repair](slow-link-starves-repair.md). No liar was run.
+**Attempts to break it.** An independent check read that an honest peer can still be too late if its answers take seconds, and ran a whole repair over a slow link. That failed even with no liar: [slow-link-starves-repair](slow-link-starves-repair.md). No liar was run.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix used a key with nine branches, with the raise before and after what it marks, and a crash and restarts. The old build wrote each time.
+**Attempts to break it.** An independent check used a key with nine branches, with the raise before and after what it marks, and a crash and restarts. The old build wrote each time.

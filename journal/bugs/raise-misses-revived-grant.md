@@ -12,4 +12,4 @@
 
 **Cost.** The cancelled puppets that the drafter holds get the raise too, which loosens the bound on cancelled data by that factor. A signer who lacks a listed leftover is warned of it, as for a policy.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran only the existing tests. Cancelled grants cannot displace live ones, or add a list to sign. They are listed in order of arrival, so a thief's earlier ones can use up the room, and none is listed if the live ones fill the change itself. Both are within the open bug named above.
+**Attempts to break it.** An independent check read it, and ran only the existing tests. Cancelled grants cannot displace live ones, or add a list to sign. They are listed in order of arrival, so a thief's earlier ones can use up the room, and none is listed if the live ones fill the change itself. Both are within the open bug named above.

@@ -12,4 +12,4 @@
 
 **Cost.** What keys that are not known as members have not earned is read at 256 KiB a second for all of them together, where they shared the members' 1 MiB. The two allowances add up to a quarter more than the one did.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction again, and followed what else a short call leaves behind. What it had sent stayed in the node's inbox without bound while a step was slow, which is [calls-pile-up](calls-pile-up.md), now fixed. By reading, each call still has its own 16 KiB of free reading, which takes nothing from the members' allowance. The first reproduction and the test of the allowance both passed with a wait that outlasts its link put back, so `TestALinkThatWaitsForItsAllowanceEndsWhenItIsClosed` was added, which fails with it.
+**Attempts to break it.** An independent check ran the first reproduction again, and followed what else a short call leaves behind. What it had sent stayed in the node's inbox without bound while a step was slow, which is [calls-pile-up](calls-pile-up.md), now fixed. By reading, each call still has its own 16 KiB of free reading, which takes nothing from the members' allowance. The first reproduction and the test of the allowance both passed with a wait that outlasts its link put back, so `TestALinkThatWaitsForItsAllowanceEndsWhenItIsClosed` was added, which fails with it.

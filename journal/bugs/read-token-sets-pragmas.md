@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** `EXPLAIN PRAGMA legacy_alter_table = 1; sqlite_master` was refused, but the founder's next `RENAME` was then signed without rewriting views and triggers, which failed on every device.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester sent 702 requests that hid a pragma behind comments, odd spaces, byte order marks, other statements or a table function, as queries and through libSQL. None set one.
+**Attempts to break it.** An independent check sent 702 requests that hid a pragma behind comments, odd spaces, byte order marks, other statements or a table function, as queries and through libSQL. None set one.

@@ -20,7 +20,7 @@ bound" and the row `gym` saved.
 **Cost.** The budgets come to twice as much in all. A request with the read-only token may have about a million values. The number of connections is
 still bounded only by the system, for callers with no token too, and each may hold 64 KB of each budget for free.
 
-**Attempts to break it.** A reviewer who did not write the fix tried other things that JSON spells at length. The characters U+2028 and U+2029 took twice what
+**Attempts to break it.** An independent check tried other things that JSON spells at length. The characters U+2028 and U+2029 took twice what
 they were charged, and the names of columns, which `SELECT *, *` repeats, six times. Both are now charged, and `TestAnUnreadAnswerIsChargedForItsJSON` fails
 without that with "an answer beyond the bound". Nobody else has attacked that addition.
 

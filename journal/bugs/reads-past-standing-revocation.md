@@ -14,4 +14,4 @@ read up to 8, want 6" or the like.
 
 **Cost.** Beside the earliest, only 16 causes are looked at.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 400 random histories of revocations and withdrawals among five keys. A former member could always read as far as the operation that had last ended its membership. In 183 of 999 states it could read further. That happens when the first cause is lifted while a later one stands: see [reads-to-repeated-revocation](reads-to-repeated-revocation.md). More than 16 causes were not tried.
+**Attempts to break it.** An independent check ran 400 random histories of revocations and withdrawals among five keys. A former member could always read as far as the operation that had last ended its membership. In 183 of 999 states it could read further. That happens when the first cause is lifted while a later one stands: see [reads-to-repeated-revocation](reads-to-repeated-revocation.md). More than 16 causes were not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** A reviewer of [reads-past-standing-revocation](reads-past-standing-revocation.md) saw former members read beyond their loss of membership in 183 of 999 random states. Honest use meets it: a lead revokes a thief, and much later a founder repeats that revocation and revokes the lead, as the documents advise. The thief could then read all that lay between the two revocations, though it had never been a member again.
+**How it showed.** An independent check of [reads-past-standing-revocation](reads-past-standing-revocation.md) saw former members read beyond their loss of membership in 183 of 999 random states. Honest use meets it: a lead revokes a thief, and much later a founder repeats that revocation and revokes the lead, as the documents advise. The thief could then read all that lay between the two revocations, though it had never been a member again.
 
 **Cause.** Only the barriers that stand now were asked. One that has been lifted since counted for nothing, though it had held until the next took over.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Ordering two barriers reads the log between them, once, and at most 65,536 operations for each question. Until that is done the key gets the smaller answer. A device may know only its first revocation, and so show that one's cut.
 
-**Attempts to break it.** A reviewer who did not write the fix took it out, and saw both tests fail as quoted. Each of the three exceptions above was run, and lets the key read beyond its revocation. They are open as [reads-to-later-revocation](reads-to-later-revocation.md). The timeline was quadratic, which is fixed as [barriers-are-quadratic](barriers-are-quadratic.md).
+**Attempts to break it.** An independent check took it out, and saw both tests fail as quoted. Each of the three exceptions above was run, and lets the key read beyond its revocation. They are open as [reads-to-later-revocation](reads-to-later-revocation.md). The timeline was quadratic, which is fixed as [barriers-are-quadratic](barriers-are-quadratic.md).

@@ -14,4 +14,4 @@ a second.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix had liars plant one puppet's operation before or while the honest peer sends the other's chain of up to 400, on lossy paths: see [the sieges](../sieges.md). Nothing was found. Longer chains were not tried.
+**Attempts to break it.** An independent check had liars plant one puppet's operation before or while the honest peer sends the other's chain of up to 400, on lossy paths: see [the sieges](../sieges.md). Nothing was found. Longer chains were not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [repair-lets-thief-lure](repair-lets-thief-lure.md), on real processes. That fix had caused it.
+**Found by.** An independent check that attacked the fix of [repair-lets-thief-lure](repair-lets-thief-lure.md), on real processes. That fix had caused it.
 
 **How it showed.** A folder of e51d6b9c that held a grant failed with "the log is damaged".
 
@@ -14,4 +14,4 @@
 
 **Cost.** As there.
 
-**Attempts to break it.** A tester reran the case, and the folder was refused as of another version. See [old-revocation-taken-for-damage](old-revocation-taken-for-damage.md) for the rest.
+**Attempts to break it.** An independent check reran the case, and the folder was refused as of another version. See [old-revocation-taken-for-damage](old-revocation-taken-for-damage.md) for the rest.

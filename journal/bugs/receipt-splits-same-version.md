@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix had caused it.
+**Found by.** An independent check that attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix had caused it.
 
 **How it showed.** The earlier build dropped the link at that write, with no word, and took it for damage in a folder.
 
@@ -14,4 +14,4 @@
 
 **Cost.** An earlier folder is refused, and its rows must be [carried over](../../docs/operating.md#upgrades).
 
-**Attempts to break it.** A tester tried folders, exports and live peers of b834b71 and 7a117e8, in both directions. Each was refused, and nothing was lost.
+**Attempts to break it.** An independent check tried folders, exports and live peers of b834b71 and 7a117e8, in both directions. Each was refused, and nothing was lost.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester compared 49 pairs of statements in one transaction and in two. This case held, but a `REPLACE` before or after an addition lost another device's addition, one after a recount lost the recount, and two devices' recounts of a row that each had just inserted added up.
+**Attempts to break it.** An independent check compared 49 pairs of statements in one transaction and in two. This case held, but a `REPLACE` before or after an addition lost another device's addition, one after a recount lost the recount, and two devices' recounts of a row that each had just inserted added up.

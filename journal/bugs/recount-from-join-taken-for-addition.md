@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** Two devices each ran `UPDATE stock SET qty = c.qty FROM counts c JOIN sheets ON sheet = id`. Each saved an addition of -60, and both ended at -20 and not 40.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester ran about 30 additions with joins, table functions, upserts and triggers, beside SQLite and the build before. None was newly refused, and none that was saved gave another count.
+**Attempts to break it.** An independent check ran about 30 additions with joins, table functions, upserts and triggers, beside SQLite and the build before. None was newly refused, and none that was saved gave another count.

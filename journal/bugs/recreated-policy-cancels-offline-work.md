@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core promises, on real processes.
+**Found by.** An independent check of the core promises, on real processes.
 
 **How it showed.** A member wrote while offline. The founder sent `DROP POLICY p ON t` and `CREATE POLICY p ON t` in one transaction. Both policies allowed the write, and it was cancelled everywhere, with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The later statement is refused if a write stands between them, or if they would mean something else as one text, as when a policy is replaced twice. A script without `BEGIN` still commits the drop by itself, and that cancels what it forbids.
 
-**Attempts to break it.** A tester put renames, dropped columns, views, tables, roles and savepoints between the two statements, and changed two policies and two tables at once. The offline write lived each time.
+**Attempts to break it.** An independent check put renames, dropped columns, views, tables, roles and savepoints between the two statements, and changed two policies and two tables at once. The offline write lived each time.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A founder received two honest writes. A copy of the key then forked, and a hub got the fork before the second honest write. The founder dropped the group, and fetched it again from the hub. `since`, with a time before the thief wrote, kept the thief's write, with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None. If more than four branches were received by that time, the four that are kept are still chosen by their place in the log, with a warning.
 
-**Attempts to break it.** A tester had four forks come back before the owner's writes, after one drop, two drops, a repair of the log and kills, and revoked through the API, the command, `replace` and a proposal. Each cut kept just the honest writes.
+**Attempts to break it.** An independent check had four forks come back before the owner's writes, after one drop, two drops, a repair of the log and kills, and revoked through the API, the command, `replace` and a proposal. Each cut kept just the honest writes.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester filled the ring of a running replica, spoilt its newest, oldest or middle slots in both copies, and then made new requests and killed it. The latest answers and the oldest that should remain were all remembered.
+**Attempts to break it.** An independent check filled the ring of a running replica, spoilt its newest, oldest or middle slots in both copies, and then made new requests and killed it. The latest answers and the oldest that should remain were all remembered.

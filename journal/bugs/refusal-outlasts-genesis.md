@@ -14,5 +14,5 @@ The first reproduction, run again on a loaded machine, did not meet the gap with
 
 **Cost.** Once in a folder's life, a step waits for one small file to be written.
 
-**Attempts to break it.** A reviewer who did not write the fix read what else releases the lock in a save. Nothing does between the ledger's publishing and the history's settling. But a link that opens earlier in a save is judged by what is staged,
+**Attempts to break it.** An independent check read what else releases the lock in a save. Nothing does between the ledger's publishing and the history's settling. But a link that opens earlier in a save is judged by what is staged,
 and a run showed that this stood if the save failed: see [failed-save-decides-access](failed-save-decides-access.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** Four clients inserted one key at a replica with a slow disk, which was taking a backlog. The losers got `constraint`, queried for the row, and got none.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A refusal takes as long as a success.
 
-**Attempts to break it.** A tester ran the first case again, and then with request ids, slow statements and libSQL's clients among the rivals. After each of 186 refusals the next read had the row.
+**Attempts to break it.** An independent check ran the first case again, and then with request ids, slow statements and libSQL's clients among the rivals. After each of 186 refusals the next read had the row.

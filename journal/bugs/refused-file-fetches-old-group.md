@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, on real processes.
+**Found by.** An independent check of earlier fixes, on real processes.
 
 **How it showed.** A founder had one of the south's five rows, from a writer that had left the south out. It imported a file that was made for another device's holdings, whose only operation was refused for a missing parent. A revocation then went through with no warning, and cancelled four settled rows.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: one refused operation keeps a file from vouching for any of its groups, so a sync or another file is needed.
 
-**Attempts to break it.** A tester reran the first case, and the revocation was refused. A file for another's holdings of which nothing is refused still let it cancel settled rows: [others-file-fetches-old-group](others-file-fetches-old-group.md).
+**Attempts to break it.** An independent check reran the first case, and the revocation was refused. A file for another's holdings of which nothing is refused still let it cancel settled rows: [others-file-fetches-old-group](others-file-fetches-old-group.md).

@@ -15,4 +15,4 @@ has anything of the other's". It is the first reproduction, under a new name, an
 
 **Cost.** One more message.
 
-**Attempts to break it.** A reviewer who did not write the fix tried the other ways to be reinstated: a withdrawal, the revoker's revocation, and a withdrawal of the granter's. All three still kept the devices apart, and are fixed: [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md).
+**Attempts to break it.** An independent check tried the other ways to be reinstated: a withdrawal, the revoker's revocation, and a withdrawal of the granter's. All three still kept the devices apart, and are fixed: [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md).

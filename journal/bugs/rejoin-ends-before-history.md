@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A device lost all but its key, and ran the same `join` again. With the inviter paused, `serve` then counted 8 rows of 3,000.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A join ends when the inviter's list has been caught up with, a moment after the grant. If the inviter does not carry all the device's groups, it ends only when the device has given up on other carriers, some seconds later.
 
-**Attempts to break it.** A tester joined to full and empty groups and to `*`, also under load with a metered inviter, and each device then read and wrote offline. A join through an inviter that holds the group and does not follow it fails: [handed-group-never-fills](handed-group-never-fills.md).
+**Attempts to break it.** An independent check joined to full and empty groups and to `*`, also under load with a metered inviter, and each device then read and wrote offline. A join through an inviter that holds the group and does not follow it fails: [handed-group-never-fills](handed-group-never-fills.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to schema changes, on real processes. The fix of [wrapped-join-misses-rename](wrapped-join-misses-rename.md) caused it: the build before that passes.
+**Found by.** An independent check that attacked the fixes to schema changes, on real processes. The fix of [wrapped-join-misses-rename](wrapped-join-misses-rename.md) caused it: the build before that passes.
 
 **How it showed.** Two founders each added `t.m`, and one made a trigger that reads `t JOIN log USING (m)`. After the merge `log` was renamed, and the trigger worked. Then a column of `t` that it does not name was renamed. That was accepted, and the trigger refused every insert with "could not be respelt". A view fails likewise, and dropping such a column is refused.
 
@@ -10,8 +10,8 @@
 
 **Fix.** `relist` changes nothing but the list: see [wrapped-star-misses-column](wrapped-star-misses-column.md).
 
-**Test.** `TestRenamingAColumnKeepsEarlierRenamesInAJoinByName` in migration_test.go.
+**Test.** `TestRenamingAColumnKeepsEarlierRenamesInAJoinByName` in renames_test.go.
 
 **Cost.** None.
 
-**Attempts to break it.** A tester ran 93 random histories of three founders on real processes, with renames, drops, clashes and joins by name. No later change of a table made a sound view fail its check.
+**Attempts to break it.** An independent check ran 93 random histories of three founders on real processes, with renames, drops, clashes and joins by name. No later change of a table made a sound view fail its check.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [revived-parent-makes-row-inherit](revived-parent-makes-row-inherit.md), on real processes. That fix had caused it.
+**Found by.** An independent check that attacked the fix of [revived-parent-makes-row-inherit](revived-parent-makes-row-inherit.md), on real processes. That fix had caused it.
 
 **How it showed.** One device deleted a chain of 10,000 rows and loaded it again. Another entered one old row at its end, which took 2 to 3 s, where it had taken 0.01 s.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A row can inherit after the revocation of a thief who had entered more than 32 of its ancestors again. Nothing is lost.
 
-**Attempts to break it.** A tester reran the case: 0.02 s. After six reloads of 1,000 rows by two devices in turn, one row takes 0.07 s.
+**Attempts to break it.** An independent check reran the case: 0.02 s. After six reloads of 1,000 rows by two devices in turn, one row takes 0.07 s.

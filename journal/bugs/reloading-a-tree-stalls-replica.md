@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who ran plain SQL on real processes.
+**Found by.** An independent check that ran plain SQL on real processes.
 
 **How it showed.** A rota of 100 shifts, each with a slot, was deleted and loaded again with the same keys. The twelfth insert of the slots took 7 s, and held up syncing and a revocation for as long. A reload cost 16 KB at first, and up to 460 KB later.
 
@@ -24,4 +24,4 @@ Without the fix the first has a cost that doubles, and the second counts 101,506
 
 Devices that take turns to reload those 200 rows still pay 130 to 520 KB each time, since each cause provides for the revocation of the others.
 
-**Attempts to break it.** A tester had eight devices take turns to reload 2,400 rows. The 13th reload took 1.3 s, against 9 s before the fix, and the 23rd 2.5 s. No row inherited. A writer whose earlier work is cancelled under another grant was not tried.
+**Attempts to break it.** An independent check had eight devices take turns to reload 2,400 rows. The 13th reload took 1.3 s, against 9 s before the fix, and the 23rd 2.5 s. No row inherited. A writer whose earlier work is cancelled under another grant was not tried.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** `ALTER TABLE t RENAME a TO begin` turned `WHEN new.a > new.b` into `WHEN new.begin > begin.begin`, and the table refused inserts.
 
@@ -10,8 +10,8 @@
 
 **Fix.** A word that follows a dot is a name, and ends no clause (internal/core/schema/parser.go).
 
-**Test.** `TestAColumnThatATriggerTestsMayBeCalledBegin` in migration_test.go.
+**Test.** `TestAColumnThatATriggerTestsMayBeCalledBegin` in renames_test.go.
 
 **Cost.** It changes the grammar: such a trigger was invalid, and is now valid.
 
-**Attempts to break it.** A tester renamed a column that a trigger's `UPDATE OF`, `WHEN` and body name to each of 21 keywords and special names, and then renamed its neighbour. The trigger held. One name, `raise`, was refused with a syntax error.
+**Attempts to break it.** An independent check renamed a column that a trigger's `UPDATE OF`, `WHEN` and body name to each of 21 keywords and special names, and then renamed its neighbour. The trigger held. One name, `raise`, was refused with a syntax error.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who ran random histories against SQLite, on one real process.
+**Found by.** An independent check that ran random histories against SQLite, on one real process.
 
 **How it showed.** Folder a was made under b and moved to the top, and b was moved under a. A folder x, with a count of 40 and a file, was moved from a to b. Then a was deleted, and x was entered again with 1.
 It showed 41 and the deleted file. With a thief's delete in place of the honest one, a like history lost the count and the file for good.
@@ -17,4 +17,4 @@ A row is worked out four times at most, and again if that may make its condition
 
 **Cost.** Rows in a cycle take more than one pass. Causes that were signed before the fix stay as they are.
 
-**Attempts to break it.** A tester ran some 260 random histories of moves, cycles, deletes and thefts on three real processes, with groups and kills, against SQLite without the thief. One differed, as it did before the fix: [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md).
+**Attempts to break it.** An independent check ran some 260 random histories of moves, cycles, deletes and thefts on three real processes, with groups and kills, against SQLite without the thief. One differed, as it did before the fix: [own-cascade-outlasts-thief](own-cascade-outlasts-thief.md).

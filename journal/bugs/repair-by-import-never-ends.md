@@ -12,4 +12,4 @@
 
 **Cost.** One more file during a repair.
 
-**Attempts to break it.** A reviewer who did not write the fix flipped a bit at each of 49 places in a small log, the genesis included, and imported half of a backup and then all of it, each in a run of its own. That was done twice over. Each time `verify` passed with the old state hash, and a backup could be made.
+**Attempts to break it.** An independent check flipped a bit at each of 49 places in a small log, the genesis included, and imported half of a backup and then all of it, each in a run of its own. That was done twice over. Each time `verify` passed with the old state hash, and a backup could be made.

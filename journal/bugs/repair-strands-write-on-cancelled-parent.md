@@ -12,4 +12,4 @@
 
 **Cost.** Two new messages. A repair may wait up to 5 s for a peer that does not answer.
 
-**Attempts to break it.** A reviewer who did not write the fix read the search against liars. An answer adds only what hashes lead to, and memory is bounded by one answer a link and the importer's room. But a quick liar [could stop it for good](quick-liar-starves-repair.md), which is fixed. A descent through more than the importer's room was only read.
+**Attempts to break it.** An independent check read the search against liars. An answer adds only what hashes lead to, and memory is bounded by one answer a link and the importer's room. But a quick liar [could stop it for good](quick-liar-starves-repair.md), which is fixed. A descent through more than the importer's room was only read.

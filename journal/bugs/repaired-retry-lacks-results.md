@@ -12,4 +12,4 @@
 
 **Cost.** A new file. The results were still lost if their own record was destroyed or unreadable, or if the disk had no room for the file: see [destroyed-record-loses-results](destroyed-record-loses-results.md).
 
-**Attempts to break it.** A reviewer who did not write the fix retried four writes after each of the 49 pairs of cuts of [repair-by-import-never-ends](repair-by-import-never-ends.md). None wrote twice or got wrong results. 26 of the 196 had no results, and never more than two after two cuts, as fits the loss of a destroyed record's own.
+**Attempts to break it.** An independent check retried four writes after each of the 49 pairs of cuts of [repair-by-import-never-ends](repair-by-import-never-ends.md). None wrote twice or got wrong results. 26 of the 196 had no results, and never more than two after two cuts, as fits the loss of a destroyed record's own.

@@ -12,4 +12,4 @@
 
 **Cost.** A second join at a full inviter may wait for a minute. Each key of a ticket can still displace one peer a minute.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test with the race detector, and read the promises' bookkeeping. A key has one promise however often it joins, so it cannot flush the others', and the record of favours is emptied after a minute. Nothing was found.
+**Attempts to break it.** An independent check ran its test with the race detector, and read the promises' bookkeeping. A key has one promise however often it joins, so it cannot flush the others', and the record of favours is emptied after a minute. Nothing was found.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** The root has a row for each device, keyed by its key, and the south has a shift that points at Vera's. The north's coordinator replaces Vera's phone, and the shift is gone on every replica.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Only an inviter that follows every group hands over such a row.
 
-**Attempts to break it.** A tester replaced a phone under five pairs of foreign key actions, and through a second table of the root. No row was removed. With `ON DELETE SET NULL ON UPDATE SET NULL` the other group's reference was cleared, as it was before the fix.
+**Attempts to break it.** An independent check replaced a phone under five pairs of foreign key actions, and through a second table of the root. No row was removed. With `ON DELETE SET NULL ON UPDATE SET NULL` the other group's reference was cleared, as it was before the fix.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core promises, on real processes.
+**Found by.** An independent check of the core promises, on real processes.
 
 **How it showed.** A device owned two notes, keyed by their owner, and a line under one. After its replacement the empty note was the new key's, while the other and its line stayed with the revoked key. Only the inviter's log said so.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The inviter also rewrites other members' references to the rows that move. Tied rows that no one write can change still stay, and are logged: a row in the root with children in a group, or a set of more than 10,000 changes.
 
-**Attempts to break it.** A tester tried some twenty schemas, with actions of foreign keys, trees, groups and 4,000 children, and the rows moved or stayed as documented, but for two owner columns that a `CHECK` ties, which stay as they did before. Another member's concurrent edit to a child whose key moves goes with the old row, as it already did under `ON UPDATE CASCADE`.
+**Attempts to break it.** An independent check tried some twenty schemas, with actions of foreign keys, trees, groups and 4,000 children, and the rows moved or stayed as documented, but for two owner columns that a `CHECK` ties, which stay as they did before. Another member's concurrent edit to a child whose key moves goes with the old row, as it already did under `ON UPDATE CASCADE`.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, next to [recount-after-replace-lost](recount-after-replace-lost.md).
+**Found by.** An independent check of earlier fixes, next to [recount-after-replace-lost](recount-after-replace-lost.md).
 
 **How it showed.** A counter is 40, and another device has added 4. A transaction that saved the row back by `REPLACE` and added 5, in either order, gave 45 for 49. One that recounted 40 and then saved the row back gave 44.
 Two devices that each inserted the row and then recounted it to 40 gave 80.
@@ -15,4 +15,4 @@ Two devices that each inserted the row and then recounted it to 40 gave 80.
 
 **Cost.** An interactive transaction that inserts a row and recounts it must be run again if another device's addition to that row arrives meanwhile, as any recount must.
 
-**Attempts to break it.** A tester raced 1,800 random transactions against earlier additions on real processes, each whole and statement by statement. The fix made one of them worse: a row that is moved onto a deleted key, and then added to, gets the additions to the deleted row.
+**Attempts to break it.** An independent check raced 1,800 random transactions against earlier additions on real processes, each whole and statement by statement. The fix made one of them worse: a row that is moved onto a deleted key, and then added to, gets the additions to the deleted row.

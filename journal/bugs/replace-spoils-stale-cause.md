@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** A pallet of 40 with a label is hidden, since the insert of its line is stale. The line has been saved by `REPLACE`. A device that holds everything inserts that pallet with 2, and reads 42, with the old label.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** A tester ran the first case again, and the new row inherited nothing. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.
+**Attempts to break it.** An independent check ran the first case again, and the new row inherited nothing. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix replaced a device with nine rows in three groups, and then replaced its successor. All nine rows passed on each time.
+**Attempts to break it.** An independent check replaced a device with nine rows in three groups, and then replaced its successor. All nine rows passed on each time.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** A respelt trigger read a view. A founder renamed a column, and replaced the view with one that uses the new name. Inserts then failed with "could not be respelt". So they did after a table that the trigger writes was made anew and then renamed.
 
@@ -10,8 +10,8 @@
 
 **Fix.** On both sides of the check, a table with the same columns stands in for a view that the author did not know. A view that selects `*` stays if it compiles on both, since its columns' names depend on the side. A later table or column is called as it was when it gave the text's name a meaning.
 
-**Test.** `TestARespeltTriggerReadsAViewThatHasBeenReplaced` and `TestARespeltTriggerFollowsTheRenamesOfWhatHasReplacedItsTable` in migration_test.go.
+**Test.** `TestARespeltTriggerReadsAViewThatHasBeenReplaced` and `TestARespeltTriggerFollowsTheRenamesOfWhatHasReplacedItsTable` in renames_test.go.
 
 **Cost.** If a later view selects `*`, and also uses a name that meant another column to the author, the check still fails a sound text, which must then be created again.
 
-**Attempts to break it.** A tester replaced a view, a full-text index and a column, and a table with a view. Those held. The admitted cost is [later-star-view-fails-trial](later-star-view-fails-trial.md). A table that is renamed before it is made anew still fails: see [remade-table-fails-trial](remade-table-fails-trial.md).
+**Attempts to break it.** An independent check replaced a view, a full-text index and a column, and a table with a view. Those held. The admitted cost is [later-star-view-fails-trial](later-star-view-fails-trial.md). A table that is renamed before it is made anew still fails: see [remade-table-fails-trial](remade-table-fails-trial.md).

@@ -18,5 +18,5 @@ tested in clients/typescript/test/client.test.ts. The first reproductions now pa
 **Cost.** invites.json has two more fields for such a ticket. Whoever has both that file and the device's key can work the ticket out, but could make
 the grant anyway.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a retry, also after a restart. It lacked the first answer's warning: see
+**Attempts to break it.** An independent check ran a retry, also after a restart. It lacked the first answer's warning: see
 [retry-lacks-warning](retry-lacks-warning.md). The ticket's secret was not attacked.

@@ -12,6 +12,6 @@
 
 **Cost.** The enrolment protocol has a new refusal, `revoked`. Someone who left and comes back needs a new folder, or a grant to the key.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. A coordinator of any group can plant a grant on a key that is no member and revoke it, so that tickets refuse that key. The refusal says to use a new folder, which works, so this was left.
+**Attempts to break it.** An independent check only read it. A coordinator of any group can plant a grant on a key that is no member and revoke it, so that tickets refuse that key. The refusal says to use a new folder, which works, so this was left.
 
-A second reviewer had an accomplice in another group make the revoked key a member again. The replacement ticket still refused it. An ordinary invitation let it in, as it does any member.
+A second independent check had an accomplice in another group make the revoked key a member again. The replacement ticket still refused it. An ordinary invitation let it in, as it does any member.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix revoked one of two peers and replaced the other with no `serve` running, and then killed and restarted the inviter. The ticket worked.
+**Attempts to break it.** An independent check revoked one of two peers and replaced the other with no `serve` running, and then killed and restarted the inviter. The ticket worked.

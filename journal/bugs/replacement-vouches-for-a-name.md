@@ -12,6 +12,6 @@
 
 **Cost.** After a lead has replaced a device that a coordinator named, the lead's commands go on asking about that name until it runs `rename`.
 
-**Attempts to break it.** A reviewer who did not write the fix had a stolen coordinator rename a volunteer, replaced the volunteer, and then revoked the thief. The successor keeps the thief's name, since the replacer wrote it again,
+**Attempts to break it.** An independent check had a stolen coordinator rename a volunteer, replaced the volunteer, and then revoked the thief. The successor keeps the thief's name, since the replacer wrote it again,
 but it is marked, so commands ask, and `rename` corrects it. The lost device cannot rename itself.
 Another read it, and tried on paper a naming under a planted grant, and crowding the thief's row out of the 50 namesakes. The first sets the mark. The second sets it too, unless the replacer's own naming of that device already answers to the same name.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** One line is saved by `REPLACE` again and again, under an order that has been replaced once. After 6,000 times a write took 12 ms, against a steady 2.3 ms before. That was one run, on a busy machine.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** A tester replaced a row 6,000 times under a parent that had been replaced, deleted and entered again, with a crash and another replacement of the parent half way. A write took 5.7 ms at first, and 4.2 ms at last.
+**Attempts to break it.** An independent check replaced a row 6,000 times under a parent that had been replaced, deleted and entered again, with a crash and another replacement of the parent half way. A write took 5.7 ms at first, and 4.2 ms at last.

@@ -16,7 +16,7 @@ they fail with "a replay from there says \"\"". The first reproductions now pass
 
 **Cost.** A replay works out one more past view for each proof and each late mark.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a write that a revocation's late mark cancels and its withdrawal revives, all while
+**Attempts to break it.** An independent check ran a write that a revocation's late mark cancels and its withdrawal revives, all while
 the stream is closed. The replay tells of it (`TestAReplayTellsOfWritesThatALateMarkCancelledForATime`), since the state before each barrier is
 judged. By reading, a replay can miss only a status that one late mark changes and a second changes back, with no barrier between them, where both
 revocations have since ceased to stand. That was not built. The status that such a reader was told before it resumed is judged in any case.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read the order in which a fresh and a resumed recovery read the log, for a sector that is counted on and lies beyond `readTo`, and found none. The test fails with the fix undone. No new faults were injected.
+**Attempts to break it.** An independent check read the order in which a fresh and a resumed recovery read the log, for a sector that is counted on and lies beyond `readTo`, and found none. The test fails with the fix undone. No new faults were injected.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A reviewer of the fix of short-runs-never-raise-quota, on a simulated network.
+**Found by.** An independent check of the fix of short-runs-never-raise-quota, on a simulated network.
 
 **How it showed.** A reader whose quota of loans was full ran 30 times for 20 s. Its clock began at the same time in each run, as on a device with no battery for it. It took nothing more from its only peer.
 

@@ -8,8 +8,8 @@
 
 **Fix.** It follows the scopes of the text: tables, aliases, subqueries, `WITH`, views, full-text indexes, `new`, `old` and `excluded` (internal/core/schema/scope.go). Only a name that leads to the column with the suffix is changed.
 
-**Test.** `TestRespellingFollowsTheScopeOfEachName` in migration_test.go. 14 of its 17 cases fail without the fix, five with wrong rows. 200,000 random strings of keywords did not make the new code panic.
+**Test.** `TestRespellingFollowsTheScopeOfEachName` in respelling_test.go. 14 of its 17 cases fail without the fix, five with wrong rows. 200,000 random strings of keywords did not make the new code panic.
 
 **Cost.** Compiling a view or a trigger that names a view looks at every table's columns. Joins by a column's name were still wrong: see [using-join-not-respelt](using-join-not-respelt.md).
 
-**Attempts to break it.** A tester compared over a hundred views and 27 triggers before and after a merge. `FILTER (WHERE line ...)`, `DISTINCT(line)` in a subquery, a `WITH` that shadows a name and some aliases silently read the wrong column, and a compound query's `ORDER BY` failed. See [respelling-misses-filter](respelling-misses-filter.md).
+**Attempts to break it.** An independent check compared over a hundred views and 27 triggers before and after a merge. `FILTER (WHERE line ...)`, `DISTINCT(line)` in a subquery, a `WITH` that shadows a name and some aliases silently read the wrong column, and a compound query's `ORDER BY` failed. See [respelling-misses-filter](respelling-misses-filter.md).

@@ -14,6 +14,6 @@ internal/node/flood_test.go does the same to a real node. It fails without the f
 
 **Cost.** A new file, of 64 bytes a loan. A save that takes in cancelled branches of a forked key makes two more fsyncs.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a real node whose `loans` had a flipped bit, was cut short, or could not be written for want of space. It warned, started, and went on
+**Attempts to break it.** An independent check ran a real node whose `loans` had a flipped bit, was cut short, or could not be written for want of space. It warned, started, and went on
 saving. Short runs showed [short-runs-never-raise-quota](short-runs-never-raise-quota.md). The file is written whole in each save that adds a loan, so a thief with
 many forked keys can make those saves slower, by up to 16 KB for each key. That was only read.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes. No fix caused it.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes. No fix caused it.
 
 **How it showed.** `SET n = n + 5` was saved under a request id and reached a peer. The folder was restored from that peer, from an export, or from an earlier copy, and got the write back. The retry with the same id made n 10. That of an insert failed with `constraint` and `maybeSaved` false, though its row was there. After a plain crash both got their first answers. [api.md](../../docs/api.md) says that a lost disk forgets the ids, but P23, P139 and the client's README make no such exception.
 
@@ -15,5 +15,5 @@
 **Cost.** The operation's format changed, and a write with an id is 9 to 13 bytes longer. The first such write after a start reads up to 65,536 entries of the index for each group in which the device has written, and after a restore their records too.
 What only the lost folder had stays lost: the retry gets a warning in place of the first answer's `results`, and a request that wrote nothing runs afresh. A thief who has a copy of the key, and can guess an id, can have that request taken for a retry.
 
-**Attempts to break it.** A tester retried writes, grants, names, revocations, withdrawals and replacements in two groups, after two restores and a restart, and with `stale` during the download. None wrote again. Four things broke: a retry wrote again if the key had forked; one made while its group was dropped or not followed said for good that nothing was written; a stale read just after a retry lacked its row; and no version had been raised, so the build before stopped syncing at the first receipt, and took it for damage in a log.
+**Attempts to break it.** An independent check retried writes, grants, names, revocations, withdrawals and replacements in two groups, after two restores and a restart, and with `stale` during the download. None wrote again. Four things broke: a retry wrote again if the key had forked; one made while its group was dropped or not followed said for good that nothing was written; a stale read just after a retry lacked its row; and no version had been raised, so the build before stopped syncing at the first receipt, and took it for damage in a log.
 Another forged receipts on five kinds of operation, by file and by link. Malformed ones were refused, a tag under another key counted for nothing, and absurd outcomes under the device's own key did no harm beyond the cost above.

@@ -12,4 +12,4 @@
 
 **Cost.** A device that imports a hub's whole export stores the other groups too, until they are dropped. `export --except` leaves them out.
 
-**Attempts to break it.** A reviewer who did not write the fix read it together with the wait of a cut log for its peers, and ran the first reproduction, and the run of disasters on fresh seeds. Nothing was found. No new case was written for it.
+**Attempts to break it.** An independent check read it together with the wait of a cut log for its peers, and ran the first reproduction, and the run of disasters on fresh seeds. Nothing was found. No new case was written for it.

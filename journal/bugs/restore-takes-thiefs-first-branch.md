@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [repair-lets-thief-lure](repair-lets-thief-lure.md), on real processes. That fix caused it.
+**Found by.** An independent check that attacked the fix of [repair-lets-thief-lure](repair-lets-thief-lure.md), on real processes. That fix caused it.
 
 **How it showed.** A thief forked a key with one write, which reached the hub before the owner's five. The owner was restored from its key and the hub's export, and wrote.
 Keeping through that write kept the thief's one and cancelled the owner's five, with no warning. A device that had only its key took the longest branch, with the same result if that was the thief's.
@@ -19,4 +19,4 @@ The refusal names both branches, and `cancel_unordered` overrides it.
 The cut is also refused where the guess was right: after a restore from the device's own export, which nothing tells from a thief's, and where the device has continued what a thief added to its own branch.
 If the guess was wrong, no cut keeps the device's later writes without the thief's branch, so they must be made again.
 
-**Attempts to break it.** A tester restored the device from its key, an old copy and a hub's export, against a longer and a shorter branch of the thief's, and followed that with a drop, a repair or a last write in another group. Each cut was refused, and nothing was cancelled.
+**Attempts to break it.** An independent check restored the device from its key, an old copy and a hub's export, against a longer and a shorter branch of the thief's, and followed that with a drop, a repair or a last write in another group. Each cut was refused, and nothing was cancelled.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** A reviewer found it while attacking the fix of [given-up-peer-vouches](given-up-peer-vouches.md), which caused it. A hub was restored, and four of its five peers were started again and linked to it alone. It still refused to answer after 35 s, and by its rules would have for ever.
+**How it showed.** An independent check found it while attacking the fix of [given-up-peer-vouches](given-up-peer-vouches.md), which caused it. A hub was restored, and four of its five peers were started again and linked to it alone. It still refused to answer after 35 s, and by its rules would have for ever.
 
 **Cause.** A copy gave up on an absent peer only with two members who were sure. But a member that has just started, and knows only the copy, cannot be sure before the copy is.
 
@@ -12,4 +12,4 @@
 
 **Cost.** After those ten minutes the copy may lack what only the absent peer has: see [absent-peer-outweighed](absent-peer-outweighed.md).
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. Two members count after ten minutes even if neither follows the copy's groups, as two who are sure do already. That is the gap of [absent-peer-outweighed](absent-peer-outweighed.md).
+**Attempts to break it.** An independent check only read it. Two members count after ten minutes even if neither follows the copy's groups, as two who are sure do already. That is the gap of [absent-peer-outweighed](absent-peer-outweighed.md).

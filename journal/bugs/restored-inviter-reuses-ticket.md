@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A folder was copied while a ticket was open, one device joined, and the copy was put back. It logged that it was a copy, and let in a second device by the same ticket. So it did if it had a peer that lacked the first grant. A restore is promised never to bring back a use (P96).
 
@@ -14,4 +14,4 @@
 
 **Cost.** Moving an inviter's folder to another disk or machine voids its open tickets too, as well as any that it issues before it has first caught up or served there.
 
-**Attempts to break it.** A tester looked for false copies on real processes. A restart, a kill and a renamed folder kept the tickets. But `chmod -R`, `chown -R` or a backup by hard links makes a stopped folder count as a copy, and since this fix that voids its open tickets.
+**Attempts to break it.** An independent check looked for false copies on real processes. A restart, a kill and a renamed folder kept the tickets. But `chmod -R`, `chown -R` or a backup by hard links makes a stopped folder count as a copy, and since this fix that voids its open tickets.

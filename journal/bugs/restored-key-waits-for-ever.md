@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A hub restarted while one of its two phones was switched off. The other started from its key, fetched everything, and still refused to answer after 11 minutes. The refusal named nobody. A device that joined again with a new ticket sometimes waited likewise, once its inviter was away.
 
@@ -12,8 +12,8 @@
 
 The ten minutes cannot be had for less without a wrong answer. Take a second run in which the device's last write reached only the phone that is switched off. The device and the hub hold and see the same in both runs, and in the second an answer lacks that write. See [absent-peer-outweighed](absent-peer-outweighed.md).
 
-**Test.** `TestARestoredDeviceAndItsOnlyPeerDoNotWaitForEachOtherForEver` in internal/node fails without the fix with "the phone waits for 1h0m0s". `TestAnIdleReplicaReviewsItsRollCallWhenThatIsDue` holds the timer, whose absence only the tester's script showed. The race in `join` has no test of its own.
+**Test.** `TestARestoredDeviceAndItsOnlyPeerDoNotWaitForEachOtherForEver` in internal/node fails without the fix with "the phone waits for 1h0m0s". `TestAnIdleReplicaReviewsItsRollCallWhenThatIsDue` holds the timer, whose absence only the independent check's script showed. The race in `join` has no test of its own.
 
 **Cost.** The device still waits for ten minutes, unless the absent phone or another member comes, or its owner gives `--accept-old-disk`. After that it answers even in the second run, as it already did if the hub had any other member for company.
 
-**Attempts to break it.** A tester ran the first case again, and the device answered rightly after ten minutes. A hub restored from a copy and a phone restored from its key, with no other peer, answered within a second.
+**Attempts to break it.** An independent check ran the first case again, and the device answered rightly after ten minutes. A hub restored from a copy and a phone restored from its key, with no other peer, answered within a second.

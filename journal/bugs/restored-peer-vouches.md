@@ -18,5 +18,5 @@ hold the bounds. Both first reproductions now pass.
 **Cost.** A new message. Replicas that all start at once take eight more exchanges to answer. One whose only peers are catching up waits up to 15 s in place of 5. The
 count is misled by a line of more than eight replicas that are all catching up, and a peer that has given up on its own peers vouches as any offline device does.
 
-**Attempts to break it.** A reviewer who did not write the fix let the relay give up on its hub first. It then vouched, also while it fetched that hub's backlog:
+**Attempts to break it.** An independent check let the relay give up on its hub first. It then vouched, also while it fetched that hub's backlog:
 see [late-fetcher-vouches](late-fetcher-vouches.md), and [given-up-peer-vouches](given-up-peer-vouches.md), which are fixed. With the test of `Rounds` undone, the first test fails.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** An offline write was beaten, and a replay said so. The folder was restored from an earlier copy, and fetched the winner and then the write. No replay told of the overwrite. The rows are right.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a stream reads those groups' logs once more. A write that the device itself has since replaced gets no line, where the lost folder may have given one.
 
-**Attempts to break it.** A tester replayed random histories of two groups after restores and drops. Each replay from the start told of the same overwrites as before. But a stream that is resumed between the last fetched writes of two groups misses those of the first.
+**Attempts to break it.** An independent check replayed random histories of two groups after restores and drops. Each replay from the start told of the same overwrites as before. But a stream that is resumed between the last fetched writes of two groups misses those of the first.

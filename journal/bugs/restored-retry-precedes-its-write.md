@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix had caused it.
+**Found by.** An independent check that attacked the fix of [restore-forgets-request-ids](restore-forgets-request-ids.md), on real processes. That fix had caused it.
 
 **How it showed.** During a restore the retry got its first operation, and the next stale read had no such row.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester made 14,000 retries, each with a stale read, during eight restores from a peer or a file. It held.
+**Attempts to break it.** An independent check made 14,000 retries, each with a stale read, during eight restores from a peer or a file. It held.

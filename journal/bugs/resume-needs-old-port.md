@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction again and read the fix, and found no hole. No new attack was run.
+**Attempts to break it.** An independent check ran the first reproduction again and read the fix, and found no hole. No new attack was run.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to the clients, on real processes.
+**Found by.** An independent check that attacked the fixes to the clients, on real processes.
 
 **How it showed.** A delete was cancelled, the device updated the row, and the revocation was withdrawn at position 10. A replay told of the overwrite only at the log's end, 30, and one that was resumed in between never did. The volunteers' app so lost an unread notice on a reload.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A replay from the start works out the verdicts at each barrier between such a write and the revival. An open stream does so for the new barriers when something has been revived.
 
-**Attempts to break it.** A tester resumed from nearly every line of twenty random histories of writes, pauses, revocations and withdrawals, with and without groups, and lost no notice, though only six were by revived writes. An open stream can still miss one: [slow-reader-misses-revival](slow-reader-misses-revival.md). In one history it lacked two that a replay told of, where a withdrawal was followed at once by another revocation; that was not pursued.
+**Attempts to break it.** An independent check resumed from nearly every line of twenty random histories of writes, pauses, revocations and withdrawals, with and without groups, and lost no notice, though only six were by revived writes. An open stream can still miss one: [slow-reader-misses-revival](slow-reader-misses-revival.md). In one history it lacked two that a replay told of, where a withdrawal was followed at once by another revocation; that was not pursued.

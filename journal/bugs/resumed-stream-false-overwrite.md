@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients and streams, on real processes.
+**Found by.** An independent check of the clients and streams, on real processes.
 
 **How it showed.** A wrote a cell, C wrote it offline, and the hub, which had seen A's, wrote it last. A's stream was resumed, and then C's write arrived and lost. That stream said "overwritten by C". One that had stayed open said nothing.
 
@@ -14,4 +14,4 @@
 
 **Cost.** One pass over the log since the oldest watched write, at most once for each resumed stream, and only if it meets a conflict. That stream waits meanwhile.
 
-**Attempts to break it.** A tester resumed from nearly every line of twenty random histories of writes, pauses, revocations and withdrawals, with and without groups. No resumed stream named a write as overwritten that a whole replay did not, but for operations that had arrived in between.
+**Attempts to break it.** An independent check resumed from nearly every line of twenty random histories of writes, pauses, revocations and withdrawals, with and without groups. No resumed stream named a write as overwritten that a whole replay did not, but for operations that had arrived in between.

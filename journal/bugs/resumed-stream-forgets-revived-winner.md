@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md), on real processes. That fix missed this order.
+**Found by.** An independent check that attacked the fix of [resumed-stream-names-two-winners](resumed-stream-names-two-winners.md), on real processes. That fix missed this order.
 
 **How it showed.** A revived delete had beaten an update. A stream that was resumed after that said that a second delete had overwritten it, which no other stream did.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Each such reading works out the verdicts at the turning points that follow the device's writes.
 
-**Attempts to break it.** A tester resumed at every bookmark of 78 random histories with revocations and withdrawals. It held, though those had only about 170 overwrites.
+**Attempts to break it.** An independent check resumed at every bookmark of 78 random histories with revocations and withdrawals. It held, though those had only about 170 overwrites.

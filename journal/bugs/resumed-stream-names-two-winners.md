@@ -14,4 +14,4 @@
 
 **Cost.** None. A stream that has already told of the true winner still repeats that line after the change of status.
 
-**Attempts to break it.** A tester resumed from each position of sixteen random histories of deletes, updates, revocations and withdrawals, with crashes. No stream named two winners. But one that is resumed just after the revival names a second delete that arrives later, which neither an open stream nor a whole replay does.
+**Attempts to break it.** An independent check resumed from each position of sixteen random histories of deletes, updates, revocations and withdrawals, with crashes. No stream named two winners. But one that is resumed just after the revival names a second delete that arrives later, which neither an open stream nor a whole replay does.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md), on real processes. That fix missed this case.
+**Found by.** An independent check that attacked the fix of [restored-replay-lacks-overwrite](restored-replay-lacks-overwrite.md), on real processes. That fix missed this case.
 
 **How it showed.** The lines of two groups came after the last fetched write of either. A reader that resumed between the two never heard of the first group's.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester restored four devices with random clashes in three groups and the root, and resumed the stream from each of 127 bookmarks. No overwrite was lost.
+**Attempts to break it.** An independent check restored four devices with random clashes in three groups and the root, and resumed the stream from each of 127 bookmarks. No overwrite was lost.

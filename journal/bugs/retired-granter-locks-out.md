@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A founder retired a coordinator with the default cut. A volunteer whom that had enrolled in its group was live, but a device of another group refused it the root, since the coordinator's grant was revoked.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A revocation in a group may have a list, which was malformed before. A volunteer can show that revocation only once it has synced its own group. A revocation has 16 more bytes for each such operation, and tells every member how many there are. A revoker who cannot pay for them, or has more than 16,384 to list, leaves them out and warns: see [unlisted-notice-lapses](unlisted-notice-lapses.md).
 
-**Attempts to break it.** A tester's retirements by `replace`, a proposal, a stopped replica and two cuts held, but a volunteer who had not synced since its coordinator's revocation in a group was still refused. The list also let in a revoked volunteer whose notice had lapsed with the coordinator, and took the time to revoke a thief with grants in 6,000 groups from 13 s to 64 s, during which the revoker's writes waited for over half a minute.
+**Attempts to break it.** An independent check's retirements by `replace`, a proposal, a stopped replica and two cuts held, but a volunteer who had not synced since its coordinator's revocation in a group was still refused. The list also let in a revoked volunteer whose notice had lapsed with the coordinator, and took the time to revoke a thief with grants in 6,000 groups from 13 s to 64 s, during which the revoker's writes waited for over half a minute.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix took out the refusal, after which the test fails. The first reproduction no longer gets as far as the retry: it waits for a replica with a cut log to give up on its peer, which now takes `--accept-old-disk`. The test in the tree sets that, and asserts the same.
+**Attempts to break it.** An independent check took out the refusal, after which the test fails. The first reproduction no longer gets as far as the retry: it waits for a replica with a cut log to give up on its peer, which now takes `--accept-old-disk`. The test in the tree sets that, and asserts the same.

@@ -12,4 +12,4 @@
 
 **Cost.** A new file in the folder, which is written whole for each answer that has a warning and a request id.
 
-**Attempts to break it.** A reviewer who did not write the fix made three top-ups with warnings, each in a run of its own, and retried them after a cut of the log and a repair. Each got its first warning.
+**Attempts to break it.** An independent check made three top-ups with warnings, each in a run of its own, and retried them after a cut of the log and a repair. Each got its first warning.

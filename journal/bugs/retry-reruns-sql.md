@@ -18,5 +18,5 @@ constraint failed" and a 404. The first reproductions now pass.
 
 **Cost.** A write with a request id takes the step's lock once more, for a moment. That was not measured.
 
-**Attempts to break it.** A reviewer who did not write the fix read `once` and the API's second look, and ran retries of a top-up and a replacement,
+**Attempts to break it.** An independent check read `once` and the API's second look, and ran retries of a top-up and a replacement,
 also after a restart. They lacked their warnings: see [retry-lacks-warning](retry-lacks-warning.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** In a table with a text key and a full-text index, one transaction inserted three rows with `RETURNING rowid`. A `DELETE` by the first of those removed another row. `SET rowid = 88` was answered as done, and dropped.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Those statements are refused.
 
-**Attempts to break it.** A tester still got the unsaved rowid from an expression such as `max(rowid)`, and had it saved in another table by `INSERT … SELECT` and by a trigger's `new.rowid`, where it then named another row. Joins to the index and the usual triggers for it still work. A `RETURNING` that names another table's column `oid` is refused needlessly. See [stored-rowid-names-other-row](stored-rowid-names-other-row.md).
+**Attempts to break it.** An independent check still got the unsaved rowid from an expression such as `max(rowid)`, and had it saved in another table by `INSERT … SELECT` and by a trigger's `new.rowid`, where it then named another row. Joins to the index and the usual triggers for it still work. A `RETURNING` that names another table's column `oid` is refused needlessly. See [stored-rowid-names-other-row](stored-rowid-names-other-row.md).

@@ -12,4 +12,4 @@
 
 **Cost.** That refusal, and one more reading of the table. A query in such a transaction still lacks those rows until the commit.
 
-**Attempts to break it.** A tester broke it: a write that matches only the returning rows is not refused, and misses them. In the same transaction or migration, dropping a foreign key deleted their children, and a tighter `CHECK` was accepted over them. See [loosened-check-still-unseen](loosened-check-still-unseen.md).
+**Attempts to break it.** An independent check broke it: a write that matches only the returning rows is not refused, and misses them. In the same transaction or migration, dropping a foreign key deleted their children, and a tighter `CHECK` was accepted over them. See [loosened-check-still-unseen](loosened-check-still-unseen.md).

@@ -13,6 +13,6 @@ It does not look again when only the verdict on an operation in the cause change
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran two cascades in a row, with groups and without, and an addition to a row that had been retyped once already. The writer was told of just the additions that were left out.
+**Attempts to break it.** An independent check ran two cascades in a row, with groups and without, and an addition to a row that had been retyped once already. The writer was told of just the additions that were left out.
 With an addition between two concurrent inserts, she is told only if the later insert arrives first. That is true when it is said, and is not taken back when the earlier one makes her addition count again.
 Reviving the delete in a cause gave a resumed stream no line, which was [revived-cascade-unheard](revived-cascade-unheard.md).

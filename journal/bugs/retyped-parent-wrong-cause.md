@@ -12,4 +12,4 @@
 
 **Cost.** See [stamps and theft](../stamps-and-theft.md#what-it-costs).
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction and the judge, and read the writer for state that outlives a step, of which there is none. Causes that end too little were found: [retyped-row-inherits](retyped-row-inherits.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-review).
+**Attempts to break it.** An independent check ran the first reproduction and the judge, and read the writer for state that outlives a step, of which there is none. Causes that end too little were found: [retyped-row-inherits](retyped-row-inherits.md). The searches are in [Stamps and theft](../stamps-and-theft.md#the-searches).

@@ -19,5 +19,5 @@ With longer stories it found that two thieves' deletes could still fill a cause 
 
 **Cost.** The format of a change, as that page says.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a thief's padded cause and a thief's clock against the new causes. Both lost honest counts: [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md) and
+**Attempts to break it.** An independent check ran a thief's padded cause and a thief's clock against the new causes. Both lost honest counts: [padded-cause-outlasts-thief](padded-cause-outlasts-thief.md) and
 [thiefs-clock-fakes-cause](thiefs-clock-fakes-cause.md). After those fixes the judge of thefts passed seeds 5000 to 5149, and 2,000 from 700000.

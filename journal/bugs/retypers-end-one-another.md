@@ -13,4 +13,4 @@ The fix of [live-thief-parts-retypers](live-thief-parts-retypers.md) has since r
 
 **Cost.** The meaning of such inserts has changed.
 
-**Attempts to break it.** A reviewer who did not write the fix gave the row 300 cancelled generations, which brought the bug back: [long-history-fakes-cause](long-history-fakes-cause.md), now fixed. With the fix undone its test fails, and the judge's seed 52047 passes, so the fix causes one case of [retyped-row-inherits](retyped-row-inherits.md).
+**Attempts to break it.** An independent check gave the row 300 cancelled generations, which brought the bug back: [long-history-fakes-cause](long-history-fakes-cause.md), now fixed. With the fix undone its test fails, and the judge's seed 52047 passes, so the fix causes one case of [retyped-row-inherits](retyped-row-inherits.md).

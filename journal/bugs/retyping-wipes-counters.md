@@ -12,4 +12,4 @@
 
 **Cost.** See [stamps and theft](../stamps-and-theft.md#what-it-costs).
 
-**Attempts to break it.** A reviewer who did not write the fix read the fold of counters for any dependence on order, batching or verdicts, and found none. A row with 100,000 forged endings had the right count after the revocation, and after a retyping. The notice of an erased addition had been lost: [retype-recounts-unheard](retype-recounts-unheard.md), now fixed. The searches are in [Stamps and theft](../stamps-and-theft.md#the-review).
+**Attempts to break it.** An independent check read the fold of counters for any dependence on order, batching or verdicts, and found none. A row with 100,000 forged endings had the right count after the revocation, and after a retyping. The notice of an erased addition had been lost: [retype-recounts-unheard](retype-recounts-unheard.md), now fixed. The searches are in [Stamps and theft](../stamps-and-theft.md#the-searches).

@@ -14,4 +14,4 @@ The outside check found the same under `ON DELETE SET NULL`, where a child that 
 
 **Cost.** The format of a change, as that page says. Honest work on a row that only a thief had inserted no longer comes back when somebody types that row in again. It goes with the row, as docs/guarantees.md says.
 
-**Attempts to break it.** A reviewer who did not write the fix read the rule and the writer, and found nothing beyond what the entry admits. The search under [live-thief-parts-retypers](live-thief-parts-retypers.md) holds the fold to that rule, with crafted references.
+**Attempts to break it.** An independent check read the rule and the writer, and found nothing beyond what the entry admits. The search under [live-thief-parts-retypers](live-thief-parts-retypers.md) holds the fold to that rule, with crafted references.

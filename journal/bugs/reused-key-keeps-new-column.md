@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the merge rules, on real processes.
+**Found by.** An independent check of the merge rules, on real processes.
 
 **How it showed.** The founder added a column `medicine DEFAULT 'none'`, and set it to 'insulin' for Ann in bed 1. Later an offline member deleted bed 1, and inserted bed 1 for Bob. Every replica showed Bob with insulin.
 
@@ -16,4 +16,4 @@
 **Cost.** What shows has changed. An older device's `REPLACE` now clears a new column, as it would in SQLite.
 A new counter keeps the rules of all counters: it starts afresh after a delete, and a `REPLACE` that does not recount it keeps concurrent additions.
 
-**Attempts to break it.** A tester tried 15 races over new plain, unique, counter and foreign-key columns, each with a restart, a fresh replica, a revocation and its withdrawal, and the rows held. But the fix caused [new-column-reset-untold](new-column-reset-untold.md), which has since been fixed.
+**Attempts to break it.** An independent check tried 15 races over new plain, unique, counter and foreign-key columns, each with a restart, a fresh replica, a revocation and its withdrawal, and the rows held. But the fix caused [new-column-reset-untold](new-column-reset-untold.md), which has since been fixed.

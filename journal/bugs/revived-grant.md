@@ -12,4 +12,4 @@
 
 **Cost.** A key with a suspended grant and a live one takes two revocations.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a cancelled grant that lies beyond the search, and that a later withdrawal revives. The key came back, which is [buried-grant](buried-grant.md). A plan of two revocations for two groups kept all that it should. The cuts for each grant were otherwise only read.
+**Attempts to break it.** An independent check ran a cancelled grant that lies beyond the search, and that a later withdrawal revives. The key came back, which is [buried-grant](buried-grant.md). A plan of two revocations for two groups kept all that it should. The cuts for each grant were otherwise only read.

@@ -14,4 +14,4 @@
 
 **Cost.** Such an insert reads more rows' histories. By reasoning, the row can still inherit in the excepted case, once the transaction's share of work is spent, or if the thief revives ancestors by forged updates and moves the row away. Nothing is lost in those.
 
-**Attempts to break it.** A tester's random thefts, with transactions that move and delete ancestors, found no count lost by this fix. But it caused [reloaded-thread-stalls-inserts](reloaded-thread-stalls-inserts.md).
+**Attempts to break it.** An independent check's random thefts, with transactions that move and delete ancestors, found no count lost by this fix. But it caused [reloaded-thread-stalls-inserts](reloaded-thread-stalls-inserts.md).

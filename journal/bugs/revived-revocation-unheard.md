@@ -15,5 +15,5 @@ follows no group".
 
 **Cost.** At first only the latest 256 withdrawals, and the latest 256 revocations that do not stand, were looked at. That limit is gone.
 
-**Attempts to break it.** A reviewer who did not write the fix ran histories with two revocations, and with two causes of one cancellation, and found a leak:
+**Attempts to break it.** An independent check ran histories with two revocations, and with two causes of one cancellation, and found a leak:
 [reads-past-standing-revocation](reads-past-standing-revocation.md). The limit of 256 can be reached by one thief: [old-lifting-unheard](old-lifting-unheard.md).

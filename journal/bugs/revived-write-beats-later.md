@@ -13,4 +13,4 @@ A change has 16 such anchors at most, and [many-keys-clock-lasts](many-keys-cloc
 
 **Cost.** See [lifted-clock-lasts](lifted-clock-lasts.md).
 
-**Attempts to break it.** A reviewer who did not write the fix ran the search under [live-thief-parts-retypers](live-thief-parts-retypers.md), which revives the writes that anchors name, and found no split. The writer's side was only read.
+**Attempts to break it.** An independent check ran the search under [live-thief-parts-retypers](live-thief-parts-retypers.md), which revives the writes that anchors name, and found no split. The writer's side was only read.

@@ -2,7 +2,7 @@
 
 **Status:** fixed. It was the older part of [revocation-plan-is-quadratic](revocation-plan-is-quadratic.md).
 
-**Found by.** A tester who attacked the second fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the second fixes to revocations, on real processes.
 
 **How it showed.** A stolen lead gave another stolen key a grant in each of 6,000 groups. That key's revocation succeeded, but took 12 s, and a write waited for 11 s, against P85. So did its dry run.
 
@@ -16,4 +16,4 @@ With 6,000 groups on real processes, the revocation then took 0.9 s, and a write
 
 **Cost.** The plan is still signed under the lock, in time that grows with the groups. If the key's cancelled work is the head of each group, every replica goes back from each head to its parents there: see [cancelled-heads-scan-log](cancelled-heads-scan-log.md).
 
-**Attempts to break it.** A tester, on real processes, revoked by time a key with a grant in the root and in each of 300 groups, killed the revoker, and withdrew all 301 revocations. The rows were right at each step, a second replica agreed on the cut, and the logs verified.
+**Attempts to break it.** An independent check, on real processes, revoked by time a key with a grant in the root and in each of 300 groups, killed the revoker, and withdrew all 301 revocations. The rows were right at each step, a second replica agreed on the cut, and the logs verified.

@@ -12,4 +12,4 @@
 
 **Cost.** Validity has changed. The first operation of a branch of a suspended key now needs the search that its later ones did.
 
-**Attempts to break it.** A reviewer who did not write the fix found no way to stop an honest writer with it. A founder with seven branches under the founders' grant and seven under a grant of its own, all carried into the history, still granted, revoked, withdrew and changed the schema, in the root and in a group, and after a restart. Two founders revoked the suspended grant of one of them. A lead with two to four branches wrote, also once reinstated. With five it is refused as suspended, as before, and needs a new key. Then 1,500 random rungs by two keys were each judged by a replica that held only the rung's past, by one that held everything, and by the model. All three agreed, and the ledger refused 536 by this rule. Ladders that use a fresh key for each rung remain: see [revocations-carry-branches](revocations-carry-branches.md).
+**Attempts to break it.** An independent check found no way to stop an honest writer with it. A founder with seven branches under the founders' grant and seven under a grant of its own, all carried into the history, still granted, revoked, withdrew and changed the schema, in the root and in a group, and after a restart. Two founders revoked the suspended grant of one of them. A lead with two to four branches wrote, also once reinstated. With five it is refused as suspended, as before, and needs a new key. Then 1,500 random rungs by two keys were each judged by a replica that held only the rung's past, by one that held everything, and by the model. All three agreed, and the ledger refused 536 by this rule. Ladders that use a fresh key for each rung remain: see [revocations-carry-branches](revocations-carry-branches.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the second fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the second fixes to revocations, on real processes.
 
 **How it showed.** A stolen lead gave a stolen coordinator a grant in each of 6,000 groups, and that one made 30,000 grants. Its revocation took 64 s, and a write waited for 37 s. Before the fix of [retired-granter-locks-out](retired-granter-locks-out.md) each took 13 s.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A tester ran the case of 1,000 groups and 10,000 grants again, which took 0.5 s. The same commit has opened another way to stall a revoker: see [witness-list-stalls-revoker](witness-list-stalls-revoker.md).
+**Attempts to break it.** An independent check ran the case of 1,000 groups and 10,000 grants again, which took 0.5 s. The same commit has opened another way to stall a revoker: see [witness-list-stalls-revoker](witness-list-stalls-revoker.md).

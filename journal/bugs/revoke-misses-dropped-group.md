@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A volunteer had a grant in the north and one in the south. A lead of every group, who ran with `--follow north`, revoked her with no warning, and then saw no live grant.
 Her next write in the south showed on every replica, against P86.
@@ -19,7 +19,7 @@ That device cannot end the grant itself. An operation in the root that ended a k
 
 **Cost.** Such a device needs `partial` for every revocation, whether or not the key has another grant. If it has one, that is live until a second device acts.
 
-**Attempts to break it.** A tester revoked from a narrowed device on real processes: by `replace`, with a group that was opened after the narrowing, and with one whose opener was revoked or cancelled. Each gave the warning.
-That was the first fix. Another tester had a thief open groups that nobody served, which did not get a founder's revocation refused. `revoke` and `replace` were refused on a narrowed lead, and they and `propose` took `--partial`.
+**Attempts to break it.** An independent check revoked from a narrowed device on real processes: by `replace`, with a group that was opened after the narrowing, and with one whose opener was revoked or cancelled. Each gave the warning.
+That was the first fix. Another independent check had a thief open groups that nobody served, which did not get a founder's revocation refused. `revoke` and `replace` were refused on a narrowed lead, and they and `propose` took `--partial`.
 But `--partial` was refused too, with nothing revoked, if the lead still held a grant of the key's in a group that it had left out.
 And a lead that had heard of a new group, and had never fetched it, revoked with no refusal or warning, and missed a grant there. The console and the app were only read.

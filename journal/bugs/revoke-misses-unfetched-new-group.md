@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A lead of `*` that had once been in sync linked only to a northern device. It heard that the south had been opened, and could not fetch it. It revoked a volunteer with no refusal or warning, and her southern grant stayed live.
 
@@ -15,4 +15,4 @@
 
 **Cost.** Folder: `met` in `catching-up.json`. A device of every group needs `partial` from when it hears of a new group until it meets a follower of that group, or of all. A thief of every group can bring that about, until its opening is cancelled.
 
-**Attempts to break it.** A tester found nothing refused to an offline founder with empty groups of its own, and a thief's empty group gave way to `partial`. But a founder who writes first in a group that another has opened is refused for good if it syncs only by files, which this fix caused. And a stricter policy, or the default cut with `partial`, still cancels the unfetched group's settled rows without saying so.
+**Attempts to break it.** An independent check found nothing refused to an offline founder with empty groups of its own, and a thief's empty group gave way to `partial`. But a founder who writes first in a group that another has opened is refused for good if it syncs only by files, which this fix caused. And a stricter policy, or the default cut with `partial`, still cancels the unfetched group's settled rows without saying so.

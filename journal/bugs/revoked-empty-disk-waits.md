@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester served a revoked copy. It gave this reason, also after a kill, and answered with its own writes after a withdrawal or a new grant. A key whose writes are all in a group does not wait at all: [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md).
+**Attempts to break it.** An independent check served a revoked copy. It gave this reason, also after a kill, and answered with its own writes after a withdrawal or a new grant. A key whose writes are all in a group does not wait at all: [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md).

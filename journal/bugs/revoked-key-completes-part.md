@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester with crafted messages, on real processes. The fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) caused it.
+**Found by.** An independent check with crafted messages, on real processes. The fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md) caused it.
 
 **How it showed.** A new device had 90 of 300 rows when its hub went away. A former member of the group listed nothing, and stated it as whole. The device answered with the 90.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Availability: an honest device that has been revoked no longer completes a download that a member began.
 
-**Attempts to break it.** A tester gave a new device only a revoked hub, or only a member who had been moved to another group. It waited in both cases, as it did before the fix. No crafted messages were tried.
+**Attempts to break it.** An independent check gave a new device only a revoked hub, or only a member who had been moved to another group. It waited in both cases, as it did before the fix. No crafted messages were tried.

@@ -24,5 +24,5 @@ signature from the founders for each revocation, and an allowance there for ever
 - The file is written up to a second after the news, and a new device asks for the list once it has the genesis. Until then it is a replica that has not heard.
 - What one issuer says of one group beyond 1 MiB, or some 2,000 revocations, is not passed on. See also the costs of [notices-cross-groups](notices-cross-groups.md).
 
-**Attempts to break it.** A reviewer who did not write the fix confirmed that it broke another promise, and rebuilt the entries: see [notices-cross-groups](notices-cross-groups.md). By reading, the first form had one more fault, which went with it:
+**Attempts to break it.** An independent check confirmed that it broke another promise, and rebuilt the entries: see [notices-cross-groups](notices-cross-groups.md). By reading, the first form had one more fault, which went with it:
 a withdrawn revocation stayed on every outsider's list for good. The liars that were run against the present form were written by its author, and are listed in that entry.

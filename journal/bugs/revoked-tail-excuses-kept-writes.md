@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of earlier fixes, on real processes.
+**Found by.** An independent check of earlier fixes, on real processes.
 
 **How it showed.** A founder dropped the south. A hub revoked a southerner, and kept three of its four writes. The founder followed the south again, and met only a member who had none of the four. The south counted as synced, and a stricter policy cancelled the three with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: `dropped_heads` in `peers.json` has an `author`, and more entries. A drop reads the index entry of each of the group's operations. Availability: if the author had forked, and a cut keeps only some of its work, the group waits as in [barred-head-keeps-group-unsynced](barred-head-keeps-group-unsynced.md).
 
-**Attempts to break it.** A tester reran the first case, and the group stayed unsynced. After a cut in the middle it was synced again from a hub, also when the author had used two grants or had forked, and so it was after a maker's revocation.
+**Attempts to break it.** An independent check reran the first case, and the group stayed unsynced. After a cut in the middle it was synced again from a hub, also when the author had used two grants or had forked, and so it was after a maker's revocation.

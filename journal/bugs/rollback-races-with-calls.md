@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, and found nothing: the pointer is set once, and the error behind it is atomic.
+**Attempts to break it.** An independent check only read it, and found nothing: the pointer is set once, and the error behind it is atomic.

@@ -12,4 +12,4 @@
 
 **Cost.** An older link is displaced for each such join. A device with discovery on finds another peer.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a key that repeats its join. It displaced a fellow each time, which is [repeated-join-evicts](repeated-join-evicts.md), now fixed. The first reproduction passes.
+**Attempts to break it.** An independent check tried a key that repeats its join. It displaced a fellow each time, which is [repeated-join-evicts](repeated-join-evicts.md), now fixed. The first reproduction passes.

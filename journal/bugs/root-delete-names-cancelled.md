@@ -13,4 +13,4 @@ No honest write is meant to build on what its device knows to be cancelled. No t
 
 **Cost.** The format of a change, as that page says.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. A delete has no number and no further parent, and nothing was found.
+**Attempts to break it.** An independent check only read it. A delete has no number and no further parent, and nothing was found.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core's promises, on real processes.
+**Found by.** An independent check of the core's promises, on real processes.
 
 **How it showed.** A member of the north corrects a shelter's key. The south's settled task at that shelter is gone on every replica, though its foreign key says `ON UPDATE CASCADE`, or `RESTRICT`.
 A member of the south would have been refused. Likewise a northern delete in the root cascaded past a southern `ON DELETE RESTRICT` one level down.
@@ -16,4 +16,4 @@ and a delete or `REPLACE` in the root whose cascade could meet a key in a group 
 
 **Cost.** Those writes need a hub, even where no other group has such a row. On the flood schema with groups, only a hub can change a shelter's key.
 
-**Attempts to break it.** A tester changed the key by an upsert and there and back, and deleted the row by a cascade in the root and by a `REPLACE` over a `UNIQUE` value. All were refused, and harmless writes to the root were not.
+**Attempts to break it.** An independent check changed the key by an upsert and there and back, and deleted the row by a cascade in the root and by a `REPLACE` over a `UNIQUE` value. All were refused, and harmless writes to the root were not.

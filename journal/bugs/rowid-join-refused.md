@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [stored-rowid-names-other-row](stored-rowid-names-other-row.md), on real processes. That fix caused it.
+**Found by.** An independent check that attacked the fix of [stored-rowid-names-other-row](stored-rowid-names-other-row.md), on real processes. That fix caused it.
 
 **How it showed.** `posts` has a text key and a full-text index. `WITH h(id) AS (SELECT rowid FROM search('x')) DELETE FROM posts WHERE rowid IN h` is refused, though docs/schema.md allows it.
 So it is if `h` is a `UNION`, or gives the alias without `AS`. The view `SELECT p.* FROM (SELECT rowid, rank FROM search('x')) f JOIN posts p ON p.rowid = f.rowid` cannot be used by a write to `posts`,

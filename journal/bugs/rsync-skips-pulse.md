@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** A folder was copied while `serve` ran. After a write and a kill it was put back with `rsync -r`. It answered without that write, and its next one forked the key.
 
@@ -10,8 +10,8 @@
 
 **Fix.** Each save gives it a random time in the distant past.
 
-**Test.** `TestARestoreThatComparesTimesHasToRewriteThePulse` in internal/cli/client, which fails without the fix. The tester's script passes.
+**Test.** `TestARestoreThatComparesTimesHasToRewriteThePulse` in internal/cli/client, which fails without the fix. The independent check's script passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester restored with `cp -r` and with six sets of flags for `rsync`, among them `--inplace` and `--size-only`. The replica waited for its peer each time, and did not after a plain kill.
+**Attempts to break it.** An independent check restored with `cp -r` and with six sets of flags for `rsync`, among them `--inplace` and `--size-only`. The replica waited for its peer each time, and did not after a plain kill.

@@ -12,4 +12,4 @@
 
 **Cost.** None known. A file that has been renamed so is not tried again unless somebody imports it.
 
-**Attempts to break it.** A reviewer who did not write the fix spoilt the file's first sector, which has its header, in a repair and at a second cut. The write came back both times, and the sector was kept.
+**Attempts to break it.** An independent check spoilt the file's first sector, which has its header, in a repair and at a second cut. The write came back both times, and the sector was kept.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix made a sector of the file unreadable, in a repair and at a second cut. Both failed: [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md).
+**Attempts to break it.** An independent check made a sector of the file unreadable, in a repair and at a second cut. Both failed: [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the core's promises, on real processes.
+**Found by.** An independent check of the core's promises, on real processes.
 
 **How it showed.** Two devices that are apart both correct a shelter's key. Its stock of 40 cots, which follows by `ON UPDATE CASCADE`, becomes 80.
 
@@ -17,5 +17,5 @@ To sign the moved counts as a recount would have needed no new field, but would 
 What the later device had added under the old key is lost, like any update under that key. A row that is moved and then added to takes three of a transaction's 10,000 changes, where it took two.
 The counts still add up if the devices hold different first inserts of the row, and so cannot know it for one.
 
-**Attempts to break it.** A tester raced random changes of key on three devices. Replicas agreed in four orders of arrival, after a revocation and its withdrawal, and after a rebuild. But the later device is not told that its additions are lost, which this fix caused, and the counts still double if both devices correct both parents of a row. A row that is moved and then added to takes three of a transaction's 10,000 changes, where it took two.
+**Attempts to break it.** An independent check raced random changes of key on three devices. Replicas agreed in four orders of arrival, after a revocation and its withdrawal, and after a rebuild. But the later device is not told that its additions are lost, which this fix caused, and the counts still double if both devices correct both parents of a row. A row that is moved and then added to takes three of a transaction's 10,000 changes, where it took two.
 Another forged sources in 12 random histories. Replicas agreed in several orders, after a revocation, a rebuild and a withdrawal, and a revoked key's sources left nothing. But a thief's back-dated insert of the old key, which only one mover had, doubles the count for good. And 40,000 sources in one row let a member slow every write to half a second.

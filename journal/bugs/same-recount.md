@@ -39,13 +39,13 @@ It sends ``UPDATE `stocks` SET `quantity`=40,`note`="damp" WHERE `id` = 1``, as 
 A mark for "this is a count" would help only an app that uses it, and there is one already: a statement that sets the counter alone, which may be in the same transaction. A mark for "this is a saved row", with a refusal otherwise,
 is the second choice for every app that lacks it. To tell a literal from an argument mends neither app above, and makes the first choice for those that spell their values out.
 
-**Attempts to break it.** A reviewer who did not write the fix compared the documents with those before it. The fix had added the exception to
+**Attempts to break it.** An independent check compared the documents with those before it. The fix had added the exception to
 docs/guarantees.md, which made that promise weaker. The row is taken out again, and the bug is open. A recount through a view fell under the exception
 even if it set nothing else: see [view-hides-counter-intent](view-hides-counter-intent.md). The refusal in the second case is right. Committing must
 either show 44 after the transaction has set 40, or erase an addition that it never read.
 
-Another reviewer ran twelve transactions against the warning, and read the argument. It holds, but its way out, a statement that sets the counter alone, did not work after a `REPLACE` in the same transaction: see [recount-after-replace-lost](recount-after-replace-lost.md).
+Another independent check ran twelve transactions against the warning, and read the argument. It holds, but its way out, a statement that sets the counter alone, did not work after a `REPLACE` in the same transaction: see [recount-after-replace-lost](recount-after-replace-lost.md).
 
-The engineer who replaced the netting looked again, and found no flaw in the argument. The two apps send the same bytes after the same reads, and the other device's addition has reached neither, so no field of an operation could differ between them.
+We looked again after replacing the netting, and found no flaw in the argument. The two apps send the same bytes after the same reads, and the other device's addition has reached neither, so no field of an operation could differ between them.
 
 **As a conflict.** Under rules 2 the operation records the counter that it saved back, and at what value. If a count that it had not seen comes before it, every replica lists it as `saved_back`, and its writer hears of that. To apply it recounts. `TestACountThatLooksLikeASavedRowIsAConflict` runs both statements above, and both decisions. See [conflicts and settlements](../conflicts-and-settlements.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** Two devices both enter an order, and one a line of 400. That one replaces the order. The other, which has seen the line, saves it back by `REPLACE`. When they meet the line shows 0, which nobody wrote.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** A tester ran the first case again, whole and statement by statement, and the line kept its 400. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.
+**Attempts to break it.** An independent check ran the first case again, whole and statement by statement, and the line kept its 400. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A literal held U+200F. After `schema > app.sql` and `migrate app.sql`, a default, a view and a policy had changed, and the policy cancelled an offline write. With CRLF line ends the file was refused.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A schema that is piped on to a terminal is not escaped. Only founders write it.
 
-**Attempts to break it.** A tester put control characters, CRLF, marks of direction and a tag character in a default and a view. `schema`, `.schema`, JSON and CSV all kept them, and `migrate` found nothing to change.
+**Attempts to break it.** An independent check put control characters, CRLF, marks of direction and a tag character in a default and a view. `schema`, `.schema`, JSON and CSV all kept them, and `migrate` found nothing to change.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The reader who listed the promises, as the third of the documents' contradictions. A later reader of the documents saw that it had only been explained, and not fixed.
+**Found by.** The listing of the promises, as the third of the documents' contradictions. A later reader of the documents saw that it had only been explained, and not fixed.
 
 **How it showed.** A sole founder takes 10 from one row, adds a column, and gives 10 to another row, in one transaction. A device that has received only its first operations shows a total of 0, against P42. It is right once the rest arrive.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** A reviewer suspected it, and reading the code bore that out. It was not run with a long log.
+**How it showed.** An independent check suspected it, and reading the code bore that out. It was not run with a long log.
 
 **Cause.** The background pass began at the first operation at every start, and checks 16,384 in ten seconds. So decay further on could lie unnoticed until the peers that had good copies were gone.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A long run checks part of the log twice on its first day.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it, for an empty log and for a first pass that begins at the last stretch, and found nothing. A run of under ten seconds checks nothing in the background, as before.
+**Attempts to break it.** An independent check only read it, for an empty log and for a first pass that begins at the last stretch, and found nothing. A run of under ten seconds checks nothing in the background, as before.

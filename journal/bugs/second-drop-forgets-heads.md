@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md), on real processes.
+**Found by.** An independent check that attacked the fix of [empty-peer-refetches-dropped-group](empty-peer-refetches-dropped-group.md), on real processes.
 
 **How it showed.** A hub dropped a group, followed it again from a newcomer, and did both again. A stricter policy was then taken, and cancelled rows that it had once held.
 
@@ -10,8 +10,8 @@
 
 **Fix.** It keeps the earlier heads that have not come back.
 
-**Test.** The last case of `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` in drop_test.go, which fails without the fix. The tester's script passes.
+**Test.** The last case of `TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched` in drop_test.go, which fails without the fix. The independent check's script passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester dropped the group four times, with kills in between. The stricter policy was refused, and no row was lost.
+**Attempts to break it.** An independent check dropped the group four times, with kills in between. The stricter policy was refused, and no row was lost.

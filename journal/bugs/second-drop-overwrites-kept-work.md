@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md), on real processes.
+**Found by.** An independent check that attacked the fix of [drop-deletes-cancelled-work](drop-deletes-cancelled-work.md), on real processes.
 
 **How it showed.** A hub set aside a cancelled write and a later one of its own. It fetched the group again, which brought back only its own, and dropped it again. The cancelled write was then nowhere.
 
@@ -10,8 +10,8 @@
 
 **Fix.** It is named by a hash of all its operations.
 
-**Test.** `TestASecondDropKeepsWhatTheFirstSetAside` in drop_test.go, which fails without the fix. The tester's script passes.
+**Test.** `TestASecondDropKeepsWhatTheFirstSetAside` in drop_test.go, which fails without the fix. The independent check's script passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester dropped a group six times, with a kill and a new fetch after each, while three members' writes were cancelled in turn. The files that were set aside brought all three back.
+**Attempts to break it.** An independent check dropped a group six times, with a kill and a new fetch after each, while three members' writes were cancelled in turn. The files that were set aside brought all three back.

@@ -14,5 +14,5 @@ south converge". The first reproduction now passes.
 **Cost.** Protocol: a link may carry 16 `Credentials` in place of one. A member of another group is now shown the grants of each of a device's groups, and not only of its
 first.
 
-**Attempts to break it.** A reviewer who did not write the fix read the bounds on what a link keeps and shows, and found nothing that lets a key read without a grant. A device with more than 16 groups
+**Attempts to break it.** An independent check read the bounds on what a link keeps and shows, and found nothing that lets a key read without a grant. A device with more than 16 groups
 showed only the first 16 on a link, which is [many-groups-not-traded](many-groups-not-traded.md). Only the first reproduction and the tests were run.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A member of the north joined again with a ticket for `*`. The join ended well with 6 operations of 1,006. `revoke --keep-all` then gave no warning, and cancelled 1,000 settled rows of the south everywhere.
 
@@ -15,4 +15,4 @@ A followed group counts as unfollowed for revocations and schema changes while i
 
 **Cost.** Such a join takes a round trip more, or five seconds if the inviter neither follows nor holds a group that the ticket covers. A hub that has never met another hub is refused those changes while it has nothing of some group, unless it has synced that in the present run or is started with `--accept-old-disk`. So is a device that gains an empty group by a file.
 
-**Attempts to break it.** A tester joined again under load, over a slow link, and through inviters that had left the group or held nothing of it. Each join ended with every row. It failed, as it should, when the inviter was killed or the joiner revoked.
+**Attempts to break it.** An independent check joined again under load, over a slow link, and through inviters that had left the group or held nothing of it. Each join ended with every row. It failed, as it should, when the inviter was killed or the joiner revoked.

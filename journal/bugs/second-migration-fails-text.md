@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [twice-remade-fails-text](twice-remade-fails-text.md), on real processes. That fix left it, and did not cause it.
+**Found by.** An independent check that attacked the fix of [twice-remade-fails-text](twice-remade-fails-text.md), on real processes. That fix left it, and did not cause it.
 
 **How it showed.** A trigger writes to `log`. Two founders who are apart each drop `log` and create it again. The one whose versions sort last then does so once more, or alone renames a column of it. After the merge the trigger refuses every write with "could not be respelt", until it is created again. Nothing is lost, and the replicas agree.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [standby-grants-stall-replica](standby-grants-stall-replica.md), on real processes. That fix caused it.
+**Found by.** An independent check that attacked the fix of [standby-grants-stall-replica](standby-grants-stall-replica.md), on real processes. That fix caused it.
 
 **How it showed.** A member wrote plain text offline, while the policy became `(has_role('clerk') AND body->>'kind' = 'note') OR has_role('editor')`. She was concurrently made an editor, and then a clerk.
 A replica that got the grants one at a time kept the row. One that got them together cancelled it. A link did not mend that, and `verify` called the first one's page store damaged. After a restart that one cancelled the write too.
@@ -18,4 +18,4 @@ The premise was false before that fix too. The second promotion then cancelled t
 
 **Cost.** More grants have a chain's barred writes read again, which gives a thief more ways to the stall that [standby-grants-stall-replica](standby-grants-stall-replica.md) leaves. The write is cancelled everywhere, as the policy would refuse it of an author with both roles.
 
-**Attempts to break it.** A tester repeated the case three times on real processes, and ran 63 new random histories of promotions, policies, revocations and withdrawals. Founders, joiners, restarts and `verify` agreed. In two histories a member's device lacked one whole group, as it would after losing its grant there; that was not traced.
+**Attempts to break it.** An independent check repeated the case three times on real processes, and ran 63 new random histories of promotions, policies, revocations and withdrawals. Founders, joiners, restarts and `verify` agreed. In two histories a member's device lacked one whole group, as it would after losing its grant there; that was not traced.

@@ -16,4 +16,4 @@ where only one statement writes each. A column counts towards a row that is save
 
 **Cost.** Those inserts are refused.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 384 generated cases against a concurrent addition: two views, each written by insert or update and showing the counter or not, entered from a client and from two tables' triggers. 84 lost the addition: [command-view-hides-counter-intent](command-view-hides-counter-intent.md).
+**Attempts to break it.** An independent check ran 384 generated cases against a concurrent addition: two views, each written by insert or update and showing the counter or not, entered from a client and from two tables' triggers. 84 lost the addition: [command-view-hides-counter-intent](command-view-hides-counter-intent.md).

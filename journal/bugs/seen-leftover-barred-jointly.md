@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the rules for rows and schemas, on real processes.
+**Found by.** An independent check of the rules for rows and schemas, on real processes.
 
 **How it showed.** Two policies allowed a member's write, which a revocation had cancelled. Two founders, of whom one held the write, each dropped one policy while apart.
 The revocation was withdrawn, and the write stayed cancelled, against P87.
@@ -15,4 +15,4 @@ The revocation was withdrawn, and the write stayed cancelled, against P87.
 
 **Cost.** Such a change lists more leftovers, at 32 bytes each. A co-signer who lacks them gets the warning of [hidden-spares](hidden-spares.md) more often.
 
-**Attempts to break it.** A tester ran eight pairs of concurrent changes on real processes, each with and without a revocation. Six agreed. In two the write stayed cancelled, as it did before this fix: one founder widened a policy and dropped those that had allowed the write, while the holder tightened or dropped the widened one.
+**Attempts to break it.** An independent check ran eight pairs of concurrent changes on real processes, each with and without a revocation. Six agreed. In two the write stayed cancelled, as it did before this fix: one founder widened a policy and dropped those that had allowed the write, while the holder tightened or dropped the widened one.

@@ -14,4 +14,4 @@ taken, want 0".
 
 **Cost.** See [stray-proofs-unbounded](stray-proofs-unbounded.md).
 
-**Attempts to break it.** A reviewer who did not write the fix had one thief accuse a puppet whose grant it had cancelled, so that the accused had no sponsor. Offered straight to the history, 50 of 50 such proofs passed the pacing. But by reading, a proof against a cancelled grant is not wanted, so no peer gets one that far. No new hole was found.
+**Attempts to break it.** An independent check had one thief accuse a puppet whose grant it had cancelled, so that the accused had no sponsor. Offered straight to the history, 50 of 50 such proofs passed the pacing. But by reading, a proof against a cancelled grant is not wanted, so no peer gets one that far. No new hole was found.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix opened the replica through a symbolic link, and offered its folder under three spellings, its parent and `/`. All were refused. From an app inside the replica's folder, relative and absolute links to the key, a link to the parent and four spellings of `..` gave 404, as did replacing the served folder with a link to the replica's.
+**Attempts to break it.** An independent check opened the replica through a symbolic link, and offered its folder under three spellings, its parent and `/`. All were refused. From an app inside the replica's folder, relative and absolute links to the key, a link to the parent and four spellings of `..` gave 404, as did replacing the served folder with a link to the replica's.

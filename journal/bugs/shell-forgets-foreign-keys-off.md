@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the clients, on real processes.
+**Found by.** An independent check of the clients, on real processes.
 
 **How it showed.** A script that emptied and refilled a table under that pragma exited with 0, and all the table's children were gone. Through libSQL it was refused, as documented.
 
@@ -14,4 +14,4 @@
 
 **Cost.** An error's statement number then counts the pragma, and says so.
 
-**Attempts to break it.** A tester spelt the pragma in other ways, turned it on again, and ran migrations and `RETURNING` under it. No cascade ran while it was off, and a rebuild of a parent table was refused.
+**Attempts to break it.** An independent check spelt the pragma in other ways, turned it on again, and ran migrations and `RETURNING` under it. No cascade ran while it was off, and a rebuild of a parent table was refused.

@@ -12,5 +12,5 @@
 
 **Cost.** The file `loans` has eight more bytes for each account.
 
-**Attempts to break it.** A reviewer who did not write the fix gave a reader an operation that needs two raises, in runs of 20 s. It had it after 15 runs that were 25 s apart, and after three with a clock that went back an hour each time.
+**Attempts to break it.** An independent check gave a reader an operation that needs two raises, in runs of 20 s. It had it after 15 runs that were 25 s apart, and after three with a clock that went back an hour each time.
 With a clock that started at the same time in each run it never did: see [reset-clock-never-raises-quota](reset-clock-never-raises-quota.md).

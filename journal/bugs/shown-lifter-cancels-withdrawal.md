@@ -18,4 +18,4 @@ In 9,604 random histories, four revoked keys were let in before, and none now.
 **Cost.** A revocation is taken to come back if any one of the things that undo it would go. So more reinstated devices with tangled histories wait for a third
 device: 36 of 522 in those histories, where 22 did.
 
-**Attempts to break it.** A reviewer who did not write the fix compared access with the operation shown and with it held, in two histories, with and without a restart, and with and without 300 later withdrawals. With none, the key stayed out. With them, it was let in in one of the two: [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md) is open.
+**Attempts to break it.** An independent check compared access with the operation shown and with it held, in two histories, with and without a restart, and with and without 300 later withdrawals. With none, the key stayed out. With them, it was let in in one of the two: [forgotten-revocation-lets-in](forgotten-revocation-lets-in.md) is open.

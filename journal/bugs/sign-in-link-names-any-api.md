@@ -12,4 +12,4 @@
 
 **Cost.** A page that no replica serves must list its API in `apis`, so that API needs a known port.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a link to another port on loopback, from a page that no replica serves. The first fix followed it, so any user of the machine could still take the app's writes. The reviewer removed that default, and the second test fails with it, with "Missing expected rejection". Nobody else has attacked that change yet.
+**Attempts to break it.** An independent check tried a link to another port on loopback, from a page that no replica serves. The first fix followed it, so any user of the machine could still take the app's writes. The independent check removed that default, and the second test fails with it, with "Missing expected rejection". Nobody else has attacked that change yet.

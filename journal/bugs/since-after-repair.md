@@ -12,4 +12,4 @@
 
 **Cost.** 24 bytes for each operation that was cut, which stay, and which a revocation by time reads through. No time is kept for what the damage has destroyed at the log's very end, or if the disk has room only for the device's own operations. `explain` shows the later time.
 
-**Attempts to break it.** A reviewer who did not write the fix damaged the last honest write itself, by one bit and by two, in the middle of the log and at its end, and then `first-received`. Each time that write was cancelled in silence: [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md).
+**Attempts to break it.** An independent check damaged the last honest write itself, by one bit and by two, in the middle of the log and at its end, and then `first-received`. Each time that write was cancelled in silence: [lost-time-cancels-honest-work](lost-time-cancels-honest-work.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, as a lead that a test then confirmed.
+**Found by.** An independent check of the operator's tools, as a lead that a test then confirmed.
 
 **How it showed.** On a device that had joined, or been restored, after the theft, `since` kept nothing. The dry run gave the true count, and no reason.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester tried restores from an export and from a peer, and a deleted log. It warned, or kept the old times. In a group that was first fetched after the time, the cut cancels honest work with no such warning, though the dry run lists it.
+**Attempts to break it.** An independent check tried restores from an export and from a peer, and a deleted log. It warned, or kept the old times. In a group that was first fetched after the time, the cut cancels honest work with no such warning, though the dry run lists it.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix planned revocations of a chain of 10,000 operations with 10 and 1,000 branches spread along it, by an early time, a late one and the default. The slowest took 51 ms.
+**Attempts to break it.** An independent check planned revocations of a chain of 10,000 operations with 10 and 1,000 branches spread along it, by an early time, a late one and the default. The slowest took 51 ms.

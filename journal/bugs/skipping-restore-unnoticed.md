@@ -12,4 +12,4 @@
 
 **Cost.** None known. A restore that skips unchanged files and does not keep their times is still not noticed after such a kill, nor is one on Windows.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran a restore that keeps no times. That breaks the promise, and is now [timeless-restore-unnoticed](timeless-restore-unnoticed.md).
+**Attempts to break it.** An independent check read it, and ran a restore that keeps no times. That breaks the promise, and is now [timeless-restore-unnoticed](timeless-restore-unnoticed.md).

@@ -18,4 +18,4 @@ had the write all along". It is the first reproduction, under a new name, and no
 **Cost.** A long fetch that several honest links could serve is now made on more than one. In `TestReplicasConvergeWhateverColludersCarryIn`, the bytes received
 for each operation went from 339-502 to 354-851.
 
-**Attempts to break it.** A reviewer who did not write the fix ran up to six liars that mix fourteen tactics at random (`TestLiarsThatMixTheirTacticsStallNoHonestLink`), among them repeated, cut, endless and late answers. Over 700 seeds, of which 418 fetched backwards, one honest link always brought everything, in 11 s at most.
+**Attempts to break it.** An independent check ran up to six liars that mix fourteen tactics at random (`TestLiarsThatMixTheirTacticsStallNoHonestLink`), among them repeated, cut, endless and late answers. Over 700 seeds, of which 418 fetched backwards, one honest link always brought everything, in 11 s at most.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** One export was paused while a second, to the same file, ended with a newer write. The first then replaced that file.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Two exports that end in the same instant can still miss each other.
 
-**Attempts to break it.** A tester reran the case, and raced four exports to one file 15 times. The last write was always in a file. Exports in turn kept no needless copy.
+**Attempts to break it.** An independent check reran the case, and raced four exports to one file 15 times. The last write was always in a file. Exports in turn kept no needless copy.

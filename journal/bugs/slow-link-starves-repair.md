@@ -12,4 +12,4 @@
 
 **Cost.** Beside a peer that never answers, a fruitless search comes to take five minutes, and the repair can be that late to notice an import that has ended it.
 
-**Attempts to break it.** A reviewer who did not write the fix only read it. Nothing was found.
+**Attempts to break it.** An independent check only read it. Nothing was found.

@@ -12,5 +12,5 @@
 
 **Cost.** Two system calls for each link every 5 seconds. A peer that stops reading keeps its link for up to a minute. A multiplexed connection, as to a relay, still has 10 seconds.
 
-**Attempts to break it.** A reviewer who did not write the fix timed four deaths of a busy link. Dropped packets took 11 s to notice, an interface that went down 10 s, and a stopped peer with a shut window 40 s, by its silence.
+**Attempts to break it.** An independent check timed four deaths of a busy link. Dropped packets took 11 s to notice, an interface that went down 10 s, and a stopped peer with a shut window 40 s, by its silence.
 A lost address took 41 s, which was this fix's fault: see [lost-address-keeps-link](lost-address-keeps-link.md). With that mended, 400 KB still crosses a proxy of 12 KB a second in 35 s.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md), on real processes. That fix missed this case, and did not cause it.
+**Found by.** An independent check that attacked the fix of [resumed-replay-loses-overwrite](resumed-replay-loses-overwrite.md), on real processes. That fix missed this case, and did not cause it.
 
 **How it showed.** A reader of `/v1/changes` stalled. Meanwhile a delete arrived and was cancelled, the device updated the row, and the revocation was withdrawn. The row was gone. A prompt reader and a replay were told of the overwrite, and the slow reader never was. The rows are right.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Each stream for which that holds works out the verdicts at those points.
 
-**Attempts to break it.** It held through a tester's replays and reconnections. A stalled reader was not tried.
+**Attempts to break it.** It held through an independent check's replays and reconnections. A stalled reader was not tried.

@@ -20,10 +20,13 @@ the replicas that it compares, three of the nine are within 30 s.
 and the other five are thieves that run the ordinary program. The phone sees the very same in all six. In 30 s it can send under three copies, so in at least four of those histories the honest reader waits longer.
 In a seventh all six are honest, and the uplink needs 66 s.
 
+**At 74a559d5** four of the eleven seeds take 56 to 142 s, and one of those misses the loosened bound too. The other seven take under 9 s. Of 300 fresh seeds, from 9200000, 31 took over 30 s, all on phones' lines.
+The slowest took three minutes, and seed 9200282 missed the loosened bound.
+
 **Test.** `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s, is expected to fail. `TestEveryReaderOfACrowdedPhoneIsServedInTheEnd` in internal/sync/engine/stated_limits_test.go has the phone with six readers, which takes 84 s.
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who had not worked on it ran the eleven seeds again, and the test that had replaced them ten times. It failed alike each time, and one reader alone takes 20 s, so the line can carry the backlog in time.
+**Attempts to break it.** An independent check ran the eleven seeds again, and the test that had replaced them ten times. It failed alike each time, and one reader alone takes 20 s, so the line can carry the backlog in time.
 
 An independent check found that the argument stands for the phone with six readers, which is now a stated limit. It says nothing of the eleven seeds: nobody has worked out the least time that their links allow. So the bug stays open for those.

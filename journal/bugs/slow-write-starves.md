@@ -15,5 +15,5 @@ was.
 **Cost.** During that run, which may take 10 s, the replica saves and shows nothing that arrives, revocations included. It goes on relaying row
 changes while its window has room.
 
-**Attempts to break it.** A reviewer who did not write the fix sent a slow write with a schema change, a recount and a request id, while a member added to the
+**Attempts to break it.** An independent check sent a slow write with a schema change, a recount and a request id, while a member added to the
 counter 187 times, and then sent it again. It was saved once, and both devices had the same hash. A revocation or a `Close` during the last run was not tried.

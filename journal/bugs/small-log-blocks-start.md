@@ -12,4 +12,4 @@
 
 **Cost.** Such a log has no other sector by which to tell a passing fault of the device, so that now leads to a repair, which loses nothing.
 
-**Attempts to break it.** A reviewer who did not write the fix started twice with a log of 1 KB unreadable, and then with the fault gone. The unsent write in it reached the peer.
+**Attempts to break it.** An independent check started twice with a log of 1 KB unreadable, and then with the fault gone. The unsent write in it reached the peer.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. It is a gap in the fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md).
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. It is a gap in the fix of [half-filled-disk-hears-its-echo](half-filled-disk-hears-its-echo.md).
 
 **How it showed.** A device had 241 of 600 rows when its source went away. A new device fetched those, and the first then answered with them and `"synced": true`. The source was a founder that had been restored from its key, or a member that had never met the founder in that group.
 
@@ -15,4 +15,4 @@ One grade would not do, since a device that had given up on a group and written 
 
 **Cost.** Protocol: two more scopes in `Standing`. Availability: such a device waits for a member who has the whole group, or for `--accept-old-disk`. A source of the right grade may still be stale: see [stale-source-completes-part](stale-source-completes-part.md).
 
-**Attempts to break it.** A tester replaced a hub by a link and by a file, and restored the founder from its key and from an export. New devices then came to old, empty and new groups, and none was left waiting. The echo itself was tried only with a final source, and held.
+**Attempts to break it.** An independent check replaced a hub by a link and by a file, and restored the founder from its key and from an export. New devices then came to old, empty and new groups, and none was left waiting. The echo itself was tried only with a final source, and held.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read the other sums of costs, and submitted one operation with 4,096 grants of the largest allowance. Its cost did not wrap, and it was refused. `Account.Live` can still wrap, but `checkAllowance` does not read it.
+**Attempts to break it.** An independent check read the other sums of costs, and submitted one operation with 4,096 grants of the largest allowance. Its cost did not wrap, and it was refused. `Account.Live` can still wrap, but `checkAllowance` does not read it.

@@ -12,4 +12,4 @@
 
 **Cost.** The first read of `spent` after a change of verdicts goes through the barred writes once.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a policy change, one allowed write and two barred ones, with and without a revocation that cancels one of those too, in 20 random orders each, with reads and restarts in between. `spent` always came out the same.
+**Attempts to break it.** An independent check ran a policy change, one allowed write and two barred ones, with and without a revocation that cancels one of those too, in 20 random orders each, with reads and restarts in between. `spent` always came out the same.

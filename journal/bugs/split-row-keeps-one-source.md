@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fix of [two-same-moves-double-counters](two-same-moves-double-counters.md), which caused it, on real processes.
+**Found by.** An independent check of the fix of [two-same-moves-double-counters](two-same-moves-double-counters.md), which caused it, on real processes.
 
 **How it showed.** Two devices that are apart move one row to two different keys. They meet, and the two rows grow to 41 and 140. Apart again, each moves one of them to the same key. That has 41, where it had 181 before that fix. The later writer is told.
 
@@ -19,6 +19,6 @@ The branch and the old key have 16 bits each, so about one such pair of moves in
 If neither mover shows both rows, their moves are one, as any two moves of one row to one key are, and the later writer is told.
 The fix causes [split-row-two-routes-add-up](split-row-two-routes-add-up.md). It stays, since that needs one more coincidence, and loses nothing.
 
-**Attempts to break it.** A tester had five devices in two groups move counted rows at random, in 12 runs, and in six of them one device signed made-up sources. They agreed after a revocation, its withdrawal, kills and rebuilds, and so did a newcomer.
+**Attempts to break it.** An independent check had five devices in two groups move counted rows at random, in 12 runs, and in six of them one device signed made-up sources. They agreed after a revocation, its withdrawal, kills and rebuilds, and so did a newcomer.
 Of 189 pairs of routes for a split row's halves, 111 now give the right count, where 90 did. 43 fall short, where 99 did, and 35 are doubled, where none was.
 One gap remains of the old bug: if the halves take one key on their way, as in x, t, z and y, t, z, they are taken for one move, though both movers show both.

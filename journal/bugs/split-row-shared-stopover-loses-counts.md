@@ -2,7 +2,7 @@
 
 **Status:** fixed, by a refusal.
 
-**Found by.** A tester who attacked the fix of [split-row-keeps-one-source](split-row-keeps-one-source.md), on real processes. It is older than that fix.
+**Found by.** An independent check that attacked the fix of [split-row-keeps-one-source](split-row-keeps-one-source.md), on real processes. It is older than that fix.
 
 **How it showed.** A row is split into x and y. Two devices that are apart move x and y, each by way of the key t, to z. That has the counts of only one, 41 and not 181. The other's are in the row's history.
 

@@ -5,7 +5,7 @@
 **Found by.** The author of the fix of [split-row-keeps-one-source](split-row-keeps-one-source.md), which caused it.
 
 **How it showed.** Two devices move one row to x and to y. Only the first hears of both. It moves y to z, while the second moves y to w and then to z. The count of 140 becomes 280. Nothing is lost, and a recount mends it.
-A tester got the same with both devices having heard of both rows, where the second deletes x before it moves y.
+An independent check got the same with both devices having heard of both rows, where the second deletes x before it moves y.
 
 **Cause.** The first device gives the row a new branch, and the second has no reason to. Their last moves leave different keys, so the sources have only the origin in common.
 

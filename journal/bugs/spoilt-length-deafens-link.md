@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who tried to break the fix for slow-link-taken-for-silent, on real processes. That fix caused it.
+**Found by.** An independent check that tried to break the fix for slow-link-taken-for-silent, on real processes. That fix caused it.
 
 **How it showed.** A TCP relay lost the end of one write of 30 KB, or flipped one bit of a record's length, and passed everything on from then on. After four minutes the reader had nothing more from its only peer, was still on the same link, and said `"synced": true`. Writes on both sides every five seconds did not end it. Before that fix the link was made again, and the writes crossed in 24 s. Replicas are promised to converge in 30 s (P8).
 
@@ -14,4 +14,4 @@
 
 **Cost.** Large frames take 1.4% more bytes. One link over loopback carries about 500 MB a second of them, where it carried 840. A spoilt link counts as synced for up to 25 s, as a swallowed one does.
 
-**Attempts to break it.** A tester, on real processes, had a relay lose the end of a write, and flip a bit of a length. The writes crossed on a new link in 24 s each time. A write of 60 KB crossed at 2,600 bytes a second on one link.
+**Attempts to break it.** An independent check, on real processes, had a relay lose the end of a write, and flip a bit of a length. The writes crossed on a new link in 24 s each time. A write of 60 KB crossed at 2,600 bytes a second on one link.

@@ -16,4 +16,4 @@ IGNORE` and a generated column that would fail, is as docs/schema.md says, and l
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read the three changes to the comparison, and found them sound.
+**Attempts to break it.** An independent check read the three changes to the comparison, and found them sound.

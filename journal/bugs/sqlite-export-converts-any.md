@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** In a STRICT table with a COUNTER, '007' became 7.
 
@@ -10,8 +10,8 @@
 
 **Fix.** Such a column is exported with no type.
 
-**Test.** `TestTheSQLiteExportKeepsTextInAColumnOfAnyType` in rowfiles_test.go, which fails without the fix. The tester's script passes.
+**Test.** `TestTheSQLiteExportKeepsTextInAColumnOfAnyType` in rowfiles_test.go, which fails without the fix. The independent check's script passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester tried `ANY` as a key, in lower case, quoted, generated, and with a default and `UNIQUE`. Every value kept its type.
+**Attempts to break it.** An independent check tried `ANY` as a key, in lower case, quoted, generated, and with a default and `UNIQUE`. Every value kept its type.

@@ -13,4 +13,4 @@ reproduction now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a table with columns called `rowid` and `_rowid_`. Its `oid` is kept.
+**Attempts to break it.** An independent check ran a table with columns called `rowid` and `_rowid_`. Its `oid` is kept.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A viewer had the last report open in WAL mode. After a new export, SQLite showed a closed shelter as open, or a corrupt file.
 
@@ -10,8 +10,8 @@
 
 **Fix.** The command refuses while `FILE-wal` or `FILE-journal` is there.
 
-**Test.** internal/cli/testdata/rowfiles.txtar, which fails without the fix. The tester's script now gets the refusal.
+**Test.** internal/cli/testdata/rowfiles.txtar, which fails without the fix. The independent check's script now gets the refusal.
 
 **Cost.** The viewer must be closed first.
 
-**Attempts to break it.** A tester exported over a file that SQLite had open in each of four journal modes, and was refused each time. After `PERSIST` or `TRUNCATE` the refusal lasts until the idle journal is removed, as it says.
+**Attempts to break it.** An independent check exported over a file that SQLite had open in each of four journal modes, and was refused each time. After `PERSIST` or `TRUNCATE` the refusal lasts until the idle journal is removed, as it says.

@@ -14,5 +14,5 @@ reproduction now passes.
 
 **Cost.** A query of the schema is compiled twice.
 
-**Attempts to break it.** A reviewer who did not write the fix ran subqueries, views, a full-text index, `tidewatch_grants`, the pragmas' tables and
+**Attempts to break it.** An independent check ran subqueries, views, a full-text index, `tidewatch_grants`, the pragmas' tables and
 an `INSERT ... SELECT`. All are refused.

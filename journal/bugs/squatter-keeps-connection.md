@@ -13,5 +13,5 @@ the connection that it kept. The page answers there with a code that works. A te
 
 **Cost.** None known. It needs `/proc/net/tcp`, and so does nothing but on Linux.
 
-**Attempts to break it.** A reviewer who did not write the fix ran its test again, and otherwise only read it. A connection that is half shut, or at a mapped IPv6 address, still counts. The table is not read at one instant,
+**Attempts to break it.** An independent check ran its test again, and otherwise only read it. A connection that is half shut, or at a mapped IPv6 address, still counts. The table is not read at one instant,
 so a squatter that churns sockets might make the kernel skip a line; that was not tried. Other systems were left to [kept-connection-unseen](kept-connection-unseen.md).

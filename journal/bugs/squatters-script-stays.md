@@ -14,7 +14,7 @@ same requests as from the app, and must accept them from one and not from the ot
 
 **Test.** `TestBugASquattersScriptGetsTheNextLinksCode` in e2e/field is expected to fail, with "the squatter's script has this run's token".
 
-**Attempts to break it.** A reviewer who did not write the argument ran the test, which fails as it says, and tried the argument by reading. It holds for one origin. A new name under `.localhost` for each run, with `serve` bound
+**Attempts to break it.** An independent check ran the test, which fails as it says, and tried the argument by reading. It holds for one origin. A new name under `.localhost` for each run, with `serve` bound
 to `::1` as well, would answer the objection above. But that too is a new site at each run, with none of what the app has stored, and not every browser resolves such names. It was not built.
 
 An independent check noted that the argument itself names a fix: serve pages on a new port at each run, even when `--api` fixes the port for programs. That costs a remembered sign-in across restarts, which is why people fix the port. It is a choice that has not been made, and no law, so the bug stays open.

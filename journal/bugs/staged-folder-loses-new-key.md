@@ -2,7 +2,7 @@
 
 **Status:** fixed. The fix of [early-copy-passes-for-new](early-copy-passes-for-new.md) caused it. It is milder than that bug, since nothing is lost.
 
-**Found by.** A tester who attacked the fixes to restores, on real processes.
+**Found by.** An independent check that attacked the fixes to restores, on real processes.
 
 **How it showed.** A key was made by `tidewatch id`, its folder was copied to the device, and `new-key` was written there as [operating.md](../../docs/operating.md#backup-and-restore) says. The first command removed that file, and said nothing.
 A coordinator then refused the device's ticket, since another group had had a revocation. After a first join by file, `serve` answered `catching_up` without end. Both work if only `key` is copied.

@@ -14,4 +14,4 @@ With a fixed port, a page still kept the lasting token.
 
 **Cost.** A client from `fromFolder` makes one more round trip on loopback for each call. The folder has one more file while `serve` runs.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the client's tests, and read the proof for replay and relay. The challenge is fresh, and only the run that has ended could answer it. With a fixed port a page's token did outlast the run, which is [fixed-port-gets-token](fixed-port-gets-token.md).
+**Attempts to break it.** An independent check ran the client's tests, and read the proof for replay and relay. The challenge is fresh, and only the run that has ended could answer it. With a fixed port a page's token did outlast the run, which is [fixed-port-gets-token](fixed-port-gets-token.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Such a device is synced about half a second later.
 
-**Attempts to break it.** A reviewer who did not write the fix read it for a change of grants just before and just after the start of a list, and found nothing. The search that found it had failed once more, for another cause: [stale-list-answers-inquiry](stale-list-answers-inquiry.md).
+**Attempts to break it.** An independent check read it for a change of grants just before and just after the start of a list, and found nothing. The search that found it had failed once more, for another cause: [stale-list-answers-inquiry](stale-list-answers-inquiry.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed under rules 2. An earlier fix caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
 
-**Found by.** The engineer who fixed [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it. That fix stays, since its bug lost deliveries.
+**Found by.** The work on [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it. That fix stays, since its bug lost deliveries.
 
 **How it showed.** A volunteer who is offline enters 400 bottles at a shelter. The founder closes that shelter, opens another under its key, and enters 5 bottles there. When they meet it has 405, though a new parent is promised to inherit no child of the old one.
 The new row also gets the children of her insert, and her insert can bring the row back after the founder has deleted it. It needs no thief. Nothing is lost, and a recount or a delete mends it.
@@ -13,10 +13,10 @@ The founder cannot sign that it ends all earlier inserts, since it cannot tell t
 **What was tried.** A fix was built in the fold, the protocol and all three models. The fold judged each insert by its own reference, and called one *stale* if its parent did not admit that.
 A stale insert counted as ended, held up no children, and could not make its row show. Nothing was signed for this, so the insert counted again if the delete was cancelled. Keys on a cycle of primary keys were exempt.
 
-That gave 5, and passed the tests that are now expected to fail. The judge of thefts passed 3,500 seeds, and replicas never disagreed in a tester's 84 random histories on real processes. But the rule itself was wrong.
+That gave 5, and passed the tests that are now expected to fail. The judge of thefts passed 3,500 seeds, and replicas never disagreed in an independent check's 84 random histories on real processes. But the rule itself was wrong.
 
 An insert is not always a new row. A `REPLACE` that saves a row back adds 0 to its counters, and keeps the children that SQLite leaves it, so it rests on the inserts before it. The fold could find those stale, and the `REPLACE` sound.
-Two patches followed. The writer recounted if its own transaction had ended the parent, and the fold let stale inserts stand if the first sound one was a `REPLACE`. Neither covers what another device does meanwhile. The tester then found these:
+Two patches followed. The writer recounted if its own transaction had ended the parent, and the fold let stale inserts stand if the first sound one was a `REPLACE`. Neither covers what another device does meanwhile. The independent check then found these:
 
 | bug | what the fix did |
 | --- | --- |

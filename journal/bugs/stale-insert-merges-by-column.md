@@ -2,7 +2,7 @@
 
 **Status:** fixed under rules 2. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
 
-**Found by.** The engineer who tried to fix that bug.
+**Found by.** An attempt to fix that bug.
 
 **How it showed.** A coordinator who is offline enters a task at a shelter, and assigns a volunteer. The founder closes that shelter, opens another under its key, and enters a task with the same id there. When they meet, the new task has her assignment.
 From reading, if her insert is the later then its reference prevails, and the task is hidden until someone enters it again. It needs no thief, but both must choose one key. Nothing is lost.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** A line shows 5, and its history marks an insert of 400 under the old order as `won` too. If that insert recounted, the change stream told the new line's writer that it had been overwritten, though it had not.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** A tester ran the first cases again, and compared the history with the rows at the end of 68 random histories on real processes. They always agreed.
+**Attempts to break it.** An independent check ran the first cases again, and compared the history with the rows at the end of 68 random histories on real processes. They always agreed.

@@ -15,5 +15,5 @@ The failed run left no trace of its messages. This race fits what it did leave: 
 
 **Cost.** The question may come one round trip later.
 
-**Attempts to break it.** A reviewer who did not write the fix added a second change at each of 200 pairs of moments, in both cases of the test: the grant in the south is lost again, a third group is granted, the device narrows what it follows, or the peer learns of a new grant.
+**Attempts to break it.** An independent check added a second change at each of 200 pairs of moments, in both cases of the test: the grant in the south is lost again, a third group is granted, the device narrows what it follows, or the peer learns of a new grant.
 In all 1,600 runs the phone read the north up to its revocation.

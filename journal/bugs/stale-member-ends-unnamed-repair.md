@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** It is what is left of a tester's [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md).
+**Found by.** It is what is left of an independent check's [stale-member-ends-hub-repair](stale-member-ends-hub-repair.md).
 
 **How it showed.** A hub loses the last rows of a group, and its index does not name them, as after a crash. It then meets a member who has been off since before those. The repair ends, and a newcomer answers without the rows. On real processes a kill before the damage was enough, and a revocation then cancelled 43 rows with no warning.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the fixes to revocations, on real processes.
 
 **How it showed.** A founder dropped the south, whose last writes used a grant that had been made there. It followed the south again from a member who lacked that grant, or after an unrelated `CREATE TABLE`. A stricter policy, or `revoke --keep-all`, then cancelled those writes with no warning.
 
@@ -14,4 +14,4 @@
 
 **Cost.** `peers.json` has an entry for each author of a dropped group. If a policy change has barred one of those writes since, which the device cannot tell without it, the group stays unsynced until a run with `--accept-old-disk` syncs it.
 
-**Attempts to break it.** Both first cases now hold. But a tester revoked the author of four dropped writes, keeping three. The fourth was excused, and the three with it. A member who was out of date then vouched for the group, and a stricter policy cancelled them.
+**Attempts to break it.** Both first cases now hold. But an independent check revoked the author of four dropped writes, keeping three. The fourth was excused, and the three with it. A member who was out of date then vouched for the group, and a stricter policy cancelled them.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** The ring had gone round, and the file `requests` lost a write. The retry of a `DELETE` then removed a later row.
 
@@ -10,8 +10,8 @@
 
 **Fix.** The newer is taken.
 
-**Test.** `TestOfTwoSoundCopiesOfASlotTheNewerCounts` in internal/store/replica, which fails without the fix. The tester's script passes.
+**Test.** `TestOfTwoSoundCopiesOfASlotTheNewerCounts` in internal/store/replica, which fails without the fix. The independent check's script passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester made alternate sectors of the two copies stale across the turn of the ring, and then each whole copy in turn, with kills between. None of 200 retries acted again.
+**Attempts to break it.** An independent check made alternate sectors of the two copies stale across the turn of the ring, and then each whole copy in turn, with kills between. None of 200 retries acted again.

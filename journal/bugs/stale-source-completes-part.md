@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester, by reading, beside [handed-prefix-completes-part](handed-prefix-completes-part.md). The author of that fix showed it in a test.
+**Found by.** An independent check, by reading, beside [handed-prefix-completes-part](handed-prefix-completes-part.md). The author of that fix showed it in a test.
 
 **How it showed.** A new device had half of the north when its hub went away. It linked to a member who had been filled before those rows were written, and answered with the half.
 

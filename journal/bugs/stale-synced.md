@@ -13,4 +13,4 @@ is not synced". The first reproduction now passes.
 
 **Cost.** One more step, a second after the last.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the random stories of [last-revocation-unheard](last-revocation-unheard.md). In each, `synced` ended once the phone had lost its last grant.
+**Attempts to break it.** An independent check ran the random stories of [last-revocation-unheard](last-revocation-unheard.md). In each, `synced` ended once the phone had lost its last grant.

@@ -12,4 +12,4 @@
 
 **Cost.** Availability: such a member can keep a copy waiting while a group has no voucher, as it could already by staying away. `--accept-old-disk` ends that.
 
-**Attempts to break it.** A reviewer who did not write the fix had the new peer's link break while it stalled, in a test of the gate. The copy answered: [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md) has since been fixed. The other cases were only read.
+**Attempts to break it.** An independent check had the new peer's link break while it stalled, in a test of the gate. The copy answered: [departed-peer-ends-copys-wait](departed-peer-ends-copys-wait.md) has since been fixed. The other cases were only read.

@@ -14,4 +14,4 @@ them.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read `mustWait`, and ran silent and slow liars among others: see [slow-ancestors](slow-ancestors.md). Liars that keep the reader's own line full were not tried.
+**Attempts to break it.** An independent check read `mustWait`, and ran silent and slow liars among others: see [slow-ancestors](slow-ancestors.md). Liars that keep the reader's own line full were not tried.

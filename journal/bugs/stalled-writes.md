@@ -12,4 +12,4 @@
 
 **Cost.** A large suspension or policy change shows only when its work is done, and writes made meanwhile are concurrent with it. Writes still wait while the ledger reads the writes that a policy change bars.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a barrier on a founder's fifth branch, which was not foreseen and is fixed as [unforeseen-founders-barrier](unforeseen-founders-barrier.md), and a late mark, which is fixed as [late-mark-stalls](late-mark-stalls.md). A random scenario found that joint bars were not foreseen, which is fixed as [unforeseen-joint-bar](unforeseen-joint-bar.md). Another ran the benchmark again, and what is left of the policy change's wait is open as [policy-change-stalls](policy-change-stalls.md).
+**Attempts to break it.** An independent check ran a barrier on a founder's fifth branch, which was not foreseen and is fixed as [unforeseen-founders-barrier](unforeseen-founders-barrier.md), and a late mark, which is fixed as [late-mark-stalls](late-mark-stalls.md). A random scenario found that joint bars were not foreseen, which is fixed as [unforeseen-joint-bar](unforeseen-joint-bar.md). Another ran the benchmark again, and what is left of the policy change's wait is open as [policy-change-stalls](policy-change-stalls.md).

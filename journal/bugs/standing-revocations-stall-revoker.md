@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [witness-list-stalls-revoker](witness-list-stalls-revoker.md), on real processes. It is a gap in that fix, and has the same origin: the fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md).
+**Found by.** An independent check that attacked the fix of [witness-list-stalls-revoker](witness-list-stalls-revoker.md), on real processes. It is a gap in that fix, and has the same origin: the fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md).
 
 **How it showed.** A lead gave a coordinator 64 grants. It gave a puppet 300 grants that no coordinator may revoke, and revoked it 500 times. Revoking the coordinator then held up the founder's writes for 6 to 8 s, and for 21 s with 600 grants and 1,000 revocations.
 It was 0.4 s if the coordinator had one grant, and 0.01 s under e51d6b9c. The coordinator's own revocations do the same if the cut keeps them. The revocation does succeed.
@@ -16,4 +16,4 @@ On real processes the slowest write fell from 5.2 s to 0.04 s in the smaller cas
 
 **Cost.** A plan still reads each standing revocation in the key's groups, under the lock.
 
-**Attempts to break it.** A tester, on real processes, had a coordinator with 64 grants make the 500 revocations itself, and kept them. Its revocation took 0.3 s, and the slowest write 0.12 s.
+**Attempts to break it.** An independent check, on real processes, had a coordinator with 64 grants make the 500 revocations itself, and kept them. Its revocation took 0.3 s, and the slowest write 0.12 s.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read every place where the product removes a file from the folder, and found none that goes by the beginning of a name. Only the first reproduction was run.
+**Attempts to break it.** An independent check read every place where the product removes a file from the folder, and found none that goes by the beginning of a name. Only the first reproduction was run.

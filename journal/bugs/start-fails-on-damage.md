@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix started a large log with a bad bit in a schema change, in a grant or a row with the tables gone, and in each other file of the folder, and with its first sector unreadable. Each start worked.
+**Attempts to break it.** An independent check started a large log with a bad bit in a schema change, in a grant or a row with the tables gone, and in each other file of the folder, and with its first sector unreadable. Each start worked.

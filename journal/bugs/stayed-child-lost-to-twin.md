@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** Two devices both enter an order and its line, and one a parcel on that line. That one, in one transaction, replaces the order and puts the line back, and the parcel stays. When they meet it is hidden, though nobody deleted it.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again.
 
-**Attempts to break it.** A tester ran the first case again, and the parcel stayed. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.
+**Attempts to break it.** An independent check ran the first case again, and the parcel stayed. Replicas agreed in 68 random histories on real processes, with groups, revocations, kills and fresh replicas.

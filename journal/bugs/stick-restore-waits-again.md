@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes.
 
 **How it showed.** A device that trades only by files was restored, and served once with `--accept-old-disk`. A file then brought back its later write. At its next restart it answered `catching_up` without end.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Folder: a field in `catching-up.json`.
 
-**Attempts to break it.** A tester killed the accepted run and then brought the later write, and the device answered. A copy of that folder waited, also after a kill, and so did its key with only `catching-up.json`.
+**Attempts to break it.** An independent check killed the accepted run and then brought the later write, and the device answered. A copy of that folder waited, also after a kill, and so did its key with only `catching-up.json`.

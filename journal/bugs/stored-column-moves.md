@@ -14,5 +14,5 @@ The first reproduction now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read `Records`, and ran 2,400 further seeds of the search of full contents, and 200 more with
+**Attempts to break it.** An independent check read `Records`, and ran 2,400 further seeds of the search of full contents, and 200 more with
 speculations and past views added, which all passed.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [returned-rowid-names-other-row](returned-rowid-names-other-row.md), on real processes. That fix had left it.
+**Found by.** An independent check that attacked the fix of [returned-rowid-names-other-row](returned-rowid-names-other-row.md), on real processes. That fix had left it.
 
 **How it showed.** In a table with a text key and a full-text index, one transaction inserted `z` and then `a`. A trigger saved `new.rowid` in another table, and after the commit each number named the other row. So it was with `INSERT … SELECT rowid`, and with the answer of `SELECT max(rowid)`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A trigger that stores this rowid refuses its table's writes, until it is made to store the key. The check goes by words, so once the table is written it also refuses a result that only tests the rowid, or that has the name of the rowid or its alias in a query that joins by it. A rowid that was saved earlier can still be stored, and means nothing on another device, as docs/schema.md says.
 
-**Attempts to break it.** A tester ran 35 statements beside the usual triggers of an index. Plain joins, upserts and the removal of duplicates work. The fix caused [rowid-join-refused](rowid-join-refused.md), and left [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md).
+**Attempts to break it.** An independent check ran 35 statements beside the usual triggers of an index. Plain joins, upserts and the removal of duplicates work. The fix caused [rowid-join-refused](rowid-join-refused.md), and left [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md).

@@ -13,5 +13,5 @@ takes writes, while its peer is delivering".
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read which record gives way when the table is full. A stranger displaces a member only if no stranger is tracked, and only once it has
+**Attempts to break it.** An independent check read which record gives way when the table is full. A stranger displaces a member only if no stranger is tracked, and only once it has
 delivered. Only the first reproduction and the tests were run.

@@ -16,4 +16,4 @@ Two kinds of attacker at the member's own address, or with over a thousand netwo
 
 **Cost.** The link protocol has one more note. When many unknown members call from one address at once, some are displaced before their 3 seconds are up, and call again.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction again, and saw `TestStrangersSlotsAreSharedByNetwork` fail without the sharing. The two attackers that the fix admits to were played against the lobby and the policy, and both keep a member out: [neighbour-fills-lobby](neighbour-fills-lobby.md) and [former-member-keeps-slots](former-member-keeps-slots.md), which have since been fixed. By reading, a pass cannot be replayed under another key or at another replica.
+**Attempts to break it.** An independent check ran the first reproduction again, and saw `TestStrangersSlotsAreSharedByNetwork` fail without the sharing. The two attackers that the fix admits to were played against the lobby and the policy, and both keep a member out: [neighbour-fills-lobby](neighbour-fills-lobby.md) and [former-member-keeps-slots](former-member-keeps-slots.md), which have since been fixed. By reading, a pass cannot be replayed under another key or at another replica.

@@ -13,5 +13,5 @@ So a rollback no longer lowers that count, or another group could take the place
 
 **Cost.** None known. Each new link, and each new group, still fetches them once.
 
-**Attempts to break it.** A reviewer who did not write the fix opened a stray proof's group by a grant in the root, which begins no partition. The proof was never fetched: see [opened-group-lacks-proof](opened-group-lacks-proof.md).
+**Attempts to break it.** An independent check opened a stray proof's group by a grant in the root, which begins no partition. The proof was never fetched: see [opened-group-lacks-proof](opened-group-lacks-proof.md).
 That a rollback does not lower the count, and that each link notes a stray proof for itself, was only read.

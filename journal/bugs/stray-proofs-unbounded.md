@@ -20,6 +20,6 @@ Making the opening grant a parent was rejected. A proof would then have an id fo
 **Cost.** The authority sum leaves those proofs out, though not what they cancel. Two hubs may differ in a row of `tidewatch_forks` for a group in which neither has live work,
 and they then open their lists once more whenever they fall quiet. A proof's note in the log has one more byte.
 
-**Attempts to break it.** A reviewer who did not write the fix read the hash for two tables under one sum, and found only the row of `tidewatch_forks` above. The reviewer ran a reader with over 1,024 chains, whose list
+**Attempts to break it.** An independent check read the hash for two tables under one sum, and found only the row of `tidewatch_forks` above. The independent check ran a reader with over 1,024 chains, whose list
 starts by a guess 6,000 operations after the proof (`TestAProofThatWasStrayIsFoundAgainByAGuess`), and the proof came once its group had work. Writes beside 300 stray proofs
 showed [stray-proofs-fetched-again](stray-proofs-fetched-again.md). That a drop waits for a peer to confirm each head, and not for an acknowledgement, was only read.

@@ -13,4 +13,4 @@ left". It is the first reproduction, under a new name, and now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 800 revivals on a hub with 600 groups, whose readers withheld their credit, their receipts or their acknowledgements. The heap did not grow.
+**Attempts to break it.** An independent check ran 800 revivals on a hub with 600 groups, whose readers withheld their credit, their receipts or their acknowledgements. The heap did not grow.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** A proposal tightened a `CHECK`. A row that fails it was then inserted on the same device. The dry run had no warning, the proposal was saved, and the row was hidden.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Local writes wait for a scan of the table, and the submission waits for an open transaction that has written. A device that follows only some groups checks the rows that it has. A row that arrives from a peer during the check merges as a concurrent write.
 
-**Attempts to break it.** A tester tried unique indexes, a new unique column, an overflow, a generated column and a rename with the `CHECK`. Each warned, was refused, and could be forced. A device that follows only some groups says nothing: see [narrow-submit-hides-rows](narrow-submit-hides-rows.md).
+**Attempts to break it.** An independent check tried unique indexes, a new unique column, an overflow, a generated column and a rename with the `CHECK`. Each warned, was refused, and could be forced. A device that follows only some groups says nothing: see [narrow-submit-hides-rows](narrow-submit-hides-rows.md).

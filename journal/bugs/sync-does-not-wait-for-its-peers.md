@@ -13,5 +13,5 @@ every linked member and every named address has answered and all that is shown. 
 
 **Cost.** A new message and a new call. The command fails if a linked member stalls, or if a named address does not answer.
 
-**Attempts to break it.** A reviewer who did not write the fix read the probe and the command, for answers from an earlier run or link, for a named peer that refuses or is catching up, and for
+**Attempts to break it.** An independent check read the probe and the command, for answers from an earlier run or link, for a named peer that refuses or is catching up, and for
 cancelled writes. Nothing was found. Only the first reproduction and the tests were run.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A device was linked to an idle member, and to one that was 3,994 rows ahead. That one was killed, and `sync` at once exited with 0. It is promised to end well only with what the peers had (P21).
 
@@ -14,4 +14,4 @@
 
 **Cost.** `sync` fails after `--wait` if such a member leaves for good, even where others have brought all that it had. A second run does not wait for it.
 
-**Attempts to break it.** A tester ran about 330 overlapping syncs among five real processes, and none failed for a peer that had left. One whose source was killed midway failed, as it should. The cost does arise with no fault: of two phones that sync at once, the slower fails if the other finishes and stops, though the hub has brought it everything.
+**Attempts to break it.** An independent check ran about 330 overlapping syncs among five real processes, and none failed for a peer that had left. One whose source was killed midway failed, as it should. The cost does arise with no fault: of two phones that sync at once, the slower fails if the other finishes and stops, though the hub has brought it everything.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who tried to break the fix for [sync-ends-well-after-link-breaks](sync-ends-well-after-link-breaks.md), on real processes. That fix caused it.
+**Found by.** An independent check that tried to break the fix for [sync-ends-well-after-link-breaks](sync-ends-well-after-link-breaks.md), on real processes. That fix caused it.
 
 **How it showed.** Two phones synced at once beside a hub. One handed 2 MB to the hub and stopped. The other got all of that from the hub, waited 15 s more, and failed with "the peer left before this device had all that it had", which was untrue. Before that fix it ended well with 78 rows of 200.
 
@@ -14,4 +14,4 @@
 
 **Cost.** With no fault at all, `sync` fails if a peer that it awaits finishes first and leaves. A second run ends well.
 
-**Attempts to break it.** A tester ran the first case again. The command still fails, with the new message, and a second run ends well.
+**Attempts to break it.** An independent check ran the first case again. The command still fails, with the new message, and a second run ends well.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester broke a link after 4.6 MB and slowed the next: downloads finished, and a link that always broke was given up on. With `--wait 6s` an upload was given up on too, probably because the proxy's buffers hid its progress; one on a link of 64 kbit/s that did not break finished.
+**Attempts to break it.** An independent check broke a link after 4.6 MB and slowed the next: downloads finished, and a link that always broke was given up on. With `--wait 6s` an upload was given up on too, probably because the proxy's buffers hid its progress; one on a link of 64 kbit/s that did not break finished.

@@ -13,4 +13,4 @@ passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix sent one large write through a proxy that reads 12 KB a second. With a `--wait` of 3 s or 8 s, `sync` gave up while the write was still crossing: bytes are counted 64 KB at a time, and those in buffers on the way cannot be seen. That is not mended. With a longer wait it never ended: [sync-never-gives-up](sync-never-gives-up.md).
+**Attempts to break it.** An independent check sent one large write through a proxy that reads 12 KB a second. With a `--wait` of 3 s or 8 s, `sync` gave up while the write was still crossing: bytes are counted 64 KB at a time, and those in buffers on the way cannot be seen. That is not mended. With a longer wait it never ended: [sync-never-gives-up](sync-never-gives-up.md).

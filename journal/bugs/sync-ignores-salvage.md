@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** A phone made 20 writes offline, and one bit of the third decayed. After the repair, `sync` said "In sync" and ended well. The hub had 2 of the 20.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a device's `sync` fails until the writes are back, or `salvage` is moved out of the folder.
 
-**Attempts to break it.** A tester spoilt an early write and the last one, in a group that was followed and in one that was left out, and ran `sync` twice. It ended well only when the peer had every write.
+**Attempts to break it.** An independent check spoilt an early write and the last one, in a group that was followed and in one that was left out, and ran `sync` twice. It ended well only when the peer had every write.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and found that a new link which does get further could be taken for stalled: see [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md).
+**Attempts to break it.** An independent check read it, and found that a new link which does get further could be taken for stalled: see [sync-gives-up-after-reconnect](sync-gives-up-after-reconnect.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who recorded what clients were told while real processes failed.
+**Found by.** An independent check that recorded what clients were told while real processes failed.
 
 **How it showed.** Only a hub had acknowledged a phone's 2,000 writes. It lost its disk, and was restored from a peer that lacked them. The phone's `sync` said "In sync" before it had sent them,
 and the phone went on naming the hub in `acked_by`, with nothing unacknowledged.
@@ -17,4 +17,4 @@ A peer that has lost its disk and does not link again still counts, as does one 
 
 **Cost.** A `sync` with nothing to send waits for one acknowledgement, which a peer may put off for 0.4 s. If its only peer is still joining, it waits until that has caught up. Serving an operation takes one more lookup in the index.
 
-**Attempts to break it.** A tester ran `sync` after leaving a group, after a revocation and a new grant, and with metered peers, and it never waited in vain. But `sync --follow south` still goes by a lost acknowledgement in north, as it did before (narrowed-sync-trusts-stale-ack).
+**Attempts to break it.** An independent check ran `sync` after leaving a group, after a revocation and a new grant, and with metered peers, and it never waited in vain. But `sync --follow south` still goes by a lost acknowledgement in north, as it did before (narrowed-sync-trusts-stale-ack).

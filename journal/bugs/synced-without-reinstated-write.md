@@ -14,4 +14,4 @@ first read is synced, and has 0 rows".
 
 **Cost.** Such a start takes half a second longer.
 
-**Attempts to break it.** A reviewer who did not write the fix revoked three writers who had 300 cancelled writes each, and withdrew the revocations 0, 200 and 400 ms apart, with a reader in their group that was stopped. Its first read was never synced without all 900 rows.
+**Attempts to break it.** An independent check revoked three writers who had 300 cancelled writes each, and withdrew the revocations 0, 200 and 400 ms apart, with a reader in their group that was stopped. Its first read was never synced without all 900 rows.

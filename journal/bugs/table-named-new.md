@@ -13,5 +13,5 @@ The first reproduction now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 2,400 further seeds of the search of full contents, and 200 more with speculations and past
+**Attempts to break it.** An independent check ran 2,400 further seeds of the search of full contents, and 200 more with speculations and past
 views added, which all passed. Of eight tables named after SQLite's own modules and pragmas, two could not be used: [table-named-pragma](table-named-pragma.md).

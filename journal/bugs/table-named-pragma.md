@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix ran such tables and views in other cases of letters, joined with `sqlite_master`, made and used in one transaction, renamed and dropped. Those held. A column or an alias of such a name did not: [column-named-pragma](column-named-pragma.md).
+**Attempts to break it.** An independent check ran such tables and views in other cases of letters, joined with `sqlite_master`, made and used in one transaction, renamed and dropped. Those held. A column or an alias of such a name did not: [column-named-pragma](column-named-pragma.md).

@@ -12,4 +12,4 @@
 
 **Cost.** See [stamps and theft](../stamps-and-theft.md#what-it-costs).
 
-**Attempts to break it.** A reviewer who did not write the fix read that a forged cause is only ever used together with the verdict on the write that carries it, and ran the judge, whose thieves forge causes. Nothing came of it. The first reproduction no longer compiles, since a cause has another type. The searches are in [Stamps and theft](../stamps-and-theft.md#the-review).
+**Attempts to break it.** An independent check read that a forged cause is only ever used together with the verdict on the write that carries it, and ran the judge, whose thieves forge causes. Nothing came of it. The first reproduction no longer compiles, since a cause has another type. The searches are in [Stamps and theft](../stamps-and-theft.md#the-searches).

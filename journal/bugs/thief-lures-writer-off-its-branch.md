@@ -12,4 +12,4 @@
 
 **Cost.** A write by a forked key reads the key's operations that have arrived since its last one. What a thief adds on top of the owner's branch is still in the past of the owner's next write there, as on a chain that has not forked, and is kept with it.
 
-**Attempts to break it.** A tester ran it with a copied key, with and without groups, and it held across a kill and the loss of the indexes. Once the owner's last write had come back through a repair or a restore, the next one followed the thief's branch, which is [repair-lets-thief-lure](repair-lets-thief-lure.md).
+**Attempts to break it.** An independent check ran it with a copied key, with and without groups, and it held across a kill and the loss of the indexes. Once the owner's last write had come back through a repair or a restore, the next one followed the thief's branch, which is [repair-lets-thief-lure](repair-lets-thief-lure.md).

@@ -12,4 +12,4 @@
 
 **Cost.** The first write after a restore from an old copy reads all of the key's operations.
 
-**Attempts to break it.** A reviewer who did not write the fix broke it with a thief who forks the key: see [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md).
+**Attempts to break it.** An independent check broke it with a thief who forks the key: see [thief-lures-writer-off-its-branch](thief-lures-writer-off-its-branch.md).

@@ -15,4 +15,4 @@ The founder's delete wins by the thief's time, so the shelter and 5 bottles are 
 
 **Cost.** Working out a cause reads the whole history of each row in it that has anchors.
 
-**Attempts to break it.** A reviewer who did not write the fix gave the other write an anchor on an honest clock that was a minute fast, and lost the 400 bottles again, since that write was weighed by its signed time. The reviewer mended that, and [anchors-stall-writer](anchors-stall-writer.md), which the fix had caused. Nobody has attacked those changes.
+**Attempts to break it.** An independent check gave the other write an anchor on an honest clock that was a minute fast, and lost the 400 bottles again, since that write was weighed by its signed time. The independent check mended that, and [anchors-stall-writer](anchors-stall-writer.md), which the fix had caused. Nobody has attacked those changes.

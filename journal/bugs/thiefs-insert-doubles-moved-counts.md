@@ -2,7 +2,7 @@
 
 **Status:** fixed, by a refusal. It is what is left of [same-move-doubles-counters](same-move-doubles-counters.md).
 
-**Found by.** A tester with crafted operations, on real processes.
+**Found by.** An independent check with crafted operations, on real processes.
 
 **How it showed.** A thief's back-dated insert of a row reaches one of two devices. Both then correct that row's key. Its count of 40 is 80, and stays so after the revocation. Nothing is lost, and a recount mends it.
 An honest concurrent insert that only one of them holds does the same.

@@ -12,4 +12,4 @@
 
 **Cost.** There is no build for 32-bit processors, so gomobile must be given the 64-bit Android targets.
 
-**Attempts to break it.** A reviewer who did not write the fix compiled the root package, `mobile` and `sqldriver` for 386, arm and mipsle. Each attempt failed with that message.
+**Attempts to break it.** An independent check compiled the root package, `mobile` and `sqldriver` for 386, arm and mipsle. Each attempt failed with that message.

@@ -2,7 +2,7 @@
 
 **Status:** fixed under rules 2.
 
-**Found by.** A tester who attacked the fix of [many-groups-slow-on-phones](many-groups-slow-on-phones.md), on real processes. No fix caused it.
+**Found by.** An independent check that attacked the fix of [many-groups-slow-on-phones](many-groups-slow-on-phones.md), on real processes. No fix caused it.
 
 **How it showed.** Two members of the same 1,100 groups, enrolled by different coordinators, were linked only to each other at 0.75 Mbit/s. They took 40 s, and P8 promises 30. With 1,000 groups they took 18 s. Nothing is lost.
 

@@ -16,4 +16,4 @@ groups may always be away.
 
 **Cost.** Availability: an inviter that has started again, and has met nobody who carries its group, answers old tickets with `catching_up`. New tickets work.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the same restore with an inviter that follows every group, and the ticket worked twice: [hub-ticket-works-twice](hub-ticket-works-twice.md). A hub is now held to its groups like any other inviter.
+**Attempts to break it.** An independent check ran the same restore with an inviter that follows every group, and the ticket worked twice: [hub-ticket-works-twice](hub-ticket-works-twice.md). A hub is now held to its groups like any other inviter.

@@ -16,4 +16,4 @@ A folder that never heard of its key's grant still takes the key for new: that i
 
 **Cost.** The request to enrol has a new case, and the reply a new refusal. Such an inviter also refuses a bare key that was never revoked: one that was made elsewhere and copied in without `new-key`, or one whose join by another ticket was cut before anything had arrived. An inviter that follows every group refuses none.
 
-**Attempts to break it.** A tester tried the revoked key alone, and again after it had imported the inviter's export. Both were refused, and the ticket stayed good. A key from `id`, one that had imported first, and one that was copied with `new-key` all joined. One that was copied without it was refused by a coordinator and let in by the founder.
+**Attempts to break it.** An independent check tried the revoked key alone, and again after it had imported the inviter's export. Both were refused, and the ticket stayed good. A key from `id`, one that had imported first, and one that was copied with `new-key` all joined. One that was copied without it was refused by a coordinator and let in by the founder.

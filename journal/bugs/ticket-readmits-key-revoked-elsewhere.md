@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A volunteer's key was copied, and the south's coordinator revoked it. She spent a ticket of the north's coordinator from her old folder. The thief's copy could then write in the north, against P130.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A device that has read its revocation, and not yet the withdrawal of that, is refused until it has synced. `joined.json` also has the ids of the tickets that the device has spent, so that it may still repeat one of those joins.
 
-**Attempts to break it.** A tester, on real processes, had a volunteer read its revocation, and then cancelled both that and its grant by revoking its coordinator. Another coordinator's ticket still let it in, as it should.
+**Attempts to break it.** An independent check, on real processes, had a volunteer read its revocation, and then cancelled both that and its grant by revoking its coordinator. Another coordinator's ticket still let it in, as it should.

@@ -16,4 +16,4 @@ A folder that holds none of its grants has nothing to claim: that is [ticket-rea
 
 **Cost.** The request to enrol has changed. A key is refused after its revocation is withdrawn, until the inviter has the notice of that, and after a new grant elsewhere, until its own device has that.
 
-**Attempts to break it.** A tester tried twelve cases on real processes, among them a withdrawal, a top-up, grants in two groups, a restarted inviter, a repeated join, and a revoker who had fallen or retired. Each was refused or admitted as it should be.
+**Attempts to break it.** An independent check tried twelve cases on real processes, among them a withdrawal, a top-up, grants in two groups, a restarted inviter, a repeated join, and a revoker who had fallen or retired. Each was refused or admitted as it should be.

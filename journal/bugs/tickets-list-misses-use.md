@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A folder was copied, somebody joined, and the copy was restored and synced. The grant was live, and `tickets` said `open`.
 
@@ -10,8 +10,8 @@
 
 **Fix.** The list matches each place's date against the device's grants, as an enrolment does.
 
-**Test.** `TestARestoredInviterListsAUseThatOnlyTheHistoryShows` in invite_test.go, which fails without the fix. The tester's script passes.
+**Test.** `TestARestoredInviterListsAUseThatOnlyTheHistoryShows` in invite_test.go, which fails without the fix. The independent check's script passes.
 
 **Cost.** A listing walks the device's own operations, as issuing a ticket does.
 
-**Attempts to break it.** A tester made grants by hand just before and after tickets with 1,000 uses, also without `serve` and with the clock set back. None was listed as a use, and each join was listed under its own ticket.
+**Attempts to break it.** An independent check made direct grants just before and after tickets with 1,000 uses, also without `serve` and with the clock set back. None was listed as a use, and each join was listed under its own ticket.

@@ -13,7 +13,7 @@
 
 **Cost.** `ALTER CHECK` reads the table.
 
-**Attempts to break it.** A reviewer who did not write the fix added a column with a `CHECK`, and reworded it in the same text so that the default fails. That
-was accepted, since only the `CHECK`s of the old schema were tried. That reviewer mended it, which nobody has attacked since, and
+**Attempts to break it.** An independent check added a column with a `CHECK`, and reworded it in the same text so that the default fails. That
+was accepted, since only the `CHECK`s of the old schema were tried. That check mended it, which nobody has attacked since, and
 `TestANewCheckIsNotRewordedToFailTheDefault` fails without that. A row that a thief has hidden is not tried either, and shows after the revocation. It is now a
 case of [late-write-fails-check](late-write-fails-check.md).

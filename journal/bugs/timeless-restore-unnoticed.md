@@ -12,4 +12,4 @@
 
 **Cost.** A few system calls, and no fsync, for each save of the device's own. `Options.AfterOwnSave` is new. A restore that takes back only other devices' operations is not noticed this way, and forks nothing. Nor is one noticed if a power cut has undone the file's changes since the backup, or if the backup copied it after the last write and the log before.
 
-**Attempts to break it.** A tester restored with `cp` and `rsync` in 17 ways. `rsync -r` from a backup that had kept its times was not noticed, since `origin-pulse` always has one size and time, and the key forked; nor was `rsync -a` within two seconds of the backup.
+**Attempts to break it.** An independent check restored with `cp` and `rsync` in 17 ways. `rsync -r` from a backup that had kept its times was not noticed, since `origin-pulse` always has one size and time, and the key forked; nor was `rsync -a` within two seconds of the backup.

@@ -13,4 +13,4 @@ The fix of [many-causes-refused](many-causes-refused.md) has since replaced this
 
 **Cost.** Such a transaction has to be split. It used to be saved with wrong causes.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 900 reloaded shelters, and counts the refusal of their supplies as a bug of its own: [many-causes-refused](many-causes-refused.md).
+**Attempts to break it.** An independent check ran 900 reloaded shelters, and counts the refusal of their supplies as a bug of its own: [many-causes-refused](many-causes-refused.md).

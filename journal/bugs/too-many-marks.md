@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and undid it to see its test fail. No fault was found.
+**Attempts to break it.** An independent check read it, and undid it to see its test fail. No fault was found.

@@ -12,4 +12,4 @@
 
 **Cost.** A promotion by another honest device is not renewed either, and must be granted by name. A device that a thief enrolled has no other role to renew, so topping that up is a person's decision to keep it.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a renewer that had fetched the planted grant before the enrolment. It renewed the planted role, which is open under [planted-grant-chosen](planted-grant-chosen.md).
+**Attempts to break it.** An independent check ran a renewer that had fetched the planted grant before the enrolment. It renewed the planted role, which is open under [planted-grant-chosen](planted-grant-chosen.md).

@@ -12,4 +12,4 @@
 
 **Cost.** At most one check of a signature in a recovery. A frame of several records, which has at most 2 KiB, is still judged by its CRC alone. That errs for about 4 in a million torn ones, or for a crafted value, as in [value-imitates-log-frame](value-imitates-log-frame.md).
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and found no further torn write that would pass for damage, but ran no power cuts. In the other direction, two bad bits were tried in a saved frame with a sector of zeros. The one that clears its byte has the write [dropped in silence](cleared-bit-taken-for-torn.md), by a test that is older than this fix. That has since been fixed.
+**Attempts to break it.** An independent check read it, and found no further torn write that would pass for damage, but ran no power cuts. In the other direction, two bad bits were tried in a saved frame with a sector of zeros. The one that clears its byte has the write [dropped in silence](cleared-bit-taken-for-torn.md), by a test that is older than this fix. That has since been fixed.

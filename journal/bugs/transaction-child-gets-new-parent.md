@@ -15,5 +15,5 @@ intent_test.go. Without the fix they fail with "<nil>, want overloaded". The fir
 
 **Cost.** That of unseen-overwrite.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the 288 pairs of [unseen-overwrite](unseen-overwrite.md), with children and
+**Attempts to break it.** An independent check ran the 288 pairs of [unseen-overwrite](unseen-overwrite.md), with children and
 grandchildren inserted or moved while a parent or a grandparent was deleted, replaced or retyped. No child showed under a parent that it had not seen.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** A table had the usual trigger that feeds an FTS5 index. Two founders each renamed an indexed column, and inserts then failed with "could not be respelt".
 
@@ -10,8 +10,8 @@
 
 **Fix.** The check leaves them out too.
 
-**Test.** `TestATriggerThatFeedsAFullTextIndexOutlivesConcurrentRenames` in migration_test.go.
+**Test.** `TestATriggerThatFeedsAFullTextIndexOutlivesConcurrentRenames` in renames_test.go.
 
 **Cost.** None.
 
-**Attempts to break it.** A tester fed the index by insert, update, delete and replace, under quoted names, and renamed two columns and the table concurrently. It held in both orders, after a kill.
+**Attempts to break it.** An independent check fed the index by insert, update, delete and replace, under quoted names, and renamed two columns and the table concurrently. It held in both orders, after a kill.

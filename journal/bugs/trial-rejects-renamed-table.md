@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** A trigger had been respelt, and worked. After `ALTER TABLE t RENAME TO u`, inserts failed with "could not be respelt". So they did if two founders had each made `t`, or if an `AUTOINCREMENT` table that the trigger writes was renamed.
 
@@ -10,8 +10,8 @@
 
 **Fix.** The comparison leaves out that operand, and the check's tables have no `AUTOINCREMENT`, as a replica's own have none.
 
-**Test.** `TestARespeltTriggerOutlivesTheRenameOfATable` in migration_test.go.
+**Test.** `TestARespeltTriggerOutlivesTheRenameOfATable` in renames_test.go.
 
 **Cost.** None.
 
-**Attempts to break it.** A tester renamed a trigger's table concurrently, and then gave the table that it writes an index, a generated column, a foreign key and a new name for a column. It held, in both orders.
+**Attempts to break it.** An independent check renamed a trigger's table concurrently, and then gave the table that it writes an index, a generated column, a foreign key and a new name for a column. It held, in both orders.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of recent fixes, on real processes.
+**Found by.** An independent check of recent fixes, on real processes.
 
 **How it showed.** With 100 respelt views, each read under an earlier schema took a second, and a transaction that made and filled 25 tables timed out.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Up to 16,384 verdicts are kept in memory. Each version that has a respelt text still costs two merges every time, so texts that were made one by one gain less.
 
-**Attempts to break it.** A tester made 150 views one by one during a rename, so that each is now checked. A transaction that made and filled 25 tables took 5.2 s, against 0.8 s when such views were not checked. That is the cost above. Reads of the past were not timed again.
+**Attempts to break it.** An independent check made 150 views one by one during a rename, so that each is now checked. A transaction that made and filled 25 tables took 5.2 s, against 0.8 s when such views were not checked. That is the cost above. Reads of the past were not timed again.

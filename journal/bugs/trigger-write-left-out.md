@@ -19,5 +19,5 @@ and with "forbidden". The first reproduction now passes.
 **Cost.** A function call for each statement of a trigger. The triggers in tables.db are spelt differently. A policy must now allow every column that
 a trigger names, as for any statement.
 
-**Attempts to break it.** A reviewer who did not write the fix ran a foreign key to the same table, `UPDATE FROM`, and a trigger that is left by a
+**Attempts to break it.** An independent check ran a foreign key to the same table, `UPDATE FROM`, and a trigger that is left by a
 `RAISE(IGNORE)` in a view. The last left a stale frame, and made an addition a recount: see [view-hides-counter-intent](view-hides-counter-intent.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Two new messages. A drop needs the network, and a refusal takes 5 s. `tidewatch drop` without `serve` now connects to the peers. A peer that lies in its answer can still make a device drop the last copy of another's write. Others' cancelled operations with no live descendant are not asked about.
 
-**Attempts to break it.** A reviewer who did not write the fix read the four messages for their bounds, and sent `Confirmed` and `Lost` unasked, which closes the link. The test fails if a device that only lingers may confirm. A false confirmation [could lose an own write](drop-trusts-a-liar.md), which is fixed. [`acked_by` still names a peer that has dropped the group](acked-by-outlasts-drop.md). A drop with over 1,024 heads was only read.
+**Attempts to break it.** An independent check read the four messages for their bounds, and sent `Confirmed` and `Lost` unasked, which closes the link. The test fails if a device that only lingers may confirm. A false confirmation [could lose an own write](drop-trusts-a-liar.md), which is fixed. [`acked_by` still names a peer that has dropped the group](acked-by-outlasts-drop.md). A drop with over 1,024 heads was only read.

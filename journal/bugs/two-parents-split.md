@@ -15,4 +15,4 @@ actions.
 
 **Cost.** None known. As before, a child that only the later parent has a row for is hidden, or reads NULL.
 
-**Attempts to break it.** A reviewer who did not write the fix ran seven more histories, each twice with CASCADE and twice with SET NULL: grandchildren, parents deleted and entered again before the merge, a parent renamed away, one that got its name by a rename, the tables dropped, the foreign key dropped, and composite keys in opposite orders. The two founders' hashes agreed in all, and so did their children where the table was left. A parent with a key of another type is refused. Groups, restarts and revocations were not tried.
+**Attempts to break it.** An independent check ran seven more histories, each twice with CASCADE and twice with SET NULL: grandchildren, parents deleted and entered again before the merge, a parent renamed away, one that got its name by a rename, the tables dropped, the foreign key dropped, and composite keys in opposite orders. The two founders' hashes agreed in all, and so did their children where the table was left. A parent with a key of another type is refused. Groups, restarts and revocations were not tried.

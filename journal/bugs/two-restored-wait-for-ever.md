@@ -19,4 +19,4 @@ The fix of [key-only-restore-gives-up](key-only-restore-gives-up.md) made a devi
 
 **Cost.** The two may then lack what only the absent member has, as a single copy may: see [absent-peer-outweighed](absent-peer-outweighed.md).
 
-**Attempts to break it.** A tester restored two members of a group while a third was away: from a copy and a key, from two copies, and from two keys. They answered within 11 s each time, without what only the third had.
+**Attempts to break it.** An independent check restored two members of a group while a third was away: from a copy and a key, from two copies, and from two keys. They answered within 11 s each time, without what only the third had.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fix of [same-move-doubles-counters](same-move-doubles-counters.md), on real processes.
+**Found by.** An independent check of the fix of [same-move-doubles-counters](same-move-doubles-counters.md), on real processes.
 
 **How it showed.** Two devices that are apart both put the keys of shelters into lower case, and then those of items. A stock of 40, whose key has both, becomes 80.
 
@@ -14,4 +14,4 @@
 
 **Cost.** What the later of two equal moves adds in the same statement is lost with its other counts, and its writer is told.
 
-**Attempts to break it.** A tester raced swaps, shifts, moves there and back, and moves onto deleted keys. None doubled. But it found [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md). And two rows that came of one keep one source, so if two devices later move them to one key, the counts of the later are dropped, and it is told: [split-row-keeps-one-source](split-row-keeps-one-source.md).
+**Attempts to break it.** An independent check raced swaps, shifts, moves there and back, and moves onto deleted keys. None doubled. But it found [equal-moves-drop-additions-untold](equal-moves-drop-additions-untold.md). And two rows that came of one keep one source, so if two devices later move them to one key, the counts of the later are dropped, and it is told: [split-row-keeps-one-source](split-row-keeps-one-source.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the shares of [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md), on real processes. Those partly caused it.
+**Found by.** An independent check that attacked the shares of [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md), on real processes. Those partly caused it.
 
 **How it showed.** A coordinator made 700 revocations, and was then revoked by mistake and reinstated. The last volunteer whom it had revoked could read the root at another group's device.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester reran 700 revocations with one mistake and 400 with two, and tried 200 with five. The revoked volunteer read nothing new.
+**Attempts to break it.** An independent check reran 700 revocations with one mistake and 400 with two, and tried 200 with five. The revoked volunteer read nothing new.

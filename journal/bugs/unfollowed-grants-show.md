@@ -13,4 +13,4 @@
 
 **Cost.** A change of the followed groups goes over every grant once.
 
-**Attempts to break it.** A reviewer who did not write the fix narrowed a device, and read its grants and names, in the present and in a past view. A grant that lay in the root, and that a lead of the south had revoked meanwhile, read as revoked. Two holes showed: [unfollowed-row-has-author](unfollowed-row-has-author.md), and [narrowed-device-lacks-role](narrowed-device-lacks-role.md), which the fix caused. Forks were only read in the code. With the fix undone, its test fails.
+**Attempts to break it.** An independent check narrowed a device, and read its grants and names, in the present and in a past view. A grant that lay in the root, and that a lead of the south had revoked meanwhile, read as revoked. Two holes showed: [unfollowed-row-has-author](unfollowed-row-has-author.md), and [narrowed-device-lacks-role](narrowed-device-lacks-role.md), which the fix caused. Forks were only read in the code. With the fix undone, its test fails.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix asked a narrowed device about its own row in the group that it had left, about another's with the table's name in capitals, and about a NULL and an unknown group. Each gave NULL, and an unknown table gave a plain error. Nothing broke.
+**Attempts to break it.** An independent check asked a narrowed device about its own row in the group that it had left, about another's with the table's name in capitals, and about a NULL and an unknown group. Each gave NULL, and an unknown table gave a plain error. Nothing broke.

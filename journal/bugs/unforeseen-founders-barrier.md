@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix compared what was foreseen with what happened to a write, when the fifth branch was a withdrawal, a grant, a revocation under the founder's own lead's grant, and one under both grants. They agreed.
+**Attempts to break it.** An independent check compared what was foreseen with what happened to a write, when the fifth branch was a withdrawal, a grant, a revocation under the founder's own lead's grant, and one under both grants. They agreed.

@@ -17,4 +17,4 @@ The number of writes to tables.db differs between runs. With the draws for crash
 
 **Cost.** Foreseeing a policy change now does the same work as judging it, and merges the schema's versions once more. That was not timed.
 
-**Attempts to break it.** A reviewer who did not write the fix delivered four concurrent policy changes in all 24 orders, with and without a restart before each, and compared the forecast for two writes with the verdict that followed. All 384 agreed. By reading, the node never foresees more than one operation at a time, as `Foresee` now requires of policy changes. Marks that come late were not tried.
+**Attempts to break it.** An independent check delivered four concurrent policy changes in all 24 orders, with and without a restart before each, and compared the forecast for two writes with the verdict that followed. All 384 agreed. By reading, the node never foresees more than one operation at a time, as `Foresee` now requires of policy changes. Marks that come late were not tried.

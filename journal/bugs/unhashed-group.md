@@ -14,5 +14,5 @@ reproduction now passes.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix read the diff, and ran three seeds of `TestRandomRunsWithGroups` 96 times each on two cores of a loaded machine, with no failure. Those compare each member's hashes with the hub's.
+**Attempts to break it.** An independent check read the diff, and ran three seeds of `TestRandomRunsWithGroups` 96 times each on two cores of a loaded machine, with no failure. Those compare each member's hashes with the hub's.
 Nothing was found.

@@ -14,5 +14,5 @@ passes.
 
 **Cost.** Which rows show under such an index has changed.
 
-**Attempts to break it.** A reviewer who did not write the fix read `indexCollation`, and ran 2,400 further seeds of the search of full contents, and 200 more
+**Attempts to break it.** An independent check read `indexCollation`, and ran 2,400 further seeds of the search of full contents, and 200 more
 with speculations and past views added, which all passed. It has collations inside expressions.

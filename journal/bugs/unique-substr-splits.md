@@ -19,7 +19,7 @@ reproduction now passes.
 **Cost.** `substr` has changed for numbers beyond 2^61 and for an empty blob. On a loosened table the writer does not notice a clash under those indexes, so the
 later row wins as if it were concurrent. No values are known that loosen one.
 
-**Attempts to break it.** A reviewer who did not write the fix made the evaluator's `substr` and `upper` disagree with SQLite's on purpose, and ran 200 seeds
-with cyclic keys, speculations, past views and restarts. At least 14 loosened a table, and none split. The reviewer also ran 2,400 further seeds of the search
+**Attempts to break it.** An independent check made the evaluator's `substr` and `upper` disagree with SQLite's on purpose, and ran 200 seeds
+with cyclic keys, speculations, past views and restarts. At least 14 loosened a table, and none split. The independent check also ran 2,400 further seeds of the search
 of full contents, and 200 more with speculations and past views added, which all passed. Reading `evict` led to a real split:
 [pending-key-splits](pending-key-splits.md).

@@ -13,4 +13,4 @@ and such a record has an unknown parent instead. The waiting records were search
 
 **Cost.** More lookups on that link meanwhile. The writes still cross a link up to three times, so 3,000 take 30 s on a phone's line.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the test's story on four other seeds, with 3 volunteers and with 100. Each run took 14 or 15 s. Larger backlogs were not run again.
+**Attempts to break it.** An independent check ran the test's story on four other seeds, with 3 volunteers and with 100. Each run took 14 or 15 s. Larger backlogs were not run again.

@@ -12,4 +12,4 @@
 
 **Cost.** A replica can have 6 more links, or 32 with discovery off. With discovery on and no groups it takes 6 strangers at a time, where it took up to 18.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the first reproduction again, and read `reviewSlots` for a mass revocation and for a key that changes kind as it calls again. Neither gets round a limit. No new attack was run.
+**Attempts to break it.** An independent check ran the first reproduction again, and read `reviewSlots` for a mass revocation and for a key that changes kind as it calls again. Neither gets round a limit. No new attack was run.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who checked changed tests, and saw that the first one's reproduction no longer had a retirement with no list.
+**Found by.** An independent check that checked changed tests, and saw that the first one's reproduction no longer had a retirement with no list.
 
 **How it showed.** A coordinator revokes a volunteer, and is retired by a revocation that marks that one, but lists no notice. A device of another group lets the volunteer read the root again, until a follower's notice reaches it.
 It likewise refuses those whom the coordinator had enrolled. An honest revoker signs such a revocation only if its allowance in the root cannot pay for the list, or the list is full, and it warns.

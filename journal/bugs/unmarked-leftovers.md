@@ -12,6 +12,6 @@
 
 **Cost.** A schema change's encoding has a list of ids, of up to 512 KB, and its description has `spares`.
 
-**Attempts to break it.** A reviewer who did not write the fix broke the first fix, which marked the leftovers or named them as parents. That made an honest write build on cancelled work, against a promise. And a replica that had never held them could not submit the proposal: it said "has not reached this replica; sync, and try again", though leftovers are never offered. The reviewer wrote the list in its place.
+**Attempts to break it.** An independent check broke the first fix, which marked the leftovers or named them as parents. That made an honest write build on cancelled work, against a promise. And a replica that had never held them could not submit the proposal: it said "has not reached this replica; sync, and try again", though leftovers are never offered. The independent check wrote the list in its place.
 
-A second reviewer attacked the list. A spared write that came after a restart, and in 20 orders beside a concurrent change, got the same verdict each time (`TestASparedWriteMayArriveAtAnyTime`). A drafter who listed a write that it had signed in advance got past the signers: see [hidden-spares](hidden-spares.md).
+A second independent check attacked the list. A spared write that came after a restart, and in 20 orders beside a concurrent change, got the same verdict each time (`TestASparedWriteMayArriveAtAnyTime`). A drafter who listed a write that it had signed in advance got past the signers: see [hidden-spares](hidden-spares.md).

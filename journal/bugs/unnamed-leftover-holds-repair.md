@@ -14,4 +14,4 @@
 
 **Cost.** [stale-member-ends-unnamed-repair](stale-member-ends-unnamed-repair.md) is open again.
 
-**Attempts to break it.** A tester reran the reproductions of the three earlier fixes to repairs, and they held. Hubs that had lost only cancelled writes recovered within two seconds, after a kill or a stop. One that was stopped cleanly still waits if no peer holds those writes, as that fix's cost says. The tester found the older test, whose body the new one shares, as strict as before.
+**Attempts to break it.** An independent check reran the reproductions of the three earlier fixes to repairs, and they held. Hubs that had lost only cancelled writes recovered within two seconds, after a kill or a stop. One that was stopped cleanly still waits if no peer holds those writes, as that fix's cost says. The independent check found the older test, whose body the new one shares, as strict as before.

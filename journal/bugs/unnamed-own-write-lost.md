@@ -12,4 +12,4 @@
 
 **Cost.** One write of 64 bytes, with no fsync, for each save that has an operation of the device's own. It has not been measured. A write that no backup has is still unnamed if a power cut takes its entry, and it decays before the next start. So is the tip of an older branch of the device's own chain.
 
-**Attempts to break it.** A reviewer who did not write the fix tried to make `ops.latest` call a sound log damaged: a bad bit in each of its bytes, the file cut to each length, all its reads and writes failing, and 885 kills and power cuts across every write of a replacement by a shorter log, as a drop makes. None did. By reading, an export cannot fsync it during a save. With its entries ignored, the test in oplog fails.
+**Attempts to break it.** An independent check tried to make `ops.latest` call a sound log damaged: a bad bit in each of its bytes, the file cut to each length, all its reads and writes failing, and 885 kills and power cuts across every write of a replacement by a shorter log, as a drop makes. None did. By reading, an export cannot fsync it during a save. With its entries ignored, the test in oplog fails.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to 35 MB more is set aside, in a log of over 1 GiB. Others' operations in later files, which descend from the unreadable ones and which the index does not name yet, must still come from a peer.
 
-**Attempts to break it.** A reviewer who did not write the fix read the arithmetic of the margins, and found nothing. With no margins kept, the first test fails. No new faults were injected.
+**Attempts to break it.** An independent check read the arithmetic of the margins, and found nothing. With no margins kept, the first test fails. No new faults were injected.

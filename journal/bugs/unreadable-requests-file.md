@@ -12,4 +12,4 @@
 
 **Cost.** The older answers in such a sector, 64 at most, are forgotten.
 
-**Attempts to break it.** A reviewer who did not write the fix looked up old requests after a bad sector, and after a bad bit. They were forgotten, so a retry would have written twice: [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md).
+**Attempts to break it.** An independent check looked up old requests after a bad sector, and after a bad bit. They were forgotten, so a retry would have written twice: [damaged-ring-forgets-answers](damaged-ring-forgets-answers.md).

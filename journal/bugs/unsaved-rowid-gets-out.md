@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [stored-rowid-names-other-row](stored-rowid-names-other-row.md), on real processes. That fix left it, and did not cause it.
+**Found by.** An independent check that attacked the fix of [stored-rowid-names-other-row](stored-rowid-names-other-row.md), on real processes. That fix left it, and did not cause it.
 
 **How it showed.** A transaction inserts `z` and then `a` into a table with a text key and a full-text index. It then gets their rowids from the index's own table `search_content`,
 from the arguments of `generate_series`, from the `*` of a scalar subquery within an expression, or from the `*` of a `FULL JOIN … USING (rowid)`. After the commit each number names the other row. An insert can store those of `generate_series` too.

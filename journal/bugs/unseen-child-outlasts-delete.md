@@ -14,4 +14,4 @@ If over 32 keys have live inserts of one row, the shallowest are named by depth 
 
 **Cost.** The format of a change, as that page says.
 
-**Attempts to break it.** A reviewer who did not write the fix read the rule and the writer, and found nothing beyond what the entry admits. The search under [live-thief-parts-retypers](live-thief-parts-retypers.md) holds the fold to that rule, with crafted references.
+**Attempts to break it.** An independent check read the rule and the writer, and found nothing beyond what the entry admits. The search under [live-thief-parts-retypers](live-thief-parts-retypers.md) holds the fold to that rule, with crafted references.

@@ -20,7 +20,7 @@ the other write. The first reproduction took the commit to succeed, and now stop
 **Cost.** Availability: an interactive transaction can now fail at `COMMIT`, and must be run again. A member who keeps writing one cell can keep
 interactive transactions that clash with it from committing. A transaction that is sent whole is never refused so.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 288 pairs of transactions on cascades, retyped rows, `SET NULL` and counters. Each
+**Attempts to break it.** An independent check ran 288 pairs of transactions on cascades, retyped rows, `SET NULL` and counters. Each
 pair ran with the other device's write arriving before the commit, and after it, and had to be refused or give the same tables. Two did not: see
 [insert-after-migration-ends-counts](insert-after-migration-ends-counts.md). A member who kept writing starved a slow write that was sent whole: see
 [slow-write-starves](slow-write-starves.md). The refusal is a right answer, since it saves nothing, says to run again, and leaves the other write in

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [bad-bookmark-ends-others](bad-bookmark-ends-others.md), on real processes. That fix missed this case, and did not cause it.
+**Found by.** An independent check that attacked the fix of [bad-bookmark-ends-others](bad-bookmark-ends-others.md), on real processes. That fix missed this case, and did not cause it.
 
 **How it showed.** `db.fates(NaN)`, as from parsing a position that was never kept, ended a good live query with `bad_request`. A query with a 9 MB parameter ended it with `too_large`.
 
@@ -14,4 +14,4 @@
 
 **Cost.** After such a refusal, each subscription of that edit takes a request of its own.
 
-**Attempts to break it.** A tester opened good queries together with fourteen odd ones, such as a cyclic value, half of a surrogate pair, and two that are too large only together, and added more while the replica was down. Only those at fault ended, and the rest went on after the restart.
+**Attempts to break it.** An independent check opened good queries together with fourteen odd ones, such as a cyclic value, half of a surrogate pair, and two that are too large only together, and added more while the replica was down. Only those at fault ended, and the rest went on after the restart.

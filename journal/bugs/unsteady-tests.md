@@ -7,7 +7,7 @@
 **Cause.** Each was a fault of the test. One skipped a child's line of output, one counted a given peer against the limit on links, two starved beside a test of 50 replicas, one sent less than a whole record,
 one ran a needlessly slow statement, one let its last write grow too old, one signed the same fork twice, and one did not sync a folder.
 
-**Fix.** 444a378 changes those tests, and no product code. [replaced-tests.md](../replaced-tests.md) has a second reader's verdict on each.
+**Fix.** 444a378 changes those tests, and no product code. [replaced-tests.md](../replaced-tests.md) has an independent check's verdict on each.
 
 **Test.** The eight themselves. With the change, the review that found them saw 0 failures in 36 runs of `internal/transport`, four copies at once on two cores.
 

@@ -12,4 +12,4 @@
 
 **Cost.** In that state the replica takes no writes, though the log has room.
 
-**Attempts to break it.** A reviewer who did not write the fix had a peer send 250 MB to a replica whose tables could not be written, and restarted it twice. It held 143 MB unsaved, and 163 MB after the first restart, so a restart lets in a little more. It caught up once there was room. With only the fsync of the tables failing, nothing stayed in memory, and a start failed with that error.
+**Attempts to break it.** An independent check had a peer send 250 MB to a replica whose tables could not be written, and restarted it twice. It held 143 MB unsaved, and 163 MB after the first restart, so a restart lets in a little more. It caught up once there was room. With only the fsync of the tables failing, nothing stayed in memory, and a start failed with that error.

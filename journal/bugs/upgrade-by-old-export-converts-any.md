@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [csv-upgrade-changes-values](csv-upgrade-changes-values.md), on real processes.
+**Found by.** An independent check that attacked the fix of [csv-upgrade-changes-values](csv-upgrade-changes-values.md), on real processes.
 
 **How it showed.** From b834b71 and ae9fc3f, '007' arrived as 7.
 
@@ -10,8 +10,8 @@
 
 **Fix.** The procedure in docs/operating.md has a further step, which sets such columns from the old build's `quote()`. No code has changed.
 
-**Test.** None in the tree, since it needs an old build. The step was run by hand from b834b71, and kept '007' and '1e3'.
+**Test.** None in the tree, since it needs an old build. The step was run once from b834b71, and kept '007' and '1e3'.
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester followed the procedure from b834b71 with thirteen values, among them texts with line breaks, quotes and control characters, a blob, and extreme numbers. Each kept its value and its type.
+**Attempts to break it.** An independent check followed the procedure from b834b71 with thirteen values, among them texts with line breaks, quotes and control characters, a blob, and extreme numbers. Each kept its value and its type.

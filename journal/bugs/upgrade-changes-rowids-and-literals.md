@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** From b834b71, a column that held another table's `rowid` then pointed at nothing. From it and 7a117e8, a default with a carriage return came out with `\u000d` in its text.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester followed the instructions from b834b71, with control characters in a default and in rows, 500 random reals, blobs, an `ANY` column and a table of 12,000 rows. Every rowid and value was kept.
+**Attempts to break it.** An independent check followed the instructions from b834b71, with control characters in a default and in rows, 500 random reals, blobs, an `ANY` column and a table of 12,000 rows. Every rowid and value was kept.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the fixes to rows, on real processes.
+**Found by.** An independent check of the fixes to rows, on real processes.
 
 **How it showed.** Under the build before, one transaction replaces an order and puts its line back with its count of 40. After the upgrade that folder shows 40, a fresh replica shows 0, and `verify` fails. Neither build was released.
 
@@ -14,4 +14,4 @@
 
 **Cost.** [stale-insert-adds-up](stale-insert-adds-up.md) is open again. The few unreleased builds that had the rule have the same format numbers, so their folders are not refused, and must not be used.
 
-**Attempts to break it.** The versions have since been raised. A tester found that folders, exports and peers of e51d6b9c are now refused, and that the case passes within this build.
+**Attempts to break it.** The versions have since been raised. An independent check found that folders, exports and peers of e51d6b9c are now refused, and that the case passes within this build.

@@ -14,5 +14,5 @@ was lost.
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix only read the rewriting, for the order of its parameters and of its calls, and found
+**Attempts to break it.** An independent check only read the rewriting, for the order of its parameters and of its calls, and found
 nothing.

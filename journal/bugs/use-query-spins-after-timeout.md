@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** The author of the fix of [slow-live-queries-spin](slow-live-queries-spin.md), and confirmed by a tester on real processes. The retry came with the fix of [field-app-dead-query](field-app-dead-query.md), and so caused it.
+**Found by.** The author of the fix of [slow-live-queries-spin](slow-live-queries-spin.md), and confirmed by an independent check on real processes. The retry came with the fix of [field-app-dead-query](field-app-dead-query.md), and so caused it.
 
 **How it showed.** A page kept one query mounted that needed over 10 s. The replica spent a whole core on it for a minute, and 0.6 of one from then on. P51 promises a fifth, which a slow query that answered kept to.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A query that has timed out is tried again 40 s later, even if it spent that time waiting for its `after`.
 
-**Attempts to break it.** A tester kept the first case mounted in a browser for 150 s. The replica used 0.20 to 0.22 of a core throughout. No other case was tried.
+**Attempts to break it.** An independent check kept the first case mounted in a browser for 150 s. The replica used 0.20 to 0.22 of a core throughout. No other case was tried.

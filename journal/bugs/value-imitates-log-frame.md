@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A reviewer who did not write the fix put a member's own well signed operation of the same database in the value, with its parent withheld. The victim took it for its own: [imitation-passes-for-own-write](imitation-passes-for-own-write.md).
+**Attempts to break it.** An independent check put a member's own well signed operation of the same database in the value, with its parent withheld. The victim took it for its own: [imitation-passes-for-own-write](imitation-passes-for-own-write.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fix of [union-insert-changes-integers](union-insert-changes-integers.md), on real processes.
+**Found by.** An independent check that attacked the fix of [union-insert-changes-integers](union-insert-changes-integers.md), on real processes.
 
 **How it showed.** After a row with `CAST(1 AS REAL)`, an insert saved 5 as `'5.0'`. A `UNION` of `NOCASE` text that was ordered by another collation inserted its duplicates.
 
@@ -14,4 +14,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** A tester compared 15 inserts with SQLite, with casts, collations, compounds and `WITH`, on tables with a given key, a generated one and a counter. All saved the same values.
+**Attempts to break it.** An independent check compared 15 inserts with SQLite, with casts, collations, compounds and `WITH`, on tables with a given key, a generated one and a counter. All saved the same values.

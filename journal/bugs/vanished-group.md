@@ -19,7 +19,7 @@ internal/testing/sim/proofs_test.go. Both first reproductions now pass.
 
 **Cost.** A new rule of validity. It let a live key with a `*` grant store proofs in invented groups, which is [self-vouched-proofs](self-vouched-proofs.md).
 
-**Attempts to break it.** A reviewer who did not write the fix had a live key list proofs against itself in invented groups, which worked: see [self-vouched-proofs](self-vouched-proofs.md) and
+**Attempts to break it.** An independent check had a live key list proofs against itself in invented groups, which worked: see [self-vouched-proofs](self-vouched-proofs.md) and
 [stray-proofs-unbounded](stray-proofs-unbounded.md). The new rule was run in the ledger and in the slow model with seven kinds of parent, among them a cancelled opening, a mere
 descendant of one and a grant for `*`. The two agree, and read as docs/protocol.md does; the outside model takes every operation to be valid, and needs no change. With the fix undone
 its test fails. Only read: a cancelled opening counts, so a live key with an allowance and a revoked key with none can together still open groups without end, until the first is revoked.

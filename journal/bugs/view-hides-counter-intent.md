@@ -17,6 +17,6 @@ trigger only passes on do not count towards a row that is saved back. A trigger 
 **Cost.** Those statements are refused. A counter's value that has passed through another table, or an earlier statement, is still a recount, as
 docs/schema.md says.
 
-**Attempts to break it.** A reviewer who did not write the fix tried triggers that set a row of values, replace, or update for an insert, a `WITH`, and a
+**Attempts to break it.** An independent check tried triggers that set a row of values, replace, or update for an insert, a `WITH`, and a
 `RAISE` in a view that `WHEN` reads. Those held. A second trigger on the way did not, nor did one that computes another column: see
 [second-view-hides-counter-intent](second-view-hides-counter-intent.md).

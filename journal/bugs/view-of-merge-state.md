@@ -14,4 +14,4 @@ In a past view that becomes the refusal.
 
 **Cost.** Such a query is begun twice.
 
-**Attempts to break it.** A reviewer who did not write the fix ran three levels of views with a common table expression, which works.
+**Attempts to break it.** An independent check ran three levels of views with a common table expression, which works.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester of the operator's tools, on real processes.
+**Found by.** An independent check of the operator's tools, on real processes.
 
 **How it showed.** A founder was restored from an old copy, and a command wrote in the north, with the warning. `serve` was then started with its peers down. After 5 s it answered without its own later write in the south, and a write there forked its key.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Such a folder warns before the first write of each command, until `sync` has ended well or `serve` has answered. The warning says how to end that.
 
-**Attempts to break it.** A tester wrote by command in a copied founder that is synced only by files. Its `serve` still waited, and new devices that it enrolled by file answered at once.
+**Attempts to break it.** An independent check wrote by command in a copied founder that is synced only by files. Its `serve` still waited, and new devices that it enrolled by file answered at once.

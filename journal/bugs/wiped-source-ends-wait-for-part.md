@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the fixes to catching up, on real processes. A fix of [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md) caused it.
+**Found by.** An independent check that attacked the fixes to catching up, on real processes. A fix of [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md) caused it.
 
 **How it showed.** The founder was switched off. A new device got 48 of 201 rows from a member, which then lost its disk and was restored from its key. Both answered with the 48 as synced, and the member's next write forked its key.
 

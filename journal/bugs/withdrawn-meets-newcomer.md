@@ -19,7 +19,7 @@ fail with "neither has anything of the other's". `TestOnlyWhatWouldLiftEveryRevo
 
 **Cost.** A reinstated device shows those operations to any insider that refuses it, also to one of another group.
 
-**Attempts to break it.** A reviewer who did not write the fix compared what a shown lifter allows with what the ledger allows once it holds that operation, in
+**Attempts to break it.** An independent check compared what a shown lifter allows with what the ledger allows once it holds that operation, in
 9,604 random histories of revocations and withdrawals among six keys, without groups. Four let a revoked key read: see
 [shown-lifter-cancels-withdrawal](shown-lifter-cancels-withdrawal.md). Of the 522 in which the key was reinstated, 22 still kept it out, and 36 do with that
 fix. They wait for a third device, as in [both-seem-revoked](both-seem-revoked.md).

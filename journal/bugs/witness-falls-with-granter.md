@@ -2,7 +2,7 @@
 
 **Status:** fixed. It was the second case of [witness-notice-still-lapses](witness-notice-still-lapses.md).
 
-**Found by.** A tester who attacked the fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md), on real processes.
+**Found by.** An independent check that attacked the fix of [witness-retirement-lets-revoked-read](witness-retirement-lets-revoked-read.md), on real processes.
 
 **How it showed.** A device of another group had heard of a volunteer's revocation only from a coordinator. The founder had the revocation but not the notice, and revoked the lead who had enrolled the coordinator, keeping nothing.
 The device then let the volunteer read the root, against P130.
@@ -17,5 +17,5 @@ One entry then serves every issuer whose grant the revocation ends or cancels. A
 
 **Cost.** The entries of a revocation's list mean something else, though its layout is the same. A thief's cancelled puppets can repeat a listed statement, which is true, within the thief's share of the room for notices.
 
-**Attempts to break it.** A tester ran eight stories on real processes, with witnesses that were retired or fell with their granters, withdrawals, a second revocation and a kill. The outsider let the volunteer read just when its grant was live.
+**Attempts to break it.** An independent check ran eight stories on real processes, with witnesses that were retired or fell with their granters, withdrawals, a second revocation and a kill. The outsider let the volunteer read just when its grant was live.
 Another forged notices with false lists. The liar's revocation kept none of them.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the first of those, on real processes.
+**Found by.** An independent check that attacked the first of those, on real processes.
 
 **How it showed.** A device of another group has heard of a volunteer's revocation only from a coordinator, and refuses the volunteer. The founder retires the coordinator before that revocation has reached the founder.
 The device then lets the volunteer read the root, against P130, and nobody is warned. A later link with the founder mends that.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who attacked the second fixes to revocations, on real processes.
+**Found by.** An independent check that attacked the second fixes to revocations, on real processes.
 
 **How it showed.** A lead revoked a volunteer, and a device of another group heard of that only from the volunteer's coordinator. The founder, who had the revocation from a file but not the notice, retired the coordinator. That device then let the volunteer read the root, and nobody was warned.
 
@@ -14,4 +14,4 @@
 
 **Cost.** Revoking a grant in the root takes 16 more bytes for each standing revocation in a group that the grant could have made. So a small allowance meets [unlisted-notice-lapses](unlisted-notice-lapses.md) sooner. A witness's notice of a later round, or of only some of a revocation's grants, is still listed only if the revoker holds it.
 
-**Attempts to break it.** A tester tried other cuts and revokers, a replacement, a proposal, top-ups, withdrawals and a kill on real processes, which held. The fix has caused [witness-list-stalls-revoker](witness-list-stalls-revoker.md), and does not cover [witness-notice-still-lapses](witness-notice-still-lapses.md).
+**Attempts to break it.** An independent check tried other cuts and revokers, a replacement, a proposal, top-ups, withdrawals and a kill on real processes, which held. The fix has caused [witness-list-stalls-revoker](witness-list-stalls-revoker.md), and does not cover [witness-notice-still-lapses](witness-notice-still-lapses.md).

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A tester who gave real processes wrong clocks.
+**Found by.** An independent check that gave real processes wrong clocks.
 
 **How it showed.** Four devices that were always in sync, three with clocks that were hours wrong, entered a child, moved it and deleted its parent, in turns. After some 60 turns an insert of 1 read back as 2.
 
@@ -15,4 +15,4 @@ So no bound on work keeps a cause from holding when it is signed: the search aga
 
 **Cost.** For each reference, one write is weighed beyond the bound. The bound on a cause's terms remains: [many-keys-row-inherits](many-keys-row-inherits.md).
 
-**Attempts to break it.** A tester ran the first case for 154 turns, and 2,400 random transactions on three devices with wrong clocks against SQLite. Nothing differed.
+**Attempts to break it.** An independent check ran the first case for 154 turns, and 2,400 random transactions on three devices with wrong clocks against SQLite. Nothing differed.

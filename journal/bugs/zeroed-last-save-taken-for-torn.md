@@ -16,4 +16,4 @@ If the second fsync fails, the save still counts, since its operations are durab
 
 **Cost.** A second fsync for each save. The median of 1,500 single inserts in a row, on a busy virtual machine with a fast disk, went from 0.21 or 0.22 ms to between 0.31 and 0.52 ms in three runs. In `BenchmarkCommitLatency` (200 writes) it went from 5.2 to 10.0 ms with an fsync of 4 ms, and from 23 to 53 ms with one of 16 ms. The figures in docs/benchmarks.md are from before.
 
-**Attempts to break it.** A reviewer who did not write the fix looked for an ordinary crash that passes for damage. By reading there is none: the length is written only after the log's fsync has succeeded, a drop replaces both files at one commit point, and a cut removes `ops.latest` before it truncates. `TestNoAnsweredWriteIsLostWhicheverCallOfTheDiskFails` passed 1,300 fresh seeds from 620000.
+**Attempts to break it.** An independent check looked for an ordinary crash that passes for damage. By reading there is none: the length is written only after the log's fsync has succeeded, a drop replaces both files at one commit point, and a cut removes `ops.latest` before it truncates. `TestNoAnsweredWriteIsLostWhicheverCallOfTheDiskFails` passed 1,300 fresh seeds from 620000.

@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 func TestFieldOnRealReplicas(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds the product")
-	}
+	long.Test(t)
 	dir := t.TempDir()
 	binary := filepath.Join(dir, "tidewatch")
 	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {

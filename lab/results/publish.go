@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,20 +60,6 @@ func readSet(dir string) (set, error) {
 	return results, nil
 }
 
-// quotes are figures that are given as text, by row and then by field.
-type quotes map[string]map[string]string
-
-func readQuotes(path string) (q quotes, err error) {
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &q)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	return q, nil
-}
-
 // The table lies between these lines of the page.
 const (
 	page        = "benchmarks.md"
@@ -86,8 +73,7 @@ func Generate(docs string) (map[string][]byte, error) {
 	now, err1 := readSet(filepath.Join(docs, "results"))
 	baseline, err2 := readSet(filepath.Join(docs, "results", "baseline"))
 	text, err3 := os.ReadFile(filepath.Join(docs, page))
-	first, err4 := readQuotes(filepath.Join(docs, "results", "baseline", "first.json"))
-	if err := errors.Join(err1, err2, err3, err4); err != nil {
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
 	before, rest, ok1 := strings.Cut(string(text), tableBegins)
@@ -96,7 +82,7 @@ func Generate(docs string) (map[string][]byte, error) {
 		return nil, fmt.Errorf("%s lacks the lines that mark its table", page)
 	}
 	files := map[string][]byte{}
-	generated := table(now, baseline, first)
+	generated := table(now, baseline)
 	for _, row := range Rows {
 		if chart := row.chart(now[row.Name], baseline[row.Name]); chart != nil {
 			path := "figures/" + row.Name + ".svg"
@@ -121,28 +107,29 @@ func Publish(docs string) error {
 	return err
 }
 
-// table sets the results beside the second baseline, which this lab measured, and the first, which is quoted.
-func table(now, baseline set, first quotes) string {
+// table sets the results beside the baseline's.
+func table(now, baseline set) string {
 	var b strings.Builder
-	b.WriteString("| run | figure | bar | result | second baseline | first baseline |\n| --- | --- | --- | --- | --- | --- |\n")
+	b.WriteString("| run | figure | bar | result | baseline |\n| --- | --- | --- | --- | --- |\n")
 	var unmeasured []string
 	for _, row := range Rows {
-		if now[row.Name] == nil && baseline[row.Name] == nil && first[row.Name] == nil {
-			unmeasured = append(unmeasured, "`"+row.Name+"`")
+		result, old := now[row.Name], baseline[row.Name]
+		if result == nil {
+			unmeasured = append(unmeasured, "`"+cmp.Or(row.Args, row.Name)+"`")
 			continue
 		}
 		title := row.Title
 		if row.Args != "" {
 			title += ": `" + row.Args + "`"
 		}
-		fmt.Fprintf(&b, "| %s | | | %s | %s | |\n", title, origin(now[row.Name]), origin(baseline[row.Name]))
+		fmt.Fprintf(&b, "| %s | | | %s | %s |\n", title, origin(result), origin(old))
 		for _, bar := range row.Bars {
-			fmt.Fprintf(&b, "| | `%s` | %s | %s | %s | %s |\n",
-				bar.Field, bar.describe(row), bar.cell(row, now), bar.cell(row, baseline), first[row.Name][bar.Field])
+			fmt.Fprintf(&b, "| | `%s` | %s | %s | %s |\n",
+				bar.Field, bar.describe(result, old), bar.cell(result, old), report(bar.Field).cell(old, nil))
 		}
 	}
 	if len(unmeasured) > 0 {
-		fmt.Fprintf(&b, "\nNot measured yet: %s.\n", strings.Join(unmeasured, ", "))
+		fmt.Fprintf(&b, "\nNot run: %s.\n", strings.Join(unmeasured, ", "))
 	}
 	return b.String()
 }
@@ -165,60 +152,59 @@ func origin(s saved) string {
 	return text
 }
 
-func (b Bar) describe(row Row) string {
-	whose := ""
-	if row.Against != "" {
-		whose = " of `" + row.Against + "`"
-	}
+// limit is the bar's number. It is NaN if there is none, or if it depends on a missing figure.
+func (b Bar) limit(result, baseline saved) float64 {
 	switch {
 	case b.Limit == 0:
-		return ""
-	case b.AtLeast:
-		return "≥ " + spell(b.Limit)
-	case b.Times != "" && b.Limit == 1:
-		return "≤ `" + b.Times + "`"
+		return math.NaN()
+	case b.OfBaseline:
+		return b.Limit * baseline.number(b.Field)
 	case b.Times != "":
-		return fmt.Sprintf("≤ %s × `%s`%s", spell(b.Limit), b.Times, whose)
-	case b.Plus != "":
-		return fmt.Sprintf("≤ %s + `%s`%s", spell(b.Limit), b.Plus, whose)
-	}
-	return "≤ " + spell(b.Limit)
-}
-
-// limit is the bar's number for one set of results. It is NaN if that depends on a missing one.
-func (b Bar) limit(row Row, results set) float64 {
-	reference := results[row.Name]
-	if row.Against != "" {
-		reference = results[row.Against]
-	}
-	switch {
-	case b.Times != "":
-		return b.Limit * reference.number(b.Times)
-	case b.Plus != "":
-		return b.Limit + reference.number(b.Plus)
+		return b.Limit * result.number(b.Times)
 	}
 	return b.Limit
 }
 
-// cell is the figure, with the worst of several runs in brackets. It is bold if it misses the bar.
-func (b Bar) cell(row Row, results set) string {
-	result := results[row.Name]
-	value := result.number(b.Field)
-	if math.IsNaN(value) {
+// describe gives the limit, and what it was reckoned from.
+func (b Bar) describe(result, baseline saved) string {
+	if b.Limit == 0 {
 		return ""
 	}
-	limit := b.limit(row, results)
-	text := spell(value)
-	if misses := b.AtLeast && value < limit || !b.AtLeast && value > limit; misses && b.Limit != 0 {
-		text = "**" + text + "**"
+	text := "≤ " + spell(b.Limit)
+	if b.AtLeast {
+		text = "≥ " + spell(b.Limit)
 	}
-	if worst, ok := result["worst"].(map[string]any); ok {
-		text += " (" + spell(saved(worst).number(b.Field)) + ")"
+	switch {
+	case b.OfBaseline:
+		text += " × baseline"
+	case b.Times != "":
+		text += " × `" + b.Times + "`"
+	default:
+		return text
 	}
-	if limit != b.Limit && !math.IsNaN(limit) {
-		text += ", against " + spell(limit)
+	if limit := b.limit(result, baseline); !math.IsNaN(limit) {
+		text += " = " + spell(limit)
 	}
 	return text
+}
+
+// cell is the figure, with the worst of several runs in brackets. Each is bold if it misses the bar.
+func (b Bar) cell(result, baseline saved) string {
+	if math.IsNaN(result.number(b.Field)) {
+		return ""
+	}
+	limit := b.limit(result, baseline)
+	judged := func(s saved) string {
+		value := s.number(b.Field)
+		if b.AtLeast && value < limit || !b.AtLeast && value > limit {
+			return "**" + spell(value) + "**"
+		}
+		return spell(value)
+	}
+	if worst, ok := result["worst"].(map[string]any); ok {
+		return judged(result) + " (" + judged(worst) + ")"
+	}
+	return judged(result)
 }
 
 // spell gives three significant digits, or every digit before the point, with commas.
@@ -237,7 +223,7 @@ func spell(v float64) string {
 }
 
 // charted lists the rows whose course over time is worth a picture.
-var charted = []string{"field-1000", "field-1000-faults", "field", "overload", "overload-surge", "overload-stall"}
+var charted = []string{"field-1000", "field-1000-faults"}
 
 // chart draws the p99 over time, or is nil.
 func (row Row) chart(now, baseline saved) *plot.Chart {
@@ -250,7 +236,7 @@ func (row Row) chart(now, baseline saved) *plot.Chart {
 			result, _ = runs[0].(map[string]any)
 		}
 		windows, _ := result["timeline"].([]any)
-		line := plot.Line{Name: []string{"result", "second baseline"}[i]}
+		line := plot.Line{Name: []string{"result", "baseline"}[i]}
 		for _, w := range windows {
 			window, _ := w.(map[string]any)
 			line.Points = append(line.Points, plot.Point{X: saved(window).number("from_s"), Y: saved(window).number("p99_ms") / 1000})

@@ -21,28 +21,28 @@ func TestThePageShowsTheCommittedResults(t *testing.T) {
 }
 
 func TestAFigureThatMissesItsBarIsBold(t *testing.T) {
-	results := set{
-		"calm": {"cores": 0.5},
-		"run":  {"ms": 1200.0, "calm_ms": 500.0, "cores": 0.7, "recover_s": "inf"},
-		"runs": {"ms": 90.25, "worst": map[string]any{"ms": 1234567.0}},
-	}
+	run := saved{"ms": 1200.0, "calm_ms": 500.0, "recover_s": "inf"}
+	runs := saved{"ms": 90.25, "worst": map[string]any{"ms": 1234567.0}}
+	baseline := saved{"ms": 2000.0}
 	for _, c := range []struct {
-		row  Row
-		bar  Bar
-		want string
+		result      saved
+		bar         Bar
+		limit, cell string
 	}{
-		{Row{Name: "run"}, most("ms", 1200), "1,200"},
-		{Row{Name: "run"}, most("ms", 1000), "**1,200**"},
-		{Row{Name: "run"}, least("ms", 2000), "**1,200**"},
-		{Row{Name: "run"}, report("ms"), "1,200"},
-		{Row{Name: "run"}, within("ms", 2, "calm_ms"), "**1,200**, against 1,000"},
-		{Row{Name: "run"}, most("recover_s", 10), "**never**"},
-		{Row{Name: "run"}, most("absent", 10), ""},
-		{Row{Name: "run", Against: "calm"}, Bar{Field: "cores", Limit: 0.25, Plus: "cores"}, "0.7, against 0.75"},
-		{Row{Name: "runs"}, most("ms", 100), "90.2 (1,234,567)"},
+		{run, most("ms", 1200), "≤ 1,200", "1,200"},
+		{run, most("ms", 1000), "≤ 1,000", "**1,200**"},
+		{run, report("ms"), "", "1,200"},
+		{run, within("ms", 2, "calm_ms"), "≤ 2 × `calm_ms` = 1,000", "**1,200**"},
+		{run, ofBaseline("ms", 0.5), "≤ 0.5 × baseline = 1,000", "**1,200**"},
+		{run, ofBaseline("calm_ms", 0.5), "≤ 0.5 × baseline", "500"},
+		{run, Bar{Field: "ms", Limit: 3, AtLeast: true, OfBaseline: true}, "≥ 3 × baseline = 6,000", "**1,200**"},
+		{run, most("recover_s", 10), "≤ 10", "**never**"},
+		{run, most("absent", 10), "≤ 10", ""},
+		{runs, most("ms", 100), "≤ 100", "90.2 (**1,234,567**)"},
 	} {
-		if got := c.bar.cell(c.row, results); got != c.want {
-			t.Errorf("%+v gives %q, want %q", c.bar, got, c.want)
+		limit, cell := c.bar.describe(c.result, baseline), c.bar.cell(c.result, baseline)
+		if limit != c.limit || cell != c.cell {
+			t.Errorf("%+v gives %q and %q, want %q and %q", c.bar, limit, cell, c.limit, c.cell)
 		}
 	}
 }

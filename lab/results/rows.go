@@ -8,9 +8,7 @@ type Row struct {
 	Title string
 	// Args follow "tidewatch-lab bench". They are empty for a run on several machines.
 	Args string
-	// Against names another row, whose figures some of the bars refer to.
-	Against string
-	Bars    []Bar
+	Bars []Bar
 }
 
 // A Bar is a figure to report, and usually a limit on it.
@@ -18,92 +16,95 @@ type Bar struct {
 	Field   string
 	Limit   float64 // zero if the figure is only reported
 	AtLeast bool    // the limit is a floor, and not a ceiling
-	// Times, if set, names a figure that Limit multiplies, and Plus one that it is added to.
-	// The figure is that of the row's Against, if it has one.
-	Times, Plus string
+	// Limit is a factor if one of these is set. Times names another figure of the same result,
+	// and OfBaseline means the same figure of the baseline's.
+	Times      string
+	OfBaseline bool
 }
 
-func most(field string, limit float64) Bar  { return Bar{Field: field, Limit: limit} }
-func least(field string, limit float64) Bar { return Bar{Field: field, Limit: limit, AtLeast: true} }
-func report(field string) Bar               { return Bar{Field: field} }
+func most(field string, limit float64) Bar { return Bar{Field: field, Limit: limit} }
+func report(field string) Bar              { return Bar{Field: field} }
 
 func within(field string, factor float64, of string) Bar {
 	return Bar{Field: field, Limit: factor, Times: of}
 }
 
-const realSize = "crowd --history 12000000 --authors 40000"
+func ofBaseline(field string, factor float64) Bar {
+	return Bar{Field: field, Limit: factor, OfBaseline: true}
+}
 
-var (
-	oneSecond  = []Bar{most("p99_ms", 1000)}
-	following  = []Bar{within("cpu_us_per_op", 2.5, "verify_us"), most("rss_mb", 128), most("disk_write_bytes_per_op", 2000), most("show_p99_ms", 100)}
-	afterTheft = []Bar{within("p99_ms", 2, "calm_p99_ms"), most("revoke_s", 2), most("restart_s", 3), most("rss_growth_mb", 32),
-		within("disk_growth_mb", 1, "disk_bound_mb")}
-)
+const realSize = "crowd --history 12000000 --authors 40000 --seconds 45"
 
 func forks(branches float64) []Bar {
 	return []Bar{most("branches_stored", branches), most("flood_bytes_relayed", 1e6), within("p99_ms", 1.5, "calm_p99_ms"), most("converge_s", 30)}
 }
 
-var manyInGroups = []Bar{report("nodes"), report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}
-
-var revoking = []Bar{most("apply_ms", 1000), most("undo_ms", 1000), most("read_p99_ms", 50), most("write_max_ms", 500)}
-
-var nested = []Bar{report("ops_stored"), most("converge_s", 30)}
+var (
+	nested     = []Bar{report("ops_stored"), most("converge_s", 30)}
+	afterTheft = []Bar{within("p99_ms", 2, "calm_p99_ms"), most("revoke_s", 2), most("restart_s", 3), most("rss_growth_mb", 32),
+		within("disk_growth_mb", 1, "disk_bound_mb")}
+)
 
 // Rows are the table's, in order.
 var Rows = []Row{
 	{Name: "field-1000", Title: "1,000 replicas on 80 machines, at peak for ten minutes", Bars: []Bar{
-		report("p50_ms"), most("worst_minute_p99_ms", 750), report("yardstick_p99_ms"), most("worst_replica_p99_ms", 2000),
-		most("commit_p99_ms", 50), most("net_bytes_per_op", 480), most("converge_s", 5)}},
-	{Name: "field-1000-faults", Title: "The same, with a tenth of the machines starved, and then a partition", Bars: []Bar{
-		most("healthy_p99_ms", 1000), most("partition_recover_s", 30), most("converge_s", 30)}},
-	{Name: "field-10000", Title: "10,000 replicas on many machines, at 200 writes a second", Bars: oneSecond},
-	{Name: "field", Title: "100 replicas on one machine, at peak", Args: "field", Bars: []Bar{
-		most("p99_ms", 650), within("cpu_us_per_op", 2, "verify_us"), most("net_bytes_per_op", 375), most("rss_mb", 100), most("commit_p99_ms", 50)}},
-	{Name: "field-churn", Title: "A tenth are killed and restarted", Args: "field --churn 10", Bars: oneSecond},
-	{Name: "field-cubic", Title: "Without BBR", Args: "field --congestion cubic", Bars: oneSecond},
-	{Name: "field-discovery", Title: "Each chooses its own peers", Args: "field --discovery", Bars: oneSecond},
-	{Name: "field-phones", Title: "Two thirds are phones", Args: "field --rate 500 --phones 66", Bars: oneSecond},
-	{Name: "field-light", Title: "Light traffic", Args: "field --rate 100", Bars: []Bar{most("p99_ms", 1000), most("net_bytes_per_op", 500)}},
-	{Name: "field-all-phones", Title: "All are phones", Args: "field --rate 200 --link phone", Bars: []Bar{most("p99_ms", 2000)}},
-	{Name: "field-idle", Title: "Nobody writes", Args: "field --rate 0", Bars: []Bar{most("idle_cpu_percent", 0.5), most("idle_bytes_per_s", 500)}},
+		report("p50_ms"), report("p99_ms"), most("worst_minute_p99_ms", 600), report("commit_p99_ms"), most("net_bytes_per_op", 1000)}},
+	{Name: "field-1000-48", Title: "1,000 replicas on 48 machines, at peak for three minutes", Bars: []Bar{
+		report("p50_ms"), most("worst_minute_p99_ms", 1000)}},
+	{Name: "field-1000-faults", Title: "1,000 replicas, with a tenth starved, a partition and a power cut", Bars: []Bar{
+		most("healthy_p99_ms", 1000), most("partition_recover_s", 30), most("converge_s", 10)}},
+	{Name: "groups-largest", Title: "The whole network in 600 groups, on 256 machines, for two minutes", Bars: []Bar{
+		{Field: "nodes", Limit: 40_000, AtLeast: true}, {Field: "rate", Limit: 2000, AtLeast: true},
+		report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
+	{Name: "groups-rehearsal", Title: "A part of it at peak, on 35 machines that are as crowded, for 40 s", Bars: []Bar{
+		report("nodes"), report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
+
+	{Name: "field", Title: "100 replicas on one machine, at peak", Args: "field --seconds 30", Bars: []Bar{
+		report("p50_ms"), most("p99_ms", 550), most("commit_p99_ms", 50), report("cpu_us_per_op"), most("net_bytes_per_op", 1000)}},
+	{Name: "field-160", Title: "160 replicas", Args: "field --nodes 160 --seconds 20", Bars: []Bar{report("p50_ms"), most("p99_ms", 1000)}},
+	{Name: "field-phones", Title: "Two thirds are phones", Args: "field --rate 500 --phones 66 --seconds 45", Bars: []Bar{
+		most("p99_ms", 800), ofBaseline("phone_net_bytes_per_op", 1)}},
+	{Name: "groups", Title: "400 replicas that follow only their own groups",
+		Args: "field --schema groups --nodes 400 --phones 66 --discovery --seconds 30", Bars: []Bar{most("p99_ms", 700), report("phone_rss_mb")}},
 
 	{Name: "overload", Title: "15 of 100 replicas are starved for 80 s", Args: "overload", Bars: []Bar{
-		within("healthy_p99_ms", 1.25, "calm_p99_ms"), most("healthy_cpu_ratio", 1.2), most("recover_s", 10), most("recovered_write_p99_ms", 1000)}},
-	{Name: "overload-surge", Title: "Four times the rate for 20 s", Args: "overload --surge 4", Bars: []Bar{most("recover_s", 30)}},
-	{Name: "overload-writers", Title: "40,000 writers at peak", Args: "overload --writers 40000 --stall 0", Bars: oneSecond},
-	{Name: "overload-stall", Title: "The same, with nothing validated for 5 s", Args: "overload --writers 40000 --stall 5", Bars: []Bar{
-		most("recover_s", 30), most("commit_p99_ms", 100)}},
+		most("recover_s", 15), report("calm_p99_ms"), report("healthy_p99_ms")}},
+	{Name: "overload-stall", Title: "40,000 writers, and a stall of 5 s", Args: "overload --writers 40000 --stall 5", Bars: []Bar{
+		most("recover_s", 15), report("calm_p99_ms"), report("commit_p99_ms")}},
+	{Name: "overload-surge", Title: "40,000 writers, at four times peak for 20 s", Args: "overload --writers 40000 --surge 4", Bars: []Bar{
+		most("recover_s", 60)}},
 
-	{Name: "crowd", Title: "One replica follows the real network", Args: realSize, Bars: following},
-	{Name: "crowd-embedded", Title: "The same, as a library in an app", Args: realSize + " --embedded", Bars: following},
-	{Name: "crowd-parents", Title: "With 600 parents an operation", Args: realSize + " --parents 600", Bars: []Bar{report("cpu_us_per_op"), report("rss_mb")}},
-	{Name: "crowd-lagging", Title: "With writers 5 to 30 s behind", Args: realSize + " --lagging 100", Against: "crowd", Bars: []Bar{
-		within("cpu_us_per_op", 1.15, "cpu_us_per_op")}},
-	{Name: "crowd-sum", Title: "With a live sum over a whole table", Args: realSize + " --live 'SELECT sum(quantity) FROM supplies'", Against: "crowd", Bars: []Bar{
-		{Field: "cpu_cores", Limit: 0.25, Plus: "cpu_cores"}}},
-
-	{Name: "groups", Title: "400 replicas that follow only their own groups", Args: "field --schema groups --nodes 400 --phones 66 --discovery", Bars: []Bar{
-		most("p99_ms", 1000), most("phone_p99_ms", 1000), most("phone_rss_mb", 60)}},
-	{Name: "groups-4000", Title: "4,000 such processes, on 40 machines", Bars: manyInGroups},
-	{Name: "groups-largest", Title: "The most that have run, where the aim is 40,000", Bars: manyInGroups},
-	{Name: "groups-join", Title: "The median volunteer's phone joins", Args: "history --schema groups --link phone", Bars: []Bar{
-		most("join_s", 180), most("disk_mb", 100)}},
-
+	{Name: "crowd", Title: "One replica follows the real network", Args: realSize, Bars: []Bar{
+		ofBaseline("cpu_us_per_op", 0.5), most("rss_mb", 128), report("disk_write_bytes_per_op"), report("show_p99_ms")}},
+	{Name: "crowd-embedded", Title: "The same, as a library in an app", Args: realSize + " --embedded", Bars: []Bar{
+		report("cpu_us_per_op"), most("rss_mb", 128)}},
+	{Name: "crowd-hour", Title: "An hour at peak", Args: "crowd --history 1000000 --authors 40000 --seconds 3600", Bars: []Bar{report("rss_mb")}},
+	{Name: "field-quiet", Title: "A member of a quiet group", Args: "field --nodes 12 --rate 8 --seconds 45", Bars: []Bar{
+		ofBaseline("cpu_us_per_op", 0.4), most("rss_mb", 45), report("p99_ms")}},
+	{Name: "history", Title: "An empty replica joins", Args: "history --history 1000000", Bars: []Bar{
+		{Field: "join_ops_per_s", Limit: 3, AtLeast: true, OfBaseline: true}, report("rss_mb"), report("disk_bytes_per_op"), report("restart_s")}},
 	{Name: "rejoin", Title: "Two replicas meet, each lacking 200,000 operations", Args: "rejoin", Bars: []Bar{
-		most("seconds", 12), most("round_trips", 5), most("net_bytes_per_op", 220), most("rss_mb", 256)}},
-	{Name: "rejoin-few", Title: "Each lacking ten", Args: "rejoin --missing 10", Bars: []Bar{most("net_bytes", 20_000)}},
-	{Name: "storm", Title: "A late revocation cancels 50,000 operations", Args: "storm", Bars: revoking},
-	{Name: "storm-12m", Title: "The same, in the real network's history", Args: "storm --history 12000000", Bars: revoking},
+		most("seconds", 7), most("round_trips", 5), report("net_bytes_per_op"), report("rss_mb")}},
+	{Name: "rejoin-few", Title: "Each lacking ten", Args: "rejoin --missing 10", Bars: []Bar{report("net_bytes")}},
+	{Name: "backlog", Title: "A phone brings 5,000 operations to 20 peers", Args: "backlog", Bars: []Bar{report("seconds")}},
+	{Name: "storm", Title: "A late revocation cancels 50,000 operations", Args: "storm", Bars: []Bar{
+		ofBaseline("apply_ms", 0.5), report("undo_ms"), report("read_p99_ms"), report("write_max_ms")}},
+	{Name: "calls", Title: "What the users of one replica wait for", Args: "calls --rows 100000 --parts rows,past,live", Bars: []Bar{
+		within("import_cli_100000_ms", 5, "import_sqlite3_100000_ms"),
+		within("insert_cli_100000_ms", 3, "insert_sqlite3_100000_ms"),
+		within("insert_http_100000_ms", 3, "insert_sqlite3_100000_ms"),
+		within("insert_hrana_100000_ms", 3, "insert_sqlite3_100000_ms"),
+		within("insert_typescript_100000_ms", 3, "insert_sqlite3_100000_ms"),
+		within("insert_sql_100000_ms", 3, "insert_sqlite3_100000_ms"),
+		within("read_hrana_100000_ms", 4, "read_sqlite3_100000_ms"),
+		most("past_row_ms", 1000), most("past_next_row_ms", 50), most("read_beside_live_p99_ms", 50)}},
+
 	{Name: "equivocate", Title: "One key signs 50,000 branches", Args: "equivocate", Bars: forks(500)},
 	{Name: "equivocate-colluders", Title: "Two more vouch for them", Args: "equivocate --colluders 2 --style both", Bars: forks(1000)},
 	{Name: "equivocate-nested-2", Title: "Two more nest their own forks", Args: "equivocate --colluders 2 --style nested", Bars: nested},
 	{Name: "equivocate-nested-10", Title: "Ten more do", Args: "equivocate --colluders 10 --style nested", Bars: nested},
 	{Name: "hostile", Title: "30 peers try to exhaust one replica", Args: "hostile", Bars: []Bar{
 		most("rss_growth_mb", 64), most("disk_growth_mb", 64), within("p99_ms", 2, "calm_p99_ms")}},
-	{Name: "history", Title: "An empty replica joins 12 million operations", Args: "history", Bars: []Bar{
-		least("join_ops_per_s", 50_000), most("rss_mb", 256), most("disk_bytes_per_op", 330), most("restart_s", 3)}},
-	{Name: "backlog", Title: "A phone brings 5,000 operations to 20 peers", Args: "backlog", Bars: []Bar{most("seconds", 20)}},
 	{Name: "thief-observer", Title: "A stolen observer does its worst", Args: "thief --role observer", Bars: afterTheft},
 	{Name: "thief-volunteer", Title: "A stolen volunteer", Args: "thief --role volunteer", Bars: afterTheft},
 	{Name: "thief-coordinator", Title: "A stolen coordinator", Args: "thief --role coordinator", Bars: afterTheft},

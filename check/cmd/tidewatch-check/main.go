@@ -294,6 +294,10 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	// for a second run, after any change to the engine. It has no gain to measure. See
 	// journal/checking-from-outside.md.
 	groups := flags.Bool("groups", false, "partition the database; the same on every machine")
+	// This checks erasable values and encrypted folders in place of the other promises, and each machine judges its own
+	// record. Set it for a second run beside the first, with another port and folders. It has no gain to measure. See
+	// journal/checking-from-outside.md.
+	withValues := flags.Bool("values", false, "store and erase values instead, with every other folder encrypted; the same on every machine")
 	start := flags.Int64("start", 0, "when the load begins, in Unix seconds; the same on every machine")
 	duration := flags.Duration("duration", 2*time.Minute, "how long the load lasts; the faults must end by then, and the check ends 35 s later")
 	flags.IntVar(&c.Index, "index", -1, "this machine's place in -hosts, from 0")
@@ -330,7 +334,12 @@ func machine(ctx context.Context, flags *flag.FlagSet, args []string) (err error
 	if c.Clock, err = agent.SteadyClock(c.Out, time.Unix(*start, 0)); err != nil {
 		return err
 	}
-	return agent.RunMachine(ctx, c, *duration)
+	if !*withValues {
+		return agent.RunMachine(ctx, c, *duration)
+	}
+	m := story.Machine{Dir: c.Folder.Dir, Index: c.Index, Count: len(addrs), Listen: c.Listen, Peers: c.Peers, Clock: c.Clock, NoFsync: c.NoFsync}
+	m.Setting = story.Setting{Binary: c.Folder.Binary, Seed: *seed, Out: c.Out}
+	return m.Run(ctx, *duration)
 }
 
 func judgeFolders(_ context.Context, flags *flag.FlagSet, args []string) error {

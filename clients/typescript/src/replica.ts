@@ -84,9 +84,9 @@ export class Replica extends Tidewatch {
   }
 
   /** Deletes the key and the database, with any writes that no peer has. The browser can then join as a new device. */
-  erase(): Promise<void> {
+  async erase(): Promise<void> {
+    await this.#command("/erase");
     this.#keeper.remember({ paused: false });
-    return this.#command("/erase");
   }
 
   /** Ends this tab's calls. If the Worker runs here, another tab that has the replica open takes it over. */

@@ -73,7 +73,7 @@ async function* lines(response: Response): AsyncGenerator<string> {
   const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
   try {
     let begun = "";
-    for (let chunk; !(chunk = await reader.read()).done;) {
+    for (let chunk: ReadableStreamReadResult<string>; !(chunk = await reader.read()).done;) {
       const parts = chunk.value.split("\n");
       parts[0] = begun + parts[0];
       begun = parts.pop()!;

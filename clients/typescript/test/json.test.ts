@@ -10,6 +10,7 @@ test("digits and escapes inside strings are left alone", () => {
 
 test("only integers that a number cannot hold become bigints", () => {
   assert.deepEqual(decode("[9007199254740991,9007199254740992,9007199254740992.0,0.12345678901234567,1e+21,-9e999]"),
+    // biome-ignore lint/correctness/noPrecisionLoss: decode must round this fraction as the literal is rounded.
     [9007199254740991, 9007199254740992n, 2 ** 53, 0.12345678901234567, 1e21, -Infinity]);
 });
 

@@ -22,6 +22,8 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var screenshots = flag.String("screenshots", "", "a `folder` for pictures of the pages, at desktop and phone width")
@@ -43,8 +45,9 @@ type Tab struct {
 	ctx context.Context
 }
 
-// New starts Chromium for a parallel test, and returns its first tab.
+// New starts Chromium for a long, parallel test, and returns its first tab.
 func New(t *testing.T) *Tab {
+	long.Test(t)
 	t.Parallel()
 	return Start(t)
 }

@@ -113,7 +113,7 @@ type answer struct {
 	bytes, escapes int
 }
 
-// fill puts a statement's outcome in its answer, in place of any earlier one. It fails if there is no room for that.
+// fill puts a statement's outcome in its answer, in place of any earlier outcome. It fails if the call has no room for the outcome.
 func (st *stream) fill(a *answer, done tidewatch.StatementResult, failure error) error {
 	var kept [][]tidewatch.Value
 	if a.wantRows {

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
@@ -103,6 +104,9 @@ func (s *Shell) feed(ctx context.Context, line string) error {
 var boundary = regexp.MustCompile(`(?i)^(BEGIN|COMMIT|END|ROLLBACK)(\s+(DEFERRED|IMMEDIATE|EXCLUSIVE))?(\s+TRANSACTION)?\s*$`)
 
 func (s *Shell) statement(ctx context.Context, sql string) error {
+	if !utf8.ValidString(sql) {
+		return errors.New("the SQL is in another encoding, such as UTF-16; save it as UTF-8")
+	}
 	if words := boundary.FindStringSubmatch(sql); words != nil {
 		return s.transact(ctx, strings.ToUpper(words[1]))
 	}

@@ -74,8 +74,8 @@ func (s *State) Accounts(g GrantID) iter.Seq2[Chain, Account] { return s.account
 // UsedGrants yields the grants that any operation uses, apart from the founders'.
 func (s *State) UsedGrants() iter.Seq[GrantID] { return s.accounts.latest.entries.Keys() }
 
-// An accountTable is a table[accountKey, Account]. Every write changes one account, and nearly every chain
-// has just one, so that one is found by the chain's number in a single read of memory.
+// An accountTable is a table[accountKey, Account]. Every write changes one account, and nearly every chain has just one. So a chain's
+// first account is found by the chain's number, in a single read of memory.
 type accountTable struct {
 	firsts flat.Array[firstAccount] // by Chain
 	others flat.Map[accountKey, Account]

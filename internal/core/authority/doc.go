@@ -1,5 +1,5 @@
 // Package authority says who may act, and which operations are live by the grants that
-// they use. docs/protocol.md, under "Liveness", has the definitions.
+// they use. docs/protocol/liveness.md has the definitions.
 //
 // A State holds the effects of the acts that are live now: the grants that they made, and
 // the revocations, withdrawals and proofs that are in force. Of a cancelled act it holds

@@ -25,17 +25,30 @@ type Conflict struct {
 	Kind  Kind
 	Row   *Row
 	Write *Write
-	// Others are the writes that it clashed with: removals, claims to its UNIQUE values, or earlier counts.
-	Others []*Write
 	// Recounts are what the counters would be now, by their present columns, had the write been a recount.
 	Recounts []op.Set
+
+	finder *finder
+	doubts []doubt // one for each recount
 }
 
-// In lists the conflicts of a row that are not settled, in the order of writes.
-func In(source Source, r *Row) (conflicts []Conflict) {
+// Others lists the writes that the conflict's clashed with: removals, claims to its UNIQUE values, or earlier counts.
+// It may weigh every write of the row, and the source must still be good.
+func (c *Conflict) Others() []*Write {
+	switch c.Kind {
+	case Hidden:
+		return c.Row.Takers
+	case Stranded:
+		return c.finder.removalsUnseenBy(c.Write)
+	}
+	return c.earlierCounts()
+}
+
+// In lists the conflicts that are not settled among the wanted writes of a row, in the order of writes.
+func In(source Source, r *Row, isWanted func(*Write) bool) (conflicts []Conflict) {
 	f := finder{source: source, row: r}
 	for place, w := range r.Writes {
-		if w.Verb == op.Delete || w.IsApplication {
+		if w.Verb == op.Delete || w.IsApplication || !isWanted(w) {
 			continue
 		}
 		if c, found := f.conflictAt(place); found && !f.isSettled(w) {
@@ -57,14 +70,13 @@ type finder struct {
 
 func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
 	w := f.row.Writes[place]
-	c := Conflict{Row: f.row, Write: w}
+	c := Conflict{Row: f.row, Write: w, finder: f}
 	switch {
 	case f.row.IsRestorable:
-		c.Kind, c.Others = Hidden, f.row.Takers
+		c.Kind = Hidden
 		found = w.setsConstrainedCell() && !slices.ContainsFunc(f.row.Writes[place+1:], (*Write).setsConstrainedCell)
 	case w.Fate == InNoRow:
-		c.Kind = Stranded
-		c.Others, found = f.strandedBy(w)
+		c.Kind, found = Stranded, f.isStranded(w)
 	case w.Verb == op.Insert && w.Entry != op.Replace:
 		c.Kind = EnteredAgain
 		f.addTotals(&c, place)
@@ -87,11 +99,7 @@ func (f *finder) isSettled(w *Write) bool {
 	}
 	target := finder{source: f.source, row: f.source.Outline(f.row.Table.ID, s.Application.Key, s.Marker.Pos)}
 	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
-		if applied.Pos != s.Marker.Pos {
-			return false
-		}
-		_, isStranded := target.strandedBy(applied)
-		return !isStranded
+		return applied.Pos == s.Marker.Pos && !target.isStranded(applied)
 	})
 }
 
@@ -99,5 +107,5 @@ func (f *finder) hasSeen(later, earlier *Write) bool {
 	if later.Pos == earlier.Pos {
 		return later.ID.Place > earlier.ID.Place
 	}
-	return f.source.HasSeen(later.Pos, earlier.Pos)
+	return later.Pos > earlier.Pos && f.source.HasSeen(later.Pos, earlier.Pos)
 }

@@ -8,6 +8,7 @@ import (
 
 // A counter has the writes that make up one counter of a row that shows: its last recount, and the additions after that.
 type counter struct {
+	writes []*Write
 	places []int   // in Row.Writes, ascending
 	totals []int64 // after each of those writes
 	// recounted is the place of the recount, or -1 if there is none.
@@ -29,7 +30,7 @@ func (f *finder) counterOf(column int) *counter {
 				c = &counter{recounted: place}
 			}
 			c.totals = append(c.totals, c.totalOf(len(c.places))+set.Value.Int())
-			c.places = append(c.places, place)
+			c.writes, c.places = append(c.writes, w), append(c.places, place)
 		}
 	}
 	if f.counters == nil {
@@ -49,7 +50,7 @@ func (c *counter) totalOf(few int) int64 {
 
 // A doubt is a counter whose value would differ, had a write been a recount.
 type doubt struct {
-	earlier []*Write // the counter's writes that the recount would have replaced
+	earlier []*Write // the counter's writes that the recount would have replaced. Doubts share them
 	recount op.Set   // what the counter would be now
 }
 
@@ -65,20 +66,27 @@ func (f *finder) doubtAt(place int, set op.Set, assumed int64) (_ doubt, differs
 	if c.recounted >= place || excess == 0 {
 		return doubt{}, false
 	}
-	d := doubt{recount: op.Set{Column: column, Value: op.Int(c.totalOf(len(c.places)) - excess)}}
-	for _, earlier := range c.places[:before] {
-		d.earlier = append(d.earlier, f.row.Writes[earlier])
-	}
-	return d, true
+	return doubt{c.writes[:before:before], op.Set{Column: column, Value: op.Int(c.totalOf(len(c.places)) - excess)}}, true
 }
 
 func (c *Conflict) add(d doubt) {
-	c.Recounts = append(c.Recounts, d.recount)
-	isListed := map[*Write]bool{}
-	for _, w := range c.Others {
-		isListed[w] = true
+	c.Recounts, c.doubts = append(c.Recounts, d.recount), append(c.doubts, d)
+}
+
+// earlierCounts lists the earlier writes of all the conflict's doubts, each once.
+func (c *Conflict) earlierCounts() []*Write {
+	counts := c.doubts[0].earlier
+	for _, d := range c.doubts[1:] {
+		if slices.Equal(d.earlier, counts) { // as when only inserts have written the counters
+			continue
+		}
+		isListed := map[*Write]bool{}
+		for _, w := range counts {
+			isListed[w] = true
+		}
+		counts = append(counts, slices.DeleteFunc(slices.Clone(d.earlier), func(w *Write) bool { return isListed[w] })...)
 	}
-	c.Others = append(c.Others, slices.DeleteFunc(d.earlier, func(w *Write) bool { return isListed[w] })...)
+	return counts
 }
 
 // addTotals notes each counter to which the insert at a place has added, and that another insert's row had counted already.
@@ -101,7 +109,7 @@ func (f *finder) addTotals(c *Conflict, place int) {
 func (f *finder) addSavedCounts(c *Conflict, place int) {
 	for _, saved := range c.Write.Saved {
 		d, _ := f.doubtAt(place, saved, saved.Value.Int())
-		d.earlier = slices.DeleteFunc(d.earlier, func(w *Write) bool { return f.hasSeen(c.Write, w) })
+		d.earlier = slices.DeleteFunc(slices.Clone(d.earlier), func(w *Write) bool { return f.hasSeen(c.Write, w) })
 		if len(d.earlier) > 0 {
 			c.add(d)
 		}

@@ -1,6 +1,6 @@
 // Package conflict finds the writes whose meaning only a person can decide, and says which settlements count.
 //
-// The rules are in docs/protocol.md, under "Conflicts". They read what the fold has made of each write, and
+// The rules are in docs/protocol/tables.md, under "Conflicts". They read what the fold has made of each write, and
 // never decide that. A conflict is a function of the live operations, so every replica lists the same ones.
 package conflict
 

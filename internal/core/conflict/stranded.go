@@ -10,34 +10,42 @@ import (
 // A keyAbove is a row whose removal can have taken another's writes with it.
 type keyAbove struct {
 	*Row
-	isCascading bool  // a REPLACE of it removes those writes too
-	below       []int // the places of the keys that point at it
+	isCascading bool     // a REPLACE of it removes those writes too
+	below       []int    // the places of the keys that point at it
+	removals    []*Write // its deletes, and its REPLACEs if it is cascading
 }
 
-// strandedBy reports whether a write of the finder's row is stranded, and lists the removals that had not seen it.
-// It is not if a restore may bring it back.
-func (f *finder) strandedBy(w *Write) (removals []*Write, isStranded bool) {
+// isStranded reports whether a write of the finder's row is stranded. It is not if a restore may bring it back.
+func (f *finder) isStranded(w *Write) bool {
 	if w.Fate != InNoRow {
-		return nil, false
+		return false
 	}
 	if f.above == nil {
 		f.above, f.spared = f.keysAbove(), map[*Write]bool{}
 	}
 	for place, above := range f.above {
 		if above.IsRestorable {
-			return nil, false
+			return false
 		}
-		for _, by := range slices.Backward(above.Writes) {
-			isRemoval := by.Verb == op.Delete || above.isCascading && by.Entry == op.Replace
-			if isRemoval && f.isKnownTo(by, w) && !f.hasSpared(by, place) {
-				return nil, false
+		for _, by := range slices.Backward(above.removals) {
+			if f.isKnownTo(by, w) && !f.hasSpared(by, place) {
+				return false
 			}
-			if isRemoval && !f.hasSeen(w, by) {
+		}
+	}
+	return true
+}
+
+// removalsUnseenBy lists the removals that can have taken a stranded write, and that the write had not seen.
+func (f *finder) removalsUnseenBy(w *Write) (removals []*Write) {
+	for _, above := range f.above {
+		for _, by := range slices.Backward(above.removals) {
+			if !f.hasSeen(w, by) {
 				removals = append(removals, by)
 			}
 		}
 	}
-	return removals, true
+	return removals
 }
 
 // hasSpared reports whether a removal of the key at a place has seen an insert that is still in a row on the way up to that key.
@@ -105,6 +113,13 @@ func (f *finder) keysAbove() []keyAbove {
 				if fk.OnDelete == schema.Cascade {
 					above[places[parent]].isCascading = true
 				}
+			}
+		}
+	}
+	for i := range above {
+		for _, w := range above[i].Writes {
+			if w.Verb == op.Delete || above[i].isCascading && w.Entry == op.Replace {
+				above[i].removals = append(above[i].removals, w)
 			}
 		}
 	}

@@ -5,9 +5,12 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 func TestABuildForA32BitProcessorFails(t *testing.T) {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("this runs the compiler")
 	}

@@ -63,8 +63,8 @@ func handedOn(c *schema.Catalog, g authority.Terms) uint64 {
 	return each + c.Allowance(g.Role, schema.Root)
 }
 
-// checkAllowance checks that an operation overspends none of its grants. Prev is its prev
-// if that is in the log, and ahead is its prev if that is not.
+// checkAllowance checks that an operation overspends none of its grants. The operation's prev is given as prev if the log has it, and
+// otherwise as ahead.
 func (l *Ledger) checkAllowance(v *Valid, grants []authority.Grant, prev Pos, ahead *Valid) error {
 	paying := Account{v.partition, v.counter}
 	for _, g := range grants {

@@ -23,8 +23,8 @@ type Draft struct {
 // Managed is the roles that the draft grants, revokes or restores.
 func (d *Draft) Managed() []schema.Held { return d.managed }
 
-// Draft begins an operation that comes after all that is staged. It finds the body's partition, as the holder of some grants would choose it,
-// and checks all that does not depend on the author. Only a body that makes grants depends on those. Whatever bears on the body must be settled.
+// Draft begins an operation that comes after all that is staged. It finds the body's partition, and checks all that does not depend on
+// the author. The granter's grants bear only on the partition of a body that makes grants. Whatever bears on the body must be settled.
 func (desk Desk) Draft(granter []authority.Grant, nowMs int64, body op.Body) (d Draft, err error) {
 	l := desk.l
 	if l.log.Len() == 0 {

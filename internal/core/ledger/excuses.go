@@ -206,8 +206,8 @@ func (r Roster) objectorsTo(p Pos) []*schemaOp {
 	return nil
 }
 
-// objectors is the first change, concurrent with a write, that does not permit it even with its chain's standbys.
-// Failing that, it is all of those changes if they forbid it together, and otherwise nil. It adds to the chain's grounds.
+// objectors is the first concurrent policy change that forbids a write even with its chain's standbys. If there is none, the result is
+// all the concurrent changes if they forbid the write together, and otherwise nil. It adds to the chain's grounds.
 func (j *policyJudge) objectors(w write, c barredChain, reaches reachTest) []*schemaOp {
 	s := j.source
 	o := s.Op(w.pos)

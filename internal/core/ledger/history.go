@@ -223,8 +223,8 @@ func (e *historyEdit) dropUnwanted() {
 	}
 }
 
-// A drop goes back through one partition until it knows, of each operation that has lost a
-// child, whether it has another. Children come later in the log than their parents.
+// A drop goes back through one partition, to learn whether each operation that has lost a child has another child. Children come later
+// in the log than their parents.
 type drop struct {
 	*historyEdit
 	partition string

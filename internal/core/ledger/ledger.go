@@ -220,8 +220,8 @@ func (l *Ledger) ref(id authority.GrantID) op.GrantRef {
 	return op.GrantRef{Op: l.log.ID(id.Pos()), Index: uint32(id.Index())}
 }
 
-// Append stages an operation that is not in the log yet. Later checks see it. If it
-// leaves its key with too many branches, the proofs of that are staged after it.
+// Append stages an operation that is not in the log yet, so that later checks see it. If the operation gives its key too many
+// branches, Append then stages the proofs of the fork.
 func (l *Ledger) Append(v Valid) Pos {
 	if v.aborts != l.aborts {
 		panic("ledger: the operation was checked against a log that has been rolled back")

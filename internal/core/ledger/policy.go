@@ -219,8 +219,8 @@ func (s *source) inPartitions(missed bitmap.Set, matters func(partition string) 
 	return kept.Set()
 }
 
-// endangeredAmong is the writes among ps that a version which is not in the log could bar, alone or with a concurrent one.
-// It leaves out those that are spared by the versions that it follows.
+// endangeredAmong is the writes among ps that could be barred by v, which is not in the log, alone or with a concurrent version. The
+// writes that are spared by the versions which v follows are left out.
 func (l *Ledger) endangeredAmong(ps bitmap.Set, v *schema.Version, follows versionSet) bitmap.Set {
 	s := &l.source
 	candidates := func(yield func(Pos) bool) {

@@ -19,10 +19,11 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
-var histories = flag.Int("histories", 32, "how many random histories to try")
+var histories = flag.Int("histories", long.Count(32, 4), "how many random histories to try")
 
 // A trial gives a history to one replica, and compares it with the model at every commit.
 type trial struct {

@@ -105,9 +105,9 @@ func (own *Own) lastMarked(tips []Pos, wanted flags) Pos {
 	return 0
 }
 
-// Tip is where k's chain in a partition goes on, or zero. A forked key keeps to the
-// branch that it has written on, recalled or presumed, even if a copy of the key has extended that: any other may
-// have more on its way, and a write there would fork it again. Failing that, it takes the longest.
+// Tip is where k's chain in a partition goes on, or zero. A forked key keeps to the branch that it has written on, recalled or
+// presumed, even if a copy of the key has extended that branch. Any other branch may have more on its way, so a write there could fork
+// the key again. A key with no such branch takes the longest.
 func (own *Own) Tip(k op.Key, partition string) Pos {
 	chain, ok := own.l.log.AuthorIn(k, partition)
 	if !ok {

@@ -11,8 +11,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// What a proposal does depends on its parents and its marks, as well as on its words. Its
-// drafter chose those, and may be out of date or a thief. This file checks them against the log.
+// What a proposal does depends on its parents and its marks, as well as on its words. The drafter, who may be out of date or a thief,
+// chose the parents and the marks. This file checks them against the log.
 
 // A Reviewer says what an act would do on a ledger, before it is signed or saved. It is used under the same lock.
 type Reviewer struct{ l *Ledger }

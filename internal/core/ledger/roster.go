@@ -171,8 +171,8 @@ func (r Roster) MembershipWithout(k op.Key, isLeftOut func(authority.Grant) bool
 	return m
 }
 
-// EndedGrants lists the grants of a key's that were revoked last, and those that its latest operation in the root used.
-// For a key that is no member, these show how it ceased to be one. It reads no other cancelled grant.
+// EndedGrants lists a key's grants that were revoked last, and the grants that the key's latest operation in the root used. These show
+// how a former member's membership ended. No other cancelled grant is read.
 func (r Roster) EndedGrants(k op.Key) []authority.GrantID {
 	l := r.l
 	ended := slices.Collect(atMost(limit.Uses, l.authority.RevokedGrants(k)))

@@ -72,8 +72,8 @@ func fitSeen(c *schema.Catalog, rows op.Rows, b depthBounds) op.Rows {
 	return rows
 }
 
-// lowered has no dot that is deeper than most. A writer names cancelled inserts by id as well as by
-// depth, since they may be leftovers that are deeper than its operation. If none is, the ids are left out.
+// lowered has no dot that is deeper than most. A writer names cancelled inserts by id as well as by depth, since they may be leftovers
+// that are deeper than the writer's operation. If no insert is so deep, the ids are left out.
 func lowered(seen op.Seen, most uint32) op.Seen {
 	depth := seen.Depth()
 	if depth <= most && seen.Reach() == depth {

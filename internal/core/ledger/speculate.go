@@ -135,8 +135,8 @@ func (l *Ledger) Offer(s *Speculation) {
 	}
 }
 
-// noteStaged takes in an act that has been staged. A barrier that is written here is made anew
-// after the speculation, so it need only be like the one that was expected.
+// noteStaged takes in an act that has been staged. A barrier that is written here is made anew after the speculation, so the staged
+// act need only be like the expected act.
 func (s *Speculation) noteStaged(a *authority.Act) {
 	s.unstaged = slices.DeleteFunc(s.unstaged, func(expected *authority.Act) bool {
 		if a.Kind != expected.Kind || a.Partition != expected.Partition {

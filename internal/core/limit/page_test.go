@@ -18,10 +18,10 @@ import (
 
 // This saves editing the file by hand. It is off because the test would then accept any change. Set it after a
 // deliberate change, and read the diff. It has no gain to measure. See journal/small-switches.md.
-var update = flag.Bool("update", false, "rewrite the tables of limits in docs/protocol.md")
+var update = flag.Bool("update", false, "rewrite the tables of limits in docs/protocol/limits.md")
 
 const (
-	page  = "../../../docs/protocol.md"
+	page  = "../../../docs/protocol/limits.md"
 	begin = "<!-- From here to the end mark, `go test ./internal/core/limit -update` writes this page. -->\n"
 	end   = "<!-- end mark -->\n"
 )
@@ -56,7 +56,7 @@ func tables(t *testing.T) string {
 	files, _ := filepath.Glob("*.go")
 	files = slices.DeleteFunc(files, func(name string) bool { return name == "protocol.go" || strings.HasSuffix(name, "_test.go") })
 	const header = "\n| name | value | what it bounds |\n| --- | --- | --- |\n"
-	text := "\n### Protocol limits\n" + header + rows(t, "protocol.go") + "\n### Local quotas\n" + header
+	text := "\n## Protocol limits\n" + header + rows(t, "protocol.go") + "\n## Local quotas\n" + header
 	for _, name := range files {
 		text += rows(t, name)
 	}
@@ -75,13 +75,16 @@ func rows(t *testing.T, name string) string {
 		if !ok || block.Tok != token.CONST && block.Tok != token.VAR {
 			continue
 		}
-		if title, more, _ := strings.Cut(words(block.Doc), ". "); title != "" {
+		var doc *ast.CommentGroup // of a name that is declared by itself
+		if !block.Lparen.IsValid() {
+			doc = block.Doc
+		} else if title, more, _ := strings.Cut(words(block.Doc), ". "); title != "" {
 			fmt.Fprintf(&b, "| **%s** | | %s |\n", strings.TrimSuffix(title, "."), more)
 		}
 		for _, spec := range block.Specs {
 			spec := spec.(*ast.ValueSpec)
 			for i, name := range spec.Names {
-				fmt.Fprintf(&b, "| `%s` | %s | %s |\n", name, value(name.Name, spec.Values[i]), words(spec.Doc, spec.Comment))
+				fmt.Fprintf(&b, "| `%s` | %s | %s |\n", name, value(name.Name, spec.Values[i]), words(doc, spec.Doc, spec.Comment))
 			}
 		}
 	}
@@ -99,7 +102,8 @@ func words(comments ...*ast.CommentGroup) string {
 var (
 	shift = regexp.MustCompile(`(\d+) ?<< ?(\d+)`)
 	units = strings.NewReplacer("_", ",", " * time.Millisecond", " ms", " * time.Second", " s", " * time.Minute", " min",
-		" * time.Hour", " h", "time.Second", "1 s", "time.Minute", "1 min", "time.Hour", "1 h", "math.MaxInt64", "2^63 − 1")
+		" * time.Hour", " h", "time.Second", "1 s", "time.Minute", "1 min", "time.Hour", "1 h", "math.MaxInt64", "2^63 − 1",
+		"time.Millisecond", "1 ms", " / turn.Slowness", ", or 1/8 of that in a browser", " / (turn.Slowness * turn.Slowness)", ", or 1/64 of that in a browser")
 )
 
 // value spells a limit for people.

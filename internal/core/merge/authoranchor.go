@@ -10,7 +10,7 @@ import (
 
 // From rules 2 on, an anchor may name an author instead of a write. It puts its change just after the latest live write
 // of that author to the row, among those that are shallower. So one anchor follows any number of an author's writes exactly,
-// wherever a cut falls, and no change states a time that another could take over. See docs/protocol.md.
+// wherever a cut falls, and no change states a time that another could take over. See docs/protocol/tables.md.
 
 // An authorIndex has each author's live writes to a row. It is good until the row or a verdict changes.
 type authorIndex struct {

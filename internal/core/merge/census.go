@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -27,6 +28,8 @@ type Census struct {
 	deletes []Stamp           // in order
 	lastEra int
 	keepers map[changeAt]bool // the REPLACEs that name their lives
+
+	hasMetOrphan bool // reachOf has been asked about a write that may be an orphan
 
 	// These apply only to the old life.
 	ended   op.Seen
@@ -233,6 +236,7 @@ func (c *Census) reachOf(write Stamp, named op.Lives, it Item) (_ op.Lives, isAl
 		}
 		isKept = isKept || life != nil
 	}
+	c.hasMetOrphan = c.hasMetOrphan || !c.keepers[write.at()]
 	switch {
 	case c.complete() != c:
 		return c.whole.reachOf(write, named, it)
@@ -381,14 +385,20 @@ func (l *Life) SetNulled(slot int, nulled bool) { l.cell(slot).nulled = nulled }
 // Claimants finds the lives that keep a UNIQUE value: those with a claim to it that follows all the claims of other keys.
 // Claim is the value's state. Slot is that of one of the constraint's columns, or Existence if all are in the primary key.
 func (c *Census) Claimants(claim *Row, slot int) (map[op.Life]bool, error) {
-	claims, err := claim.Entries(c.archive, c.log, OwnerSlot, Set)
+	own, shallowest := map[changeAt]Entry{}, Stamp{Depth: math.MaxUint32}
+	err := c.row.walk(c.archive, c.log, laneOf(slot, Set), &Stamp{}, func(write Stamp, it Item) {
+		own[write.at()], shallowest.Depth = Entry{write, it}, min(shallowest.Depth, write.Depth)
+	})
 	if err != nil {
 		return nil, err
 	}
-	claims = slices.DeleteFunc(claims, func(e Entry) bool { return !c.log.Live(e.Pos) })
-	slices.SortFunc(claims, func(a, b Entry) int { return b.Compare(a.Stamp, c.log) })
-	own := map[changeAt]Entry{}
-	err = c.row.walk(c.archive, c.log, laneOf(slot, Set), &Stamp{}, func(write Stamp, it Item) { own[write.at()] = Entry{write, it} })
+	var claims []Stamp
+	err = claim.walk(c.archive, c.log, laneOf(OwnerSlot, Set), &shallowest, func(write Stamp, _ Item) {
+		if c.log.Live(write.Pos) {
+			claims = append(claims, write)
+		}
+	})
+	slices.SortFunc(claims, func(a, b Stamp) int { return b.Compare(a, c.log) })
 	keepers := map[op.Life]bool{}
 	for _, claim := range claims {
 		write, isOwn := own[claim.at()]

@@ -8,7 +8,7 @@ import (
 
 // A counter is the sum of the additions that follow its last recount. An insert always adds,
 // since its writer cannot know whether what removed the row will stay live. It is the fold
-// that lets a counter start afresh, as docs/protocol.md specifies:
+// that lets a counter start afresh, as docs/protocol/tables.md specifies:
 //
 //   - An addition or a recount that a later insert has ended does not count. See ending.go.
 //   - Once a row's key has been used again, the counters start from 0 at its first live insert that is

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
@@ -30,6 +31,8 @@ const (
 	isDivided
 	isUnjoined
 	hasOtherLives
+	isUnited
+	hasOrphanedCells
 )
 
 // A slot's flags, which fit one byte.
@@ -53,7 +56,7 @@ func flag(set bool, bit uint64) uint64 {
 func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
 	flags |= flag(r.movedIn, isMovedIn) | flag(r.first != op.OldLife, hasNewLife) | flag(r.divided, isDivided) | flag(r.unjoined, isUnjoined)
-	flags |= flag(r.hasOthers, hasOtherLives)
+	flags |= flag(r.hasOthers, hasOtherLives) | flag(r.united, isUnited) | flag(r.hasOrphans, hasOrphanedCells)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(b, flags), r.tail), r.trails)
 	if flags&hasEndings != 0 {
@@ -135,9 +138,12 @@ func (r *Row) Decode(encoded []byte) error {
 		r.first = op.Life(in.Uint64())
 	}
 	r.divided, r.unjoined, r.hasOthers = flags&isDivided != 0, flags&isUnjoined != 0, flags&hasOtherLives != 0
+	r.united, r.hasOrphans = flags&isUnited != 0, flags&hasOrphanedCells != 0
 	if r.divided {
 		r.entered = readStamp(&in, r.last)
-		for range in.Count(in.Len(), 8, "the number of lives") {
+		count := in.Count(in.Len(), 8, "the number of lives")
+		r.members = slices.Grow(r.members, count)
+		for range count {
 			r.members = append(r.members, member{op.Life(in.Uint64()), readStamp(&in, r.birth)})
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // This file has the rules by which one row with a key ends and another begins, which
-// docs/protocol.md specifies. A delete ends the inserts that precede it. A cascade is recorded
+// docs/protocol/tables.md specifies. A delete ends the inserts that precede it. A cascade is recorded
 // nowhere, so under rules 1 the insert that follows one ends the writes that it has seen, while
 // its cause holds. It cannot end an insert that it has not seen, as in an observed-remove set.
 
@@ -128,20 +128,21 @@ func Covers(seen op.Seen, write Stamp, log Log) bool {
 
 // noteExistence is told of each item of an insert or a delete that is applied or cancelled.
 func (r *Row) noteExistence(write Stamp, lives op.Lives, it Item, isCancelled bool, log Log) {
-	if !isCancelled && r.isOnlyKept(write, lives, it, log) {
-		r.entered, r.shift.Gained, r.shift.Lost.Cascading = write, true, true
-		return
+	// A life is a member before its insert comes if a REPLACE has kept it, or a liar has found two inserts with one name.
+	beginsMember := it.isInsert() && !it.keeps() && r.IsMember(lives.At(0))
+	isTaken := !isCancelled && it.isInsert() && r.takeInsert(write, lives, it, log)
+	if isTaken && write.After(r.entered, log) {
+		r.entered = write
 	}
-	r.shift.Gained, r.unjoined = true, r.divided
+	r.shift.Gained, r.unjoined = true, r.divided && !isTaken
 	beginsOldLife := !it.keeps() && lives == oldLife
 	switch {
 	case r.divided && (isCancelled || it.isDelete() || beginsOldLife || r.endedReach != 0):
 		r.Reconsider()
 	case r.divided:
-		r.shift.Lost.Cascading = r.shift.Lost.Cascading || it.entry() == op.Replace
-		// A life that only a REPLACE had kept may now turn out to be of a key that had been used.
-		r.shift.Lost.Plain = r.shift.Lost.Plain || r.replaced && it.entry() == op.Again
-		r.shift.Lost.Cascading = r.shift.Lost.Cascading || r.shift.Lost.Plain
+		// Beginning a member can make that life reused, or take the last place from an insert that a REPLACE has ended.
+		r.shift.Lost.Plain = r.shift.Lost.Plain || beginsMember && it.entry() == op.Again
+		r.shift.Lost.Cascading = r.shift.Lost.Cascading || r.shift.Lost.Plain || beginsMember && r.replaced || it.entry() == op.Replace
 	case !r.reused:
 		r.shift.Lost.Cascading = r.shift.Lost.Cascading || r.replaced
 	case isCancelled || it.isDelete() || it.Slot == retypings:

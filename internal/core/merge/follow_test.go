@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // A chainWorld is a world whose writes have authors, and each descend from all before them.
@@ -45,7 +46,7 @@ func TestAnHonestWriteFollowsAllThatItHasSeenUnderAnyVerdicts(t *testing.T) {
 
 func searchClocks(t *testing.T, follow func(*Row, int64, int, Archive, AuthorLog) (Timing, error), hasAnchorsOnAuthors bool) {
 	const honest, fast, thief, accomplice = 1, 2, 3, 4
-	for seed := range uint64(150) {
+	for seed := range long.Count[uint64](150, 20) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		w, r := chainWorld{&world{cancelled: map[bitmap.Pos]bool{}}, map[bitmap.Pos]uint32{}}, new(Row)
 		isCut := map[uint32]bool{}

@@ -2,23 +2,29 @@ package merge
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // Each insert begins a life of its key, and each update names the lives that it writes. Constraints judge each
-// life as if it were a row, and the lives that show are one row. docs/protocol.md has the rules.
+// life as if it were a row, and the lives that show are one row. docs/protocol/tables.md has the rules.
 //
 // Nearly every key has had one life. All its writes then belong to that life, whatever they name, and nothing here runs.
 // A key that has had several is divided. Its slots take only the writes of its members: the lives that show or,
 // while none does, the latest. The caller judges the lives of a Census, and passes the members to Join.
+//
+// A divided row is united if it has several lives, all are members, and none is reused. Every write then counts
+// in some member, whatever it names. So the row lists no members, and takes a further insert as an undivided row would.
 
 // A member is a life whose writes a divided row takes.
 type member struct {
 	name  op.Life
 	birth Stamp // no earlier write adds to the life's counters
 }
+
+func (m member) compareName(name op.Life) int { return cmp.Compare(m.name, name) }
 
 var oldLife = op.MakeLives(op.OldLife)
 
@@ -49,16 +55,20 @@ func (r *Row) IsOneLife() bool {
 	return !r.divided || !r.unjoined && len(r.members) == 1 && !r.hasOthers
 }
 
-// MemberCount is how many lives a divided row consists of.
-func (r *Row) MemberCount() int { return len(r.members) }
+// HasSeveralMembers reports whether the row consists of more than one life.
+func (r *Row) HasSeveralMembers() bool { return r.united || len(r.members) > 1 }
+
+// HasOrphans reports whether one of several members may owe a value to an orphan.
+// An insert can take that value away, by beginning or keeping a life that the orphan names.
+func (r *Row) HasOrphans() bool { return r.hasOrphans }
 
 // IsMember reports whether the row takes the writes of a life that is present.
-func (r *Row) IsMember(name op.Life) bool { return !r.divided || r.member(name) != nil }
+func (r *Row) IsMember(name op.Life) bool { return !r.divided || r.united || r.member(name) != nil }
 
 func (r *Row) member(name op.Life) *member {
-	place, found := slices.BinarySearchFunc(r.members, name, func(m member, name op.Life) int { return cmp.Compare(m.name, name) })
+	place, found := slices.BinarySearchFunc(r.members, name, member.compareName)
 	if !found {
-		return nil
+		return r.newcomers[name]
 	}
 	return &r.members[place]
 }
@@ -82,10 +92,13 @@ func (r *Row) divide() {
 	r.divided, r.unjoined, r.members = true, true, append(r.members[:0], member{name: r.first})
 }
 
+// takesAll reports whether every write counts in the row, whatever lives it names.
+func (r *Row) takesAll() bool { return !r.divided || r.united && !r.unjoined }
+
 // surelyTakes is a quick test, which reads no history, of whether all of an update counts in the row.
 func (r *Row) surelyTakes(write Stamp, lives op.Lives, log Log) bool {
-	if !r.divided || r.unjoined {
-		return !r.divided
+	if r.takesAll() || r.unjoined {
+		return r.takesAll()
 	}
 	for name := range lives.All() {
 		if m := r.member(name); m != nil && !m.birth.After(write, log) {
@@ -95,10 +108,51 @@ func (r *Row) surelyTakes(write Stamp, lives op.Lives, log Log) bool {
 	return false
 }
 
-// isOnlyKept reports whether a REPLACE that is applied changes nothing about the key's lives.
-func (r *Row) isOnlyKept(write Stamp, lives op.Lives, it Item, log Log) bool {
-	return it.keeps() && r.divided && r.IsOneLife() && r.endedReach == 0 &&
-		lives.Len() == 1 && lives.At(0) == r.members[0].name && write.After(r.entered, log)
+// takeInsert makes the lives of an insert members of a divided row, if that changes nothing about which other writes the row takes.
+// It reports whether it has done so. The caller has yet to judge those lives.
+func (r *Row) takeInsert(write Stamp, lives op.Lives, it Item, log Log) bool {
+	beginsOldLife := !it.keeps() && lives == oldLife
+	switch {
+	case !r.divided || r.unjoined || r.hasOthers || r.endedReach != 0 || beginsOldLife:
+		return false
+	case r.united:
+		return it.entry() != op.Again
+	case it.keeps():
+		return r.areMembers(lives) && write.After(r.entered, log)
+	}
+	newcomer, deleted := member{name: lives.At(0)}, r.Winner(deletes)
+	if it.entry() == op.Again || deleted.Pos != 0 {
+		newcomer.birth = write
+	}
+	isNewLife := it.entry() != op.Replace && write.After(deleted, log) && r.member(newcomer.name) == nil
+	mayBringWrites := r.hasOrphans || r.birth.After(newcomer.birth, log)
+	if !r.HasSeveralMembers() || !isNewLife || mayBringWrites {
+		return false
+	}
+	if r.newcomers == nil {
+		r.newcomers = map[op.Life]*member{}
+	}
+	r.newcomers[newcomer.name] = new(newcomer)
+	return true
+}
+
+func (r *Row) areMembers(lives op.Lives) bool {
+	for name := range lives.All() {
+		if r.member(name) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// listNewcomers moves the newcomers to their places among the members.
+func (r *Row) listNewcomers() {
+	merged, rest := make([]member, 0, len(r.members)+len(r.newcomers)), r.members
+	for _, name := range slices.Sorted(maps.Keys(r.newcomers)) {
+		place, _ := slices.BinarySearchFunc(rest, name, member.compareName)
+		merged, rest = append(append(merged, rest[:place]...), *r.newcomers[name]), rest[place:]
+	}
+	r.members, r.newcomers = append(merged, rest...), nil
 }
 
 // LastInsert is the last of the members' inserts, if the row exists.
@@ -110,18 +164,21 @@ func (r *Row) LastInsert() Stamp {
 }
 
 // Join makes a divided row of some of the present lives of its census, which are in ascending order of their names.
-// It reports whether a former member has left.
-func (r *Row) Join(c *Census, lives []*Life) (hasLeft bool, err error) {
+// It reports whether a former member has left, and whether a new one has come.
+func (r *Row) Join(c *Census, lives []*Life) (hasLeft, hasCome bool, err error) {
 	stayed := 0
 	for _, life := range lives {
-		if r.member(life.Name) != nil {
+		if r.IsMember(life.Name) {
 			stayed++
 		}
 	}
-	hasLeft, r.hasOthers = stayed < len(r.members), len(lives) < len(c.Present)
-	if !r.unjoined && !hasLeft && stayed == len(lives) {
-		return false, nil
+	r.hasOthers = len(lives) < len(c.Present)
+	hasLeft, hasCome = stayed < len(r.members) || r.united && r.hasOthers, stayed < len(lives)
+	if !r.unjoined && !hasLeft && !hasCome {
+		r.hasOrphans = r.hasOrphans || c.hasMetOrphan
+		return false, false, nil
 	}
+	r.hasOrphans = c.hasMetOrphan
 	r.members, r.entered, r.birth, r.endedReach = r.members[:0], Stamp{}, Stamp{}, 0
 	for i, life := range lives {
 		r.members = append(r.members, member{life.Name, life.birth})
@@ -135,11 +192,16 @@ func (r *Row) Join(c *Census, lives []*Life) (hasLeft bool, err error) {
 			r.endedReach = c.ended.Reach()
 		}
 	}
+	isReused := func(life *Life) bool { return life.reused }
+	r.united = len(lives) > 1 && !r.hasOthers && r.endedReach == 0 && !slices.ContainsFunc(lives, isReused)
+	if r.united {
+		r.members = r.members[:0]
+	}
 	for i := FirstSlot; i < len(r.slots); i++ {
 		r.slots[i].lost, r.slots[i].moved = true, true
 	}
 	r.unjoined = false
-	return hasLeft, r.resolve(&sieve{row: r, archive: c.archive, log: c.log, census: c})
+	return hasLeft, hasCome, r.resolve(&sieve{row: r, archive: c.archive, log: c.log, census: c})
 }
 
 // A sieve says which live writes a row takes. It counts the key's lives only if a write's own names do not settle that.
@@ -163,6 +225,7 @@ func (s *sieve) takes(write Stamp, it Item) bool {
 	if write.Depth > r.endedReach && !r.movedIn && r.surelyTakes(write, lives, s.log) {
 		return true
 	}
+	r.hasOrphans = true
 	if s.census == nil && s.err == nil {
 		s.census, s.err = r.Census(s.archive, s.log)
 	}

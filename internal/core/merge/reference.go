@@ -6,7 +6,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// This file has the rules of foreign keys, which docs/protocol.md specifies. A child names the
+// This file has the rules of foreign keys, which docs/protocol/tables.md specifies. A child names the
 // inserts of its parent that its writer held, and its reference holds while one of those stands.
 // So it is ended by whatever it has not seen, however many writes and thieves came before.
 
@@ -37,7 +37,7 @@ func (r *Row) Shift() Shift { return r.shift }
 
 // A Standing says which references of one kind a row admits. The zero Standing admits none.
 type Standing struct {
-	admitsAll bool      // the key has had one life, and nothing has ended that
+	admitsAll bool      // every life of the key is a member, and nothing has ended any
 	standing  insertSet // the inserts that stand, in the lives that were asked about
 	hasFirst  bool      // nothing has ended one of those lives
 	live      insertSet // all the key's live inserts, if hasFirst is set
@@ -93,7 +93,7 @@ func (r *Row) SurelyAdmits(named op.Seen, plain bool, log Log) bool {
 }
 
 func (r *Row) isSurelyFirst(plain bool) bool {
-	return !r.divided && !r.reused && (plain || !r.replaced)
+	return r.takesAll() && !r.reused && (plain || !r.replaced)
 }
 
 // Standing finds the inserts that stand in the row's members or, with ofAllLives, in all its present lives.

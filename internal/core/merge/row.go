@@ -149,9 +149,11 @@ type Row struct {
 	firstAsSet op.Lives // empty until it is needed
 	divided    bool     // an insert of another life has been recorded
 	unjoined   bool     // the members and the slots of columns are out of date
-	members    []member // of a divided row, in ascending order of their names
+	united     bool     // every life is a member, and the row takes every write
+	members    []member // of a divided row that is not united, in ascending order of their names
 	hasOthers  bool     // some present life is no member
-	entered    Stamp    // the last of their inserts
+	hasOrphans bool     // since the members were last chosen, a write that bears on a value has named none of them
+	entered    Stamp    // the last of the members' inserts
 
 	birth      Stamp  // see counter.go; it is kept only while the row has a counter
 	endedReach uint32 // no write that is deeper is ended by an insert
@@ -164,6 +166,8 @@ type Row struct {
 	reordered  bool // the times of writes that have anchors may have changed
 	endedMoved bool // the writes that inserts end may have changed
 	birthMoved bool // so may the birth
+	// newcomers has the members that takeInsert has added.
+	newcomers map[op.Life]*member
 
 	shift Shift // since the row was decoded
 
@@ -246,6 +250,7 @@ func (r *Row) change(write Stamp, lives op.Lives, items []Item, isCancelled bool
 	for _, it := range items {
 		if it.isInsert() || it.isDelete() {
 			r.noteExistence(write, lives, it, isCancelled, log)
+			isTaken = r.surelyTakes(write, lives, log) // Its life may have become a member.
 		} else if it.Slot == sources {
 			r.noteSource()
 		}
@@ -270,11 +275,14 @@ func (r *Row) Resolve(a Archive, log Log) error {
 	if r.reordered {
 		r.reorder()
 	}
+	if r.newcomers != nil {
+		r.listNewcomers()
+	}
 	return r.resolve(&sieve{row: r, archive: a, log: log})
 }
 
 func (r *Row) resolve(sieve *sieve) (err error) {
-	hasNoValues := r.divided && (r.unjoined || len(r.members) == 0)
+	hasNoValues := r.divided && (r.unjoined || !r.united && len(r.members) == 0)
 	for i := 0; i < len(r.slots) && err == nil; i++ {
 		s := &r.slots[i]
 		if needsValue := s.lost || s.isElided && r.Exists(); needsValue && !s.counted && (i < FirstSlot || !hasNoValues) {

@@ -1,5 +1,5 @@
 // Package op defines operations: their one canonical encoding, their ids and
-// their signatures. docs/protocol.md is the specification.
+// their signatures. docs/protocol/operations.md is the specification.
 //
 // Types show how far an operation has been checked. A Draft is being written.
 // An *Op is well formed. A Verified is also correctly signed. Whether it is

@@ -176,7 +176,7 @@ func goodSamples() []sample {
 	}
 }
 
-// byHand spells an operation as docs/protocol.md does, without the encoder.
+// byHand spells an operation as docs/protocol/operations.md does, without the encoder.
 // Its zero fields are those of draft.
 type byHand struct {
 	version, db, partition, seq, prevID, depth, catalog string

@@ -173,8 +173,8 @@ func (c *compiler) requireUnset(t *Table, columns []int, at int) {
 
 // bindForeignKeys completes the pending foreign keys whose parents now exist. Renamed is the table that has just got its name, or nil.
 //
-// Concurrent versions can make a key, and a parent that does not fit it. Such a key stays pending,
-// or no later text could be valid, not even one that drops either table.
+// Concurrent versions can make a foreign key, and a parent that does not fit the key. The key then stays pending. Otherwise no later
+// text could be valid, not even a text that drops the child or the parent.
 func (c *compiler) bindForeignKeys(renamed *Table) {
 	for _, t := range c.catalog.Tables {
 		for _, fk := range slices.Clone(t.pending) {

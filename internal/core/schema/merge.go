@@ -34,8 +34,8 @@ type Version struct {
 	pastTrials func() []Trial
 }
 
-// An edit is one checked declaration. It names things only by id, and cannot
-// fail on any catalog that has its version's past, whatever else that has.
+// An edit is one checked declaration. It names things only by id, and cannot fail on a catalog that has its version's past, whatever
+// other versions that catalog has.
 type edit func(*Catalog)
 
 // compareVersions is a total order in which ancestors come first.

@@ -518,8 +518,9 @@ func (c *Catalog) names() map[referent]string {
 	return names
 }
 
-// takeNames is for a copy of the catalog present. It gives everything the name that it has in known, or else the one in late if that is free.
-// Any other thing is called by its id if its present name is wanted, and so is a column that a known table has gained, lest it capture a name.
+// takeNames is for a copy of the catalog present. Each thing gets its name in known, or else its name in late if that name is free.
+// Any other thing is called by its id if its present name is wanted. So is a column that a known table has gained, which could
+// otherwise capture a name.
 func (c *Catalog) takeNames(present, known *Catalog, late map[referent]string) {
 	presentNames, wanted := present.names(), known.names()
 	for _, namespace := range c.namespaces() {

@@ -22,8 +22,8 @@ const (
 	mostNewBytes = 24
 )
 
-// appendSortKey appends bytes that order a key. Where two sort keys first differ, the lesser byte is the lesser key's.
-// If one is the start of the other, they tell nothing. The record may be only the part that is on its page.
+// appendSortKey appends bytes that order a key. Where two sort keys first differ, the lesser byte is the lesser key's. If one sort key
+// is a prefix of the other, the order is unknown. The key's record may be only the part that is on its page.
 func appendSortKey(b []byte, k *key) []byte {
 	const signBit = 1 << 63
 	if k.fields == 0 {

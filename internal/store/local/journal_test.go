@@ -15,9 +15,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
-var stories = flag.Uint64("stories", 60, "how many seeded stories of faults the journal goes through")
+var stories = flag.Uint64("stories", long.Count[uint64](60, 10), "how many seeded stories of faults the journal goes through")
 
 const logName = "log"
 

@@ -1,5 +1,5 @@
 // Package opfile reads and writes the export file: operations in their full or
-// compact form, parents first. docs/protocol.md is the specification.
+// compact form, parents first. docs/protocol/export.md is the specification.
 //
 // A file proves nothing. What is read from one must be verified and validated
 // like anything from a peer.

@@ -38,8 +38,7 @@ func (l *Log) Append(v op.Verified, parents []Pos, mark Mark, note []byte) Pos {
 
 // Add stages an operation, and returns its position. It keeps none of the slices.
 //
-// If the operation does not fit the log, because those are not its parents or
-// it does not follow its prev, Add returns 0 and the next Sync fails.
+// If the Addition has the wrong parents, or the operation does not follow its prev, Add returns 0 and the next Sync fails.
 func (l *Log) Add(a *Addition) Pos {
 	o, p := a.Op.Op(), l.len+1
 	e, err := l.link(o, a.Author, a.Parents, a.Mark)

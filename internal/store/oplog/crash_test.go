@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // expectIntact opens what a crash left, which must be h up to one of lengths,
@@ -60,12 +61,14 @@ func withLap(options Options, bytes int64) Options {
 const smallestLap, roomyLap = 9 << 10, 256 << 10
 
 func TestACrashAtEveryPointWithAJournalOfAnySize(t *testing.T) {
+	long.Test(t)
 	for _, bytes := range []int64{smallestLap, roomyLap} {
 		t.Run(fmt.Sprint(bytes), func(t *testing.T) { crashAtEveryPoint(t, withLap(tiny, bytes)) })
 	}
 }
 
 func TestAFailureAtEveryPointWithAJournalOfAnySize(t *testing.T) {
+	long.Test(t)
 	for _, bytes := range []int64{smallestLap, roomyLap} {
 		t.Run(fmt.Sprint(bytes), func(t *testing.T) { failAtEveryPoint(t, withLap(tiny, bytes)) })
 	}
@@ -73,7 +76,10 @@ func TestAFailureAtEveryPointWithAJournalOfAnySize(t *testing.T) {
 
 func TestACrashAtEveryPoint(t *testing.T) { crashAtEveryPoint(t, tiny) }
 
-func TestACrashAtEveryPointOfALogInParts(t *testing.T) { crashAtEveryPoint(t, inParts(tiny)) }
+func TestACrashAtEveryPointOfALogInParts(t *testing.T) {
+	long.Test(t)
+	crashAtEveryPoint(t, inParts(tiny))
+}
 
 func crashAtEveryPoint(t *testing.T, options Options) {
 	t.Parallel()

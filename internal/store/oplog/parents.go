@@ -109,8 +109,8 @@ func sizeOfGaps(b []byte, count int) (size int, ok bool) {
 
 // decodeParents fills parents from the start of b, and reports whether they make sense.
 func decodeParents(parents []Pos, b []byte, p Pos) bool {
-	// Whether a digit is the last of its gap cannot be predicted, so the loop does not branch
-	// on that. It stores a parent after every digit, and moves on only after a last one.
+	// The processor cannot predict whether a digit is the last of its gap, so the loop has no such branch. It stores a parent after every
+	// digit, and moves on only after a gap's last digit.
 	var digits, shift uint
 	below := int64(p) - 1 // less the digits that have been read of the present gap
 	for i := len(parents) - 1; i >= 0; digits++ {

@@ -13,10 +13,9 @@ import (
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
-// SalvageFile is the export file in which Open puts the operations that it cuts
-// from a damaged log. It exists from before the cut, even if it holds nothing,
-// and further damage only adds to it. The log's owner imports it once the lost
-// parents are back, and then removes it. It may hold an operation twice.
+// SalvageFile is the export file in which Open puts the operations that it cuts from a damaged log. The file exists from before the
+// cut, even if empty, and further damage only adds operations, perhaps twice. The log's owner imports the file once the lost parents
+// are back, and then removes it.
 const SalvageFile = "salvage"
 
 // salvageIDs is scratch space: the ids of the rebuilt operations, by position.

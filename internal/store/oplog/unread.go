@@ -12,9 +12,9 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// A sector that cannot be read today may be read tomorrow, and may hold the only copy of a write.
-// So a file of the log that has one is never truncated. It is renamed, and a copy of its good
-// beginning takes its place. Each Open tries the sector again, and salvages what it then can.
+// A sector that cannot be read today may be read tomorrow, and may hold the only copy of a write. So a file of the log with such a
+// sector is never truncated. The file is renamed, and a copy of its good beginning takes its place. Each Open tries the sector again,
+// and salvages what it can.
 
 // keptSuffix follows the name of a part of the log, or of SalvageFile, on the copy that is about to take its place.
 const keptSuffix = ".kept"

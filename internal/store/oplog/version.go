@@ -48,9 +48,8 @@ func readHeader(folder disk.FS) ([]byte, error) {
 	return got, err
 }
 
-// magicOf says which version wrote a header. A damaged one is taken for ours, unless the half
-// of it that is left is an earlier version's. The checksum is asked first, since one bad bit
-// turns one version's magic into another's.
+// magicOf says which version wrote a header. A damaged header is taken for this version's, unless its sound half is an earlier
+// version's. The checksum is tried first, since one bad bit turns one version's magic into another's.
 func magicOf(got []byte) string {
 	if magic, sound := checked(got, 0); sound {
 		return string(magic)

@@ -52,8 +52,8 @@ func (a *Action) CheckBase(present *schema.Catalog) error {
 		"make the edit again on the present schema", schema.ErrConstraint)
 }
 
-// A plan is how an action is carried out: by no body if it would change nothing, and
-// by more than one if it spans partitions, or is a revocation that does not fit in one.
+// A plan is how an action is carried out. It has no body if the action would change nothing, and several if the action spans
+// partitions, or is a revocation that does not fit in one operation.
 type plan struct {
 	names   op.Rows // written first, so that whoever sees a grant sees its name
 	bodies  []op.Body

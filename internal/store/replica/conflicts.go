@@ -14,8 +14,8 @@ func (d *sqlDevice) Unsettled(ctx context.Context, table schema.TableID, visit f
 }
 
 // Examine says of each of some changes whether it is a conflict. S must come from Flush.
-func (s *Snapshot) Examine(ctx context.Context, ids []conflict.ID) ([]tables.Finding, error) {
-	return tables.Examine(ctx, s.state, s.log, ids)
+func (s *Snapshot) Examine(ctx context.Context, ids []conflict.ID, known tables.KnownPasts) ([]tables.Finding, error) {
+	return tables.Examine(ctx, s.state, s.log, ids, known)
 }
 
 // Disturbances lists the rows whose conflicts may have changed lately. It may be called after Release.

@@ -16,12 +16,13 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // These tests have several devices write real SQL while they are apart, over tables with
 // random foreign keys. Plain SQLite is the oracle for each single transaction.
 
-var referenceSeeds = flag.Uint64("reference-seeds", 12, "random histories in each test of foreign keys")
+var referenceSeeds = flag.Uint64("reference-seeds", long.Count[uint64](12, 2), "random histories in each test of foreign keys")
 
 // A family is some tables, each of which refers to the one before it and to one more.
 // Each has the columns id, up, other and note.

@@ -13,8 +13,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// Under rules 1 a volunteer's grant is made in its group, and other groups' devices do not accept it. This file makes
-// such grants again in the root. Only a person asks for that, since a device that is behind would let revoked keys back in.
+// Under rules 1 a volunteer's grant is made in its group, and other groups' devices do not accept the grant. This file makes such
+// grants again in the root. A renewal is never automatic, since a device that is behind would let revoked keys back in.
 
 // statusRenewed is what a dry run says of a grant that would be made again.
 const statusRenewed = "renewed"

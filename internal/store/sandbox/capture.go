@@ -136,9 +136,8 @@ func checkTypes(t *schema.Table, values []op.Value) error {
 	return nil
 }
 
-// checkParents refuses a change that leaves its row pointing at a parent that is not there. SQLite
-// has checked that, but it takes for the parent a key that only compares equal, as 'a'
-// may to 'A'. See also checkNullable.
+// checkParents refuses a change that leaves its row pointing at a missing parent. SQLite makes the same check, but accepts a parent
+// whose key only compares equal, as 'a' may to 'A'. See also checkNullable.
 func (s *Scratch) checkParents(c rowChange) error {
 	t := c.row.table
 	for i, ref := range c.references {

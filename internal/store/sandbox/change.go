@@ -53,8 +53,8 @@ func (r *row) open() *change {
 	return r.last
 }
 
-// enter inserts a row where none shows. Its columns and counters start afresh, so under rules 1 earlier changes are void.
-// Under rules 2 those are of another life. They decide whether a cascade hides that, and what it has if it comes back.
+// enter inserts a row where none shows. The columns and counters start afresh, so under rules 1 the earlier changes are void. Under
+// rules 2 they belong to another life, and decide whether a cascade hides that life and what it holds if it comes back.
 func (r *row) enter(values []op.Value, hasLives bool) {
 	c := r.newChange(op.Insert, nil, values)
 	switch {

@@ -227,9 +227,9 @@ func (cs *changeSet) insert(t *schema.Table, values []op.Value, from *row, began
 	return cs.add(r)
 }
 
-// isSavedWithParent reports whether an insert puts back, with a count that it had, a row that a REPLACE of its parent
-// has removed. That is how an ORM saves a parent with its children, which must not erase other devices' additions.
-// So it is taken for a REPLACE, though in a later transaction it would make a new row.
+// isSavedWithParent reports whether an insert puts back a row that a REPLACE of its parent has removed, with one of its old counts. An
+// ORM saves a parent with its children in this way, which must not erase other devices' additions. So the insert is taken for a
+// REPLACE, though in a later transaction it would make a new row.
 func (cs *changeSet) isSavedWithParent(gone *row, values []op.Value) bool {
 	if gone.removal != byCascadeOfReplace || !gone.isCascaded() || gone.last != gone.previous.last {
 		return false

@@ -198,8 +198,8 @@ func around(ts []token, before, after string) []insertion {
 	return []insertion{{ts[0].start, before}, {ts[len(ts)-1].end(), after}}
 }
 
-// announcing rewrites a write to t so that it announces its clauses and has its totals
-// checked, if it needs that. Its parameters stay in the same order.
+// announcing rewrites a write to t, where necessary, to announce its clauses and have its totals checked. The parameters stay in the
+// same order.
 func (w *write) announcing(t *schema.Table) *write {
 	var insertions []insertion
 	for _, a := range w.assignments {

@@ -46,8 +46,8 @@ func describeUnsettled(c conflict.Conflict) *listedRow {
 	for _, recount := range c.Recounts {
 		recounts[t.Columns[recount.Column].Name] = recount.Value
 	}
-	others := []otherWrite{}
-	for _, other := range c.Others[max(0, len(c.Others)-mostOthers):] {
+	others, clashes := []otherWrite{}, c.Others()
+	for _, other := range clashes[max(0, len(clashes)-mostOthers):] {
 		theirs, _ := valuesByName(c.Row, other, other.Sets)
 		others = append(others, otherWrite{other.ID.Op, other.Author, other.Verb.String(), theirs})
 	}

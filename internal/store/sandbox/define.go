@@ -199,8 +199,8 @@ func (s *Scratch) change(ctx context.Context, text string) error {
 	return nil
 }
 
-// CheckRows fails if a row does not fit what a schema change adds, or if the device lacks rows that might not.
-// It leaves the transaction's schema as it is, and does not judge a text that is invalid under that.
+// CheckRows fails if a row does not fit what a schema change adds, or if the device lacks rows that might not fit. It leaves the
+// transaction's schema unchanged, and does not judge a text that is invalid under that schema.
 func (s *Scratch) CheckRows(ctx context.Context, text string) error {
 	next, err := Extend(s.catalog, text)
 	if err != nil {
@@ -503,9 +503,8 @@ func (s *Scratch) refuseRestrictedDrop(next *schema.Catalog) error {
 // copyName matches what migration tools, and people, add to a table's name to name its copy.
 var copyName = regexp.MustCompile(`^_*(alembic_)?(new|old|tmp|temp|copy|backup|bak)(_push)?_*[0-9]*$`)
 
-// refuseCopy refuses to drop a table that has been copied. Tools change a table by copying
-// it, dropping it and renaming the copy. Here that would discard its policies, and all that
-// other devices have written to it and this one has not yet seen.
+// refuseCopy refuses to drop a table that has been copied. Tools change a table by making a copy, dropping the original and renaming
+// the copy. Here the drop would discard the table's policies, and the writes that have yet to reach this device.
 func (s *Scratch) refuseCopy(next *schema.Catalog) error {
 	for _, t := range s.catalog.Tables {
 		if next.TableByID(t.ID) != nil {

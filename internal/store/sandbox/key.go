@@ -86,9 +86,9 @@ func (w *write) wrapColumns(t *schema.Table, wrapped []int, format string) strin
 	return fmt.Sprintf("%s (%s) %s WHERE 1 %s", before, strings.Join(targets, ", "), query, after)
 }
 
-// sourceWithoutAffinity is the text of an insert's source, for use as a subquery. SQLite gives the columns of a compound
-// subquery the affinities of its first arm, and converts the other arms' values to those. An insert's own source is spared that.
-// So a compound gets an empty first arm, which also gives its columns their names.
+// sourceWithoutAffinity is the text of an insert's source, for use as a subquery. SQLite converts the values of a compound subquery to
+// the affinities of its first arm, which it does not do for an insert's own source. So a compound gets an empty first arm, which also
+// names the columns.
 func (w *write) sourceWithoutAffinity(names []string) (source string, isNamed bool) {
 	depth := w.source[0].depth
 	at := func(words ...string) func(token) bool {

@@ -15,11 +15,12 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstHistory = flag.Uint64("first-history", 0, "the first seed of TestViewsAndTriggersKeepTheirMeaningInRandomHistories")
-	historyCount = flag.Uint64("histories", 100, "how many seeds it tries")
+	historyCount = flag.Uint64("histories", long.Count[uint64](100, 4), "how many seeds it tries")
 )
 
 // Three founders change the schema, and now and then one hears from another. Each table has one row, and each

@@ -47,7 +47,7 @@ func (c Cells) Find(p Pos, place int, isWanted func(*schema.Column, op.Value) bo
 	if !s.isSuspect(key, s.rowAt(key)) {
 		return "", 0
 	}
-	for _, listed := range s.conflictsAt(t, key) {
+	for _, listed := range s.conflictsAt(t, key, anyWrite) {
 		for _, set := range listed.Write.Sets {
 			if n := listed.Row.ColumnOf(&listed.Write.Change, set); n >= 0 && isWanted(t.Columns[n], set.Value) {
 				return group, listed.Write.Pos
@@ -80,5 +80,5 @@ func (c Cells) mayBeRestored(t *table, key string, visited map[string]bool) bool
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.conflictsAt(t, key), func(listed conflict.Conflict) bool { return listed.Kind == conflict.Hidden })
+	return slices.ContainsFunc(s.conflictsAt(t, key, anyWrite), func(listed conflict.Conflict) bool { return listed.Kind == conflict.Hidden })
 }

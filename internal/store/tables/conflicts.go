@@ -24,7 +24,7 @@ func Unsettled(ctx context.Context, s *State, log *oplog.Reader, id schema.Table
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		source, t := newConflictSource(f), f.tableOf(s.Catalog.TableByID(id))
 		for _, key := range source.conflictingKeys(ctx, t) {
-			for _, c := range source.conflictsAt(t, key) {
+			for _, c := range source.conflictsAt(t, key, anyWrite) {
 				if !f.db.ok(log.Err()) || !visit(c) {
 					return
 				}
@@ -48,11 +48,19 @@ type Finding struct {
 	RestsOn []string
 }
 
+// KnownPasts says of some pairs of operations whether the first has the second in its past. An answer never changes,
+// and finding it can take a pass over the log. Examine fills the map, and bounds its size.
+type KnownPasts map[[2]Pos]bool
+
 // Examine gives a Finding for each of some changes. S must come from Flush. It is safe on any goroutine.
-func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID) ([]Finding, error) {
-	findings := make([]Finding, len(ids))
+func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID, known KnownPasts) ([]Finding, error) {
+	findings, isAsked := make([]Finding, len(ids)), map[conflict.ID]bool{}
+	for _, id := range ids {
+		isAsked[id] = true
+	}
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		source, kinds, restsOn := newConflictSource(f), map[conflict.ID]conflict.Kind{}, map[string][]string{}
+		source.seen = known
 		for i, id := range ids {
 			t, key := source.rowOf(id)
 			if t == nil || !f.db.ok(ctx.Err()) {
@@ -60,7 +68,7 @@ func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID
 			}
 			if restsOn[key] == nil && source.isSuspect(key, f.own.decode(f.rows.peek(key))) {
 				source.asked = map[string]bool{key[keyPrefix:]: true}
-				for _, c := range source.conflictsAt(t, key) {
+				for _, c := range source.conflictsAt(t, key, func(w *conflict.Write) bool { return isAsked[w.ID] }) {
 					kinds[c.Write.ID] = c.Kind
 				}
 				restsOn[key] = slices.Collect(maps.Keys(source.asked))
@@ -98,11 +106,9 @@ func (t *Tables) FindConflict(id conflict.ID) (found FoundConflict, isListed boo
 		if table == nil {
 			return
 		}
-		for _, c := range source.conflictsAt(table, key) {
-			if c.Write.ID == id {
-				found.Conflict, isListed = c, true
-				found.Hidden, _ = source.hiddenAt(table, key)
-			}
+		for _, c := range source.conflictsAt(table, key, func(w *conflict.Write) bool { return w.ID == id }) {
+			found.Conflict, isListed = c, true
+			found.Hidden, _ = source.hiddenAt(table, key)
 		}
 	})
 	if err := cmp.Or(t.store.Err(), f.db.err, f.log.Err()); err != nil {

@@ -21,7 +21,7 @@ type conflictSource struct {
 	fold       *fold
 	outlines   map[outlineName]*conflict.Row
 	ancestry   oplog.Ancestry
-	seen       map[[2]Pos]bool // the answers of HasSeen, since all the rows of one operation ask the same
+	seen       KnownPasts      // the answers of HasSeen, since all the rows of one operation ask the same
 	hasMarkers bool            // there is some settlement
 	writes     int             // how many the outlines have
 	ops        map[Pos]*rowsOp // see read
@@ -40,7 +40,7 @@ type outlineName struct {
 func newConflictSource(f *fold) *conflictSource {
 	return &conflictSource{
 		fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}, witnesses: map[removalIn][]Pos{},
-		seen: map[[2]Pos]bool{}, hasMarkers: exists(f.db, anyMarker),
+		seen: KnownPasts{}, hasMarkers: exists(f.db, anyMarker),
 	}
 }
 
@@ -94,7 +94,7 @@ func (s *conflictSource) conflictingKeys(ctx context.Context, t *table) (keys []
 	})
 	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Compare(a.first, b.first) })
 	for i := 0; i < len(suspects) && f.db.ok(ctx.Err()); i++ {
-		if len(s.conflictsAt(t, suspects[i].key)) > 0 {
+		if len(s.conflictsAt(t, suspects[i].key, anyWrite)) > 0 {
 			keys = append(keys, suspects[i].key)
 		}
 		s.trim()
@@ -103,7 +103,10 @@ func (s *conflictSource) conflictingKeys(ctx context.Context, t *table) (keys []
 	return keys
 }
 
-func (s *conflictSource) conflictsAt(t *table, key string) []conflict.Conflict {
+func anyWrite(*conflict.Write) bool { return true }
+
+// conflictsAt lists the conflicts among the wanted writes of a row.
+func (s *conflictSource) conflictsAt(t *table, key string, isWanted func(*conflict.Write) bool) []conflict.Conflict {
 	row := s.rowWith(t, key, func(merge.Write) bool { return true })
 	name := outlineName{key: key}
 	if s.outlines[name] == nil && !slices.ContainsFunc(row.Writes, func(w *conflict.Write) bool { return w.Verb == op.Update }) {
@@ -111,7 +114,7 @@ func (s *conflictSource) conflictsAt(t *table, key string) []conflict.Conflict {
 		defer delete(s.outlines, name)
 	}
 	row.Settlements = s.settlementsAt(key)
-	return conflict.In(s, row)
+	return conflict.In(s, row, isWanted)
 }
 
 // read is the operation at a position, or nil after a failure. It keeps those that have several changes.

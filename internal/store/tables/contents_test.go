@@ -14,11 +14,12 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstWildSeed = flag.Uint64("wild-from", 0, "the seed of the first history with a random schema")
-	wildSeeds     = flag.Uint64("wild-seeds", 130, "how many of those to try")
+	wildSeeds     = flag.Uint64("wild-seeds", long.Count[uint64](130, 6), "how many of those to try")
 )
 
 // Tables that are built step by step, in any order and batches, through restarts, changes of verdict

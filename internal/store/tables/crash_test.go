@@ -9,11 +9,13 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // The tree of merge states is small here, so that runs are merged, shards are split and
 // blocks are used again between any two checkpoints.
 func TestPowerLossAtEveryCallKeepsTheMergeStates(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const rows, rounds = 120, 12
 	type crash struct {

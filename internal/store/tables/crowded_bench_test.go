@@ -21,6 +21,7 @@ func BenchmarkCrowdedRow(b *testing.B) {
 		first, crowd op.Rows
 		next         op.Rows
 		isBackDated  bool
+		isLocal      bool // this replica stamps the next change
 	}{
 		{name: "inserts, and an insert", crowd: op.Rows{insert}, next: op.Rows{insert}},
 		{name: "inserts, and a back-dated insert", crowd: op.Rows{insert}, next: op.Rows{insert}, isBackDated: true},
@@ -28,6 +29,10 @@ func BenchmarkCrowdedRow(b *testing.B) {
 		{name: "additions, and a back-dated recount", crowd: op.Rows{addition}, next: op.Rows{recounting}, isBackDated: true},
 		{name: "reuses, and a reuse", crowd: op.Rows{deletion, again}, next: op.Rows{deletion, again}},
 		{name: "a reuse and replacements, and a replacement", first: op.Rows{deletion, again}, crowd: op.Rows{replace}, next: op.Rows{replace}},
+		{name: "two inserts and replacements, and a replacement", first: op.Rows{insert}, crowd: op.Rows{replace}, next: op.Rows{replace}},
+		{name: "a delete and inserts, and an insert", first: op.Rows{deletion}, crowd: op.Rows{again}, next: op.Rows{again}},
+		{name: "reuses, and a local addition", crowd: op.Rows{deletion, again}, next: op.Rows{addition}, isLocal: true},
+		{name: "a reuse and replacements, and a local addition", first: op.Rows{deletion, again}, crowd: op.Rows{replace}, next: op.Rows{addition}, isLocal: true},
 	} {
 		for _, rules := range []uint32{1, 2} {
 			b.Run(fmt.Sprintf("%s/rules %d", c.name, rules), func(b *testing.B) {
@@ -61,7 +66,12 @@ func BenchmarkCrowdedRow(b *testing.B) {
 					author.Time -= 1e9
 				}
 				for b.Loop() {
-					send(c.next)
+					if c.isLocal {
+						stamped, _ := r.stamp(c.next, author.Time+1)
+						send(stamped)
+					} else {
+						send(c.next)
+					}
 				}
 			})
 		}

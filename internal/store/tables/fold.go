@@ -58,7 +58,8 @@ type fold struct {
 	next      bitmap.Set
 	changedTo Pos
 
-	seen map[string]op.Seen // by row: see insertsSeen
+	seen  map[string]op.Seen                   // by row: see insertsSeen
+	named map[string]map[merge.Spares]op.Lives // by row: see livesToName
 
 	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
 

@@ -52,6 +52,8 @@ type replica struct {
 	options Options
 	tables  *Tables
 	state   *State
+	// flushes are the states that flushed has returned since the tables were opened. Each keeps its disk in memory.
+	flushes []*State
 }
 
 func newReplica(t testing.TB, o Options) *replica {
@@ -63,6 +65,7 @@ func newReplicaOn(t testing.TB, logFS, fs disk.FS, o Options) *replica {
 	r := &replica{t: t, ledger: must(ledger.Open(log, op.ID{})), options: o}
 	r.reopen(fs)
 	t.Cleanup(func() {
+		r.releaseFlushes()
 		_ = r.tables.Close()
 		_ = log.Close()
 	})
@@ -85,6 +88,7 @@ func (r *replica) reopen(fs disk.FS) {
 	r.t.Helper()
 	if r.tables != nil {
 		_ = r.tables.Close()
+		r.releaseFlushes()
 	}
 	tables, err := Open(fs, r.log(), r.options)
 	check(r.t, err)
@@ -137,8 +141,15 @@ func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func())
 
 func (r *replica) flushed() *State {
 	s := must(r.tables.Flush())
-	r.t.Cleanup(s.Release)
+	r.flushes = append(r.flushes, s)
 	return s
+}
+
+func (r *replica) releaseFlushes() {
+	for _, s := range slices.Backward(r.flushes) {
+		s.Release()
+	}
+	r.flushes = nil
 }
 
 func (r *replica) expect(sql string, want ...string) {

@@ -15,9 +15,10 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
-var churnSeeds = flag.Int("churn-seeds", 4, "how many tables TestIndexesFollowTheirTable draws")
+var churnSeeds = flag.Int("churn-seeds", long.Count(4, 1), "how many tables TestIndexesFollowTheirTable draws")
 
 // A churn writes thousands of random rows to one random table, and keeps in a map what the table should hold.
 type churn struct {

@@ -92,35 +92,83 @@ func (f *fold) relinkLives(t *table, o *outcome, row *merge.Row) {
 			o.wanted = slices.Concat(o.needed, m.wanted)
 		}
 	}()
+	if f.relinkNewcomers(t, o, row) || m.lacks {
+		return
+	}
 	family := f.familyOf(t, o.primary, row)
 	if m.lacks || f.db.err != nil {
 		return
 	}
-	var shown []judgedLife
+	shown := f.judgeLives(t, o.key, row, family)
 	var members []*merge.Life
-	for _, life := range family.lives {
-		isLost := func(u unique) bool { return f.lifeHasLost(t, u, o.key, family, life) }
-		if f.judgeRow(t, subject{o.key, row, life, life.values}, isLost) {
-			shown, members = append(shown, life), append(members, life.Life)
-		}
+	for _, life := range shown {
+		members = append(members, life.Life)
 	}
 	// A reference that named no live insert may now name one of a hidden life.
 	mayHaveLostStrays := row.NeedsJoin() && len(shown) < len(family.lives)
 	if row.Shown = len(shown) > 0; !row.Shown {
 		members = family.census.Latest()
 	}
-	hasLeft, err := row.Join(family.census, members)
+	hasLeft, hasCome, err := row.Join(family.census, members)
 	f.db.ok(asDamage(err))
 	f.forgetStanding(o.key)
+	delete(f.named, o.key)
 	if hasLeft || mayHaveLostStrays {
 		o.shift.Lost = merge.Kinds{Cascading: true, Plain: true}
 	}
-	o.shift.Gained = o.shift.Gained || hasLeft || row.MemberCount() > o.members
+	o.shift.Gained = o.shift.Gained || hasLeft || hasCome
 	if row.Shown && !m.lacks {
 		o.values = t.values(o.values, o.primary, row)
 		f.setNulled(t, row, shown)
 		f.noteResting(t, o, shown)
 	}
+}
+
+// judgeLives lists those of a family's lives that show.
+func (f *fold) judgeLives(t *table, key string, row *merge.Row, family *family) (shown []judgedLife) {
+	for _, life := range family.lives {
+		isLost := func(u unique) bool { return f.lifeHasLost(t, u, key, family, life) }
+		if f.judgeRow(t, subject{key, row, life, life.values}, isLost) {
+			shown = append(shown, life)
+		}
+	}
+	return shown
+}
+
+// relinkNewcomers judges only the lives of the step's inserts, and reports whether that has settled the row.
+//
+// Inserts that follow all writes to the row's constrained cells give their own lives those cells, and change no other life's.
+// So they are judged as if the key had no other writes. If all show, the row was right to take them.
+func (f *fold) relinkNewcomers(t *table, o *outcome, row *merge.Row) bool {
+	if o.recheck || o.updatesLinks || !row.Shown || row.NeedsJoin() || !row.HasSeveralMembers() || row.HasOrphans() {
+		return false
+	}
+	var former, newcomers merge.Row
+	if len(t.constrained) > 0 { // Nothing else is read of the former row.
+		f.db.ok(asDamage(former.Decode(o.stored)))
+	}
+	for n := o.first; n != 0; n = f.edits[n-1].next {
+		e := &f.edits[n-1]
+		if e.verb != op.Insert || e.action&apply == 0 {
+			continue
+		}
+		hasLaterWrite := func(c int) bool {
+			return former.LastInsert().After(e.write, f.own) || former.Winner(t.slots[c]).After(e.write, f.own)
+		}
+		if slices.ContainsFunc(t.constrained, hasLaterWrite) {
+			return false
+		}
+		f.own.edit(&newcomers, e, record|apply)
+	}
+	family := f.familyOf(t, o.primary, &newcomers)
+	if f.own.lacks || len(f.judgeLives(t, o.key, row, family)) < len(family.lives) {
+		return false
+	}
+	if len(family.lives) > 0 {
+		f.setNulled(t, row, family.lives)
+		f.noteResting(t, o, append(family.lives, judgedLife{values: t.values(nil, o.primary, &former)}))
+	}
+	return true
 }
 
 // lifeHasLost reports whether a life has a UNIQUE value that its own claims do not keep.

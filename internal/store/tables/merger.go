@@ -24,14 +24,15 @@ type outcome struct {
 	needed  []merge.Stamp // the fetched writes that it has used
 	samples []Pos         // see Reread
 
-	showed  bool
-	shift   merge.Shift
-	members int // how many lives the row consisted of, if it is divided
+	showed bool
+	shift  merge.Shift
 	// links says that whether the row shows, or its children do, may have changed.
 	// Then changed and is have yet to be worked out, and no value is nulled.
 	links bool
 	// isEntered says that one of its edits is an insert, and no REPLACE.
 	isEntered bool
+	// updatesLinks says that one of its edits is an update of a cell that a constraint reads.
+	updatesLinks bool
 
 	primary []op.Value
 	before  []op.Value // if it showed
@@ -86,14 +87,18 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	o.showed = row.Shown && !t.dropped
-	o.links, o.isEntered = o.recheck, false
+	o.links, o.isEntered, o.updatesLinks = o.recheck, false, false
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
 		t.null(o.before, row)
 		o.was = t.element(o.before, &m.buf)
 	}
 	for n := o.first; n != 0; n = edits[n-1].next {
-		m.edit(o, row, &edits[n-1])
+		e := &edits[n-1]
+		links := m.edit(row, e, e.action)
+		o.links = o.links || links
+		o.updatesLinks = o.updatesLinks || links && e.verb == op.Update
+		o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
 	}
 	o.links = o.links || row.IsReordered() // Then any of its writes may have come to prevail.
 	if o.reconsider {
@@ -105,7 +110,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	o.samples = m.sampler.stop()
 	o.shift = row.Shift()
 	o.links = o.links || o.shift != merge.Shift{} || row.NeedsJoin()
-	o.needed, o.members = m.wanted, row.MemberCount()
+	o.needed = m.wanted
 	if m.lacks {
 		o.wanted = m.wanted
 	} else {
@@ -143,19 +148,18 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 	}
 }
 
-func (m *merger) edit(o *outcome, row *merge.Row, e *edit) {
+// edit does an action with an edit's change, and reports whether that bears on constraints.
+func (m *merger) edit(row *merge.Row, e *edit, a action) (links bool) {
 	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.extras.ends, Source: e.extras.source, References: e.extras.references}
 	if e.namesLives {
 		change.Lives = e.lives
 	}
-	var links bool
 	m.items, links = e.binding.appendItems(m.items[:0], &change, e.extras.cause)
 	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
-	o.links = o.links || links
-	o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
-	e.action.do(row, e.write, e.extras.anchors, e.lives, m.items, m)
+	a.do(row, e.write, e.extras.anchors, e.lives, m.items, m)
+	return links
 }
 
 func (m *merger) ID(p Pos) op.ID {

@@ -1,9 +1,14 @@
 package tables
 
-import "testing"
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
+)
 
 // These schemas have few rows, each inserted many times, and every arrangement of foreign keys inside primary keys.
 func TestKeysInsidePrimaryKeysAgreeWithReplay(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const count = `n COUNTER NOT NULL DEFAULT 0`
 	const site = `CREATE TABLE site (id INTEGER PRIMARY KEY);

@@ -22,6 +22,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // Foreign keys in and out of the key, nullable, chained, two in one table, with every
@@ -536,8 +537,8 @@ func (r *run) step() {
 var errInjected = errors.New("injected")
 
 var (
-	seeds       = flag.Uint64("seeds", 3, "how many random histories to try")
-	raisedSeeds = flag.Uint64("raised-seeds", 1, "how many more to try, in which the rules are raised")
+	seeds       = flag.Uint64("seeds", long.Count[uint64](3, 1), "how many random histories to try")
+	raisedSeeds = flag.Uint64("raised-seeds", long.Count[uint64](1, 0), "how many more to try, in which the rules are raised")
 )
 
 func (r *run) past(at map[int]bool) {

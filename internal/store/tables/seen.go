@@ -101,6 +101,41 @@ func (f *fold) insertsSeen(key string) op.Seen {
 	return f.seen[key]
 }
 
+// livesToName is merge.Row.LivesToName. That reads all the inserts of a divided row, so the answer
+// is kept until the row's lives are judged again, or an insert may have brought another life.
+func (f *fold) livesToName(k merge.RowKey, row *merge.Row, spares merge.Spares) op.Lives {
+	const mostKept = 256
+	var named map[merge.Spares]op.Lives // nil unless the row is divided
+	if row.IsDivided() {
+		key := f.layoutOf(k.Table).keyOf(k)
+		if f.named == nil || len(f.named) > mostKept {
+			f.named = map[string]map[merge.Spares]op.Lives{}
+		}
+		if f.named[key] == nil {
+			f.named[key] = map[merge.Spares]op.Lives{}
+		}
+		named = f.named[key]
+	}
+	if lives, found := named[spares]; found {
+		return lives
+	}
+	lives, err := row.LivesToName(spares, &f.own.archive, f.own)
+	if f.db.ok(asDamage(err)) && named != nil {
+		named[spares] = lives
+	}
+	return lives
+}
+
+// reviewNamed forgets what livesToName has kept of a row, unless each insert of the outcome keeps just the lives that show.
+func (f *fold) reviewNamed(o *outcome) {
+	named := f.named[o.key]
+	for n := o.first; n != 0 && named != nil; n = f.edits[n-1].next {
+		if e := &f.edits[n-1]; e.verb == op.Insert && (!e.namesLives || e.lives != named[merge.NoSpares]) {
+			delete(f.named, o.key)
+		}
+	}
+}
+
 // writesSeen covers a row's inserts and counts, for an insert that is to end them. It has no dot
 // for anyone, since that could end a concurrent insert.
 func (f *fold) writesSeen(row *merge.Row) op.Seen {

@@ -265,6 +265,7 @@ func (f *fold) commit(t *table, o *outcome) {
 			f.forgetStanding(o.key)
 			f.settlements.touch(o.key)
 			delete(f.seen, o.key)
+			f.reviewNamed(o)
 			if f.relink(t, o, row); len(o.wanted) > 0 {
 				return
 			}

@@ -42,7 +42,7 @@ type Stamped struct {
 
 // Stamp makes a transaction's edits into changes that follow all that this replica
 // has seen of their rows, with the lifts, references and causes that
-// docs/protocol.md asks of an honest writer.
+// docs/protocol/writers.md asks of an honest writer.
 //
 // It sees what has been advanced over, and the earlier transactions for which Keep
 // was called. The operation must have no other writes in its past.
@@ -218,9 +218,7 @@ func (s *stamper) placeInLives(place int, e *merge.Edit, k merge.RowKey, known *
 	case known.lives != "" || known.ownLife != 0:
 		e.Lives, e.OwnLife = known.lives, known.ownLife
 	default:
-		lives, err := s.stored(k).LivesToName(spares, &f.own.archive, f.own)
-		f.db.ok(asDamage(err))
-		e.Lives = lives
+		e.Lives = f.livesToName(k, s.stored(k), spares)
 	}
 }
 

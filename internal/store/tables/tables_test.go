@@ -359,7 +359,7 @@ func TestPastStopsWithItsContext(t *testing.T) {
 	r.expect(`SELECT count(*) FROM stock`, `10`)
 }
 
-// This spells out what docs/protocol.md says, as replicas compare their hashes.
+// This spells out what docs/protocol/tables.md says, as replicas compare their hashes.
 func TestStateHashIsAsSpecified(t *testing.T) {
 	r := founded(t, stockSchema)
 	r.write(founder, 1, stock(op.Insert, "a", add(0), note("b")))

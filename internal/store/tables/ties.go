@@ -72,7 +72,7 @@ func (s *stamper) shakenRows() []string {
 // transaction's own edits of the row write.
 func (s *stamper) tie(t *table, key []op.Value, row *merge.Row, updated []schema.ColumnID, edits []*merge.Edit) (tie merge.Edit, isNeeded bool) {
 	own := s.tx.Catalog.TableByID(t.ID)
-	if !row.Shown || row.MemberCount() < 2 || own == nil {
+	if !row.Shown || !row.HasSeveralMembers() || own == nil {
 		return tie, false
 	}
 	values := t.values(nil, key, row)

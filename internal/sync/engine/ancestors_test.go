@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -85,6 +86,7 @@ func holdFor(bytes int) time.Duration {
 }
 
 func TestAncestorsThatTwoLinksHaveComeInTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, length := range []int{8000, 50_000} {
 		if took := fetchPastALiar(t, length, time.Minute, nil); took > 30*time.Second {
@@ -95,6 +97,7 @@ func TestAncestorsThatTwoLinksHaveComeInTime(t *testing.T) {
 
 // The liar's answers are whole and true, but slow.
 func TestASlowLiarDoesNotStretchAnAncestorFetch(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	first := true
 	took := fetchPastALiar(t, 50_000, 5*time.Minute, func(chain []op.Verified, top int) (*wire.Ancestors, time.Duration) {
@@ -147,6 +150,7 @@ func TestALiarWhoRepeatsItsAnswersDoesNotStallAnAncestorFetch(t *testing.T) {
 // nobody writes any more. Each replica on the way fetches them all backwards before it passes on anything, so the
 // hops add up, and three hops are usual among 1,000 replicas. In the control the same operations are live.
 func TestFiftyThousandCancelledAncestorsCrossThreeHops(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	thieves := syncnet.Authors("thief", 4)
 	ops := syncnet.Weave(thieves, 50_000)
@@ -175,6 +179,7 @@ func TestFiftyThousandCancelledAncestorsCrossThreeHops(t *testing.T) {
 // the cancelled operations, and must not then need a round trip for each of those that name them. An honest write
 // waits behind them. All times are simulated.
 func TestPassedOverParentsDoNotCostARoundTripEach(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name                    string

@@ -8,11 +8,13 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
 func TestAReplicaCatchesUpAfterAStallAtPeak(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, stall := range []time.Duration{time.Second, 8 * time.Second} {
 		net := syncnet.New(t, simnet.FieldPath)
@@ -32,6 +34,7 @@ func TestAReplicaCatchesUpAfterAStallAtPeak(t *testing.T) {
 }
 
 func TestAReplicaThatIsTooSlowIsCheapAndKnowsIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := syncnet.New(t, simnet.FieldPath)
 	writers, slow := add(net, 8), net.Add()
@@ -52,6 +55,7 @@ func TestAReplicaThatIsTooSlowIsCheapAndKnowsIt(t *testing.T) {
 }
 
 func TestNarrowLinksAreUsedTogether(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	path := simnet.FieldPath
 	path.Cubic = true
@@ -64,6 +68,7 @@ func TestNarrowLinksAreUsedTogether(t *testing.T) {
 }
 
 func TestTwoSidesHealThroughOneBridge(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	net := syncnet.New(t, simnet.FieldPath)
 	north, south := add(net, 15, weave("north", 50, 15_000)...), add(net, 15, weave("south", 50, 15_000)...)
@@ -78,6 +83,7 @@ func longBacklog() []op.Verified { return weave("member", 2000, 100_000) }
 
 // The liars link first, claim the whole backlog, and hand over just enough to stay ahead.
 func TestLiarsCannotKeepAnHonestSenderWaiting(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	ops := longBacklog()
 	net := syncnet.New(t, simnet.FieldPath)
@@ -109,6 +115,7 @@ func withhold[M wire.Message](_ *replica, m wire.Message) []wire.Message {
 }
 
 func TestABacklogLeavesAPhoneAboutOnce(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		leeches int
@@ -163,6 +170,7 @@ func TestSlowReadersOfAFastUplinkAreServedTogether(t *testing.T) {
 }
 
 func TestServingABacklogHardlyDelaysLiveWrites(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	ops := weave("member", 10, 60_000)
 	net := syncnet.New(t, simnet.FieldPath)
@@ -175,6 +183,7 @@ func TestServingABacklogHardlyDelaysLiveWrites(t *testing.T) {
 }
 
 func TestARejoinFillsALossyLinkBothWays(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const apart = 100_000
 	net := syncnet.New(t, simnet.FieldPath)

@@ -1,7 +1,7 @@
 // Package engine is the sync protocol, as a state machine. It opens no socket or file, and reads
 // the log only through its History. It reads no clock, and no result depends on the timing of a
-// goroutine, so the same code runs on real links and in the simulator. "Peer messages" in
-// docs/protocol.md specifies what it sends.
+// goroutine, so the same code runs on real links and in the simulator.
+// docs/protocol/sync.md specifies what it sends.
 //
 // # From a write to its being readable elsewhere
 //

@@ -12,9 +12,9 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// This file has how a device that drops a group takes back what it has acknowledged there.
-// A peer remembers acknowledgements after the link has closed, so it is told on every later link too.
-// A peer that has lost its disk cannot know what it had acknowledged, but it shows that by what it pulls.
+// This file has how a device that drops a group takes back its acknowledgements there. A peer remembers acknowledgements after the
+// link has closed, so the peer is told on every later link too. A device that has lost its disk cannot know what it had acknowledged,
+// but its pulls show what it lacks.
 
 // A Retraction is a peer's word that it no longer holds what it has acknowledged in a group.
 type Retraction struct {

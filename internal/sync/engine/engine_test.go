@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -141,6 +142,7 @@ func TestIdleLinksCostNothing(t *testing.T) {
 }
 
 func TestEntriesAreGatheredAtALowRate(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	run := func(tamper func(*replica, wire.Message) []wire.Message) (delay time.Duration, bytes int) {
 		net := syncnet.New(t, simnet.FieldPath)

@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -162,6 +163,7 @@ func TestCancelledAncestorsComeWithTheirDescendant(t *testing.T) {
 }
 
 func TestALongCancelledChainCrossesTwoHops(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	thieves := syncnet.Authors("thief", 3)
 	net := syncnet.New(t, simnet.FieldPath)
@@ -201,6 +203,7 @@ func TestLeftoversThatAreCarriedOneByOneAreFetchedTogether(t *testing.T) {
 // Each piece is too long to be listed, and the next goes on from it. An answer for the last pieces
 // could not be admitted, and one for the first alone would be mostly what the reader holds.
 func TestAChainThatIsCarriedInPiecesIsFetchedFromItsStart(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const pieces = 80
 	thief, colluder := syncnet.NewAuthor("thief"), syncnet.NewAuthor("colluder")

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -82,6 +83,7 @@ func TestALeafGoesOnFeedingAPeerThatHasNoOther(t *testing.T) {
 }
 
 func TestLeavesCarryAPhoneThatHasNoRelay(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const warmUp, length = 8 * time.Second, 8 * time.Second
 	net := syncnet.New(t, simnet.FieldPath)
@@ -182,6 +184,7 @@ func TestALeafSendsItsWriteOnlyAFewTimes(t *testing.T) {
 }
 
 func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const length = 6 * time.Second
 	net := syncnet.New(t, simnet.FieldPath)
@@ -204,6 +207,7 @@ func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
 }
 
 func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndRelaysOnlyToItsDependents(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const length, rate = 5 * time.Second, 500
 	const ops = rate * int(length/time.Second)
@@ -318,6 +322,7 @@ func leavesAfterOutage(t *testing.T, outage time.Duration) (leaves []uint64) {
 }
 
 func TestABroadLineMakesNoLeaf(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if leaves := leavesAfterOutage(t, 0); len(leaves) > 0 {
 		t.Errorf("with no outage, it is a leaf on the seeds %v", leaves)
@@ -325,6 +330,7 @@ func TestABroadLineMakesNoLeaf(t *testing.T) {
 }
 
 func TestAShortOutageMakesNoLeaf(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if leaves := leavesAfterOutage(t, 3*time.Second); len(leaves) > 0 {
 		t.Errorf("an outage of 3 s made it a leaf on the seeds %v of 24", leaves)

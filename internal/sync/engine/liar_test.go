@@ -373,39 +373,9 @@ func TestARelayCannotPassForTheAuthor(t *testing.T) {
 	}
 }
 
-// A member earns credit and memory with a backlog, and then withholds an operation that the rest wait for.
 func TestASenderThatStallsLosesWhatItEarned(t *testing.T) {
 	t.Parallel()
-	const earning, backlog = 25_000, 40_000
-	net := syncnet.New(t, syncnet.Lossless)
-	victim, liar := net.Add(), net.Add(weave("liar", 1, earning+backlog)...)
-	answers, stalled := 0, false
-	ghost := wire.Name{Prefix: 1 << 60, Length: 3, Seq: 1}
-	liar.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-		switch m := m.(type) {
-		case *wire.Full:
-			stalled = true
-		case *wire.Answer:
-			answers++
-			var record wire.Record
-			if answers == earning && record.Decode(m.Record, 2) == nil {
-				record.Far = append(record.Far, ghost)
-				m.Record = record.Append(nil, 2)
-			}
-		}
-		if stalled {
-			return nil
-		}
-		return []wire.Message{m}
-	}
-	net.Link(victim, liar)
-	net.Run(3 * time.Second)
-	if victim.Engine.Orphans() < backlog/2 {
-		t.Fatalf("the attack did not land: %d operations wait", victim.Engine.Orphans())
-	}
-	ops := weave("honest", 1, backlog)
-	net.Link(victim, net.Add(ops...))
-	atMost(t, "the honest backlog", net.Spread(time.Minute, last(ops), victim), 6*time.Second)
+	net, victim := stallAfterEarning(t)
 	net.Run(time.Minute)
 	atMost(t, "operations that still wait, in a megabyte", victim.Engine.Orphans(), (1<<20)/340)
 }

@@ -13,13 +13,14 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
 var (
 	mixedFrom  = flag.Uint64("mixed-from", 0, "the first seed of the liars that mix their tactics")
-	mixedSeeds = flag.Uint64("mixed-seeds", 12, "and the number of seeds")
+	mixedSeeds = flag.Uint64("mixed-seeds", long.Count[uint64](12, 2), "and the number of seeds")
 )
 
 // A reader lacks a history in which live writes and cancelled branches descend from each other. Some liars

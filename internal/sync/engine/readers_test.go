@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -27,6 +28,7 @@ var announceNothing = withhold[*wire.Entries]
 
 // One copy takes 11 s to leave the phone, and one for each reader would take 220.
 func TestAMegabyteLeavesAPhoneAboutOnce(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, each := range []int{200, 8000} {
 		ops := heavyChain(1<<20, each)

@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -26,6 +27,7 @@ func TestAPhoneDoesNotAskAllItsPeersForTheSame(t *testing.T) {
 
 // The liars link first and claim a long backlog. They deliver only writes of their own, enough to look useful.
 func TestLiarsWhoWriteCannotKeepAnHonestSenderWaiting(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	ops := longBacklog()
 	net := syncnet.New(t, syncnet.Lossless)
@@ -101,9 +103,14 @@ func TestALongCancelledChainCrossesTwoLosslessHops(t *testing.T) {
 	atMost(t, "time", net.Spread(time.Minute, v, r[2]), 15*time.Second)
 }
 
-// A member earns credit and memory with a backlog, and then withholds an operation that the rest wait for.
 func TestASenderThatStallsDoesNotHoldUpAnother(t *testing.T) {
 	t.Parallel()
+	stallAfterEarning(t)
+}
+
+// stallAfterEarning has a member earn credit and memory with a backlog, and then withhold an operation that the rest wait for.
+// It fails the test if that holds up an honest backlog.
+func stallAfterEarning(t *testing.T) (*syncnet.Net, *replica) {
 	const earning, backlog = 25_000, 40_000
 	net := syncnet.New(t, syncnet.Lossless)
 	victim, liar := net.Add(), net.Add(weave("liar", 1, earning+backlog)...)
@@ -134,4 +141,5 @@ func TestASenderThatStallsDoesNotHoldUpAnother(t *testing.T) {
 	ops := weave("honest", 1, backlog)
 	net.Link(victim, net.Add(ops...))
 	atMost(t, "the honest backlog", net.Spread(time.Minute, last(ops), victim), 6*time.Second)
+	return net, victim
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -52,6 +53,7 @@ func TestEveryReaderOfACrowdedPhoneIsServedInTheEnd(t *testing.T) {
 
 // No replica passes on a cancelled ancestor before it has judged the descendant, so each hop waits for the last.
 func TestFiftyThousandCancelledAncestorsCrossFiveHopsInTheEnd(t *testing.T) {
+	long.Test(t)
 	thieves := syncnet.Authors("thief", 4)
 	net := syncnet.New(t, simnet.FieldPath)
 	replicas := append([]*replica{net.Add(syncnet.Weave(thieves, 50_000)...)}, add(net, 5)...)

@@ -17,50 +17,50 @@ import (
 type PeerStatus struct {
 	Link   LinkID
 	Key    op.Key
-	Rules  uint64 // the highest rules number that it has, or zero if it has not said yet
-	Member bool   // it may read here
-	// IsAwaited says that it has shown a grant which will count once it has arrived.
+	Rules  uint64 // the highest rules number that the peer has, or zero until it says
+	Member bool   // the peer may read here
+	// IsAwaited says that the peer has shown a grant which will count once the log has it.
 	IsAwaited bool
 
-	Started  bool   // it has opened a list for us
-	Refusal  string // why it will not let us read, or only so far
-	CaughtUp bool   // we have held all that it had at some time on this link
-	Behind   int    // about how many of its operations we lack, by its own word
-	Fetched  uint64 // operations admitted from it
-	HasOwn   bool   // it had operations of this device's key that we still lack
+	Started  bool   // the peer has opened a list for us
+	Refusal  string // why the peer will not let us read, or only so far
+	CaughtUp bool   // we have held all that the peer had at some time on this link
+	Behind   int    // about how many of the peer's operations we lack, by its own word
+	Fetched  uint64 // operations admitted from the peer
+	HasOwn   bool   // the peer had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
 
-	// ProvedOwn is set if it has shown this device's signature of an operation that we still lack. Proof is its header.
+	// ProvedOwn is set if the peer has shown this device's signature of an operation that we still lack. Proof is that operation's header.
 	ProvedOwn bool
 	Proof     op.SignedHeader
-	// IsBusy is set if it was itself starting, fetching a backlog or unable to save, by the time that CaughtUp speaks of.
+	// IsBusy is set if the peer was itself starting, fetching a backlog or unable to save, by the time that CaughtUp speaks of.
 	IsBusy bool
-	// Absence is zero if by then it knew of no absent peer that may have had more. See SetRollCall.
+	// Absence is zero if by then the peer knew of no absent peer that may have had more. See SetRollCall.
 	Absence int
-	// Probed is the latest Probe for which we hold all that it had then.
+	// Probed is the latest Probe for which we hold all that the peer had then.
 	Probed uint64
 
 	// Lists is the groups that its list for us covers, of those that the peer follows.
 	Lists wire.Scope
 	// CaughtUpIn is the groups for which CaughtUp holds, of those that the peer follows.
 	CaughtUpIn wire.Scope
-	// Handed is the groups that it has left, and in which it has found that we have all that it holds.
+	// Handed is the groups that the peer has left, and in which the peer has confirmed that we hold all its operations.
 	Handed wire.Scope
-	// Waits and WaitsIn say where its floor kept it from being synced, by the time that CaughtUp speaks of. See SetWaiting.
+	// Waits and WaitsIn say where the peer's floor kept it from being synced, by the time that CaughtUp speaks of. See SetWaiting.
 	Waits   bool
 	WaitsIn wire.Scope
 
-	// Statement is its latest, if we listen. The caller must not modify it.
+	// Statement is the peer's latest, if we listen. The caller must not modify it.
 	Statement coverage.Statement
-	// StatedUpTo is zero until all that it had when it made that statement is admitted. It is then the history's length at that time.
+	// StatedUpTo is zero until all that the peer had when it made that statement is admitted. It is then the history's length at that time.
 	StatedUpTo dag.Index
 
-	// It has fsynced all our operations in Scope up to Acked, leftovers apart.
+	// The peer has fsynced all our operations in Scope up to Acked, leftovers apart.
 	Acked dag.Index
 	Scope wire.Scope
-	// Reads is what it asks for of what it may read here, if it is a member.
+	// Reads is the partitions that the peer asks for and may read here, if the peer is a member.
 	Reads wire.Scope
-	// IsCutShort says that it may read those only up to some operation, such as its revocation there.
+	// IsCutShort says that the peer may read those partitions only up to some operation, such as its revocation there.
 	IsCutShort bool
 }
 

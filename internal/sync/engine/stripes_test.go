@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -63,6 +64,7 @@ func TestASmallNetworkSendsOneCopy(t *testing.T) {
 }
 
 func TestALineWithRoomForOneCopyKeepsUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const rate, bytesEach = 1000, 400
 	for _, line := range []simnet.Line{{Down: rate * bytesEach}, {Up: rate * bytesEach}} {

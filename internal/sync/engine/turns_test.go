@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
 // A replica that can check 10,000 operations a second lacks 41,000, which two honest peers have. Twelve
 // members link first, and each feeds it about 1,500 valid writes of its own a second. All times are simulated.
 func TestLiarsWhoWriteQuicklyGetOnlyTheirOwnTurns(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	ops := weave("member", 40, 41_000)
 	net := syncnet.New(t, syncnet.Lossless)

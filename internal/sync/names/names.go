@@ -183,10 +183,10 @@ func (v *View) Matches(name wire.Name) iter.Seq[dag.Chain] {
 	}
 }
 
-// Find is an operation in view that has the name, or zero. If the name has no id and fits
-// several, Find picks one, so its answer is a guess until a checksum or a signature confirms it.
+// Find is an operation in view that has the name, or zero. If the name has no id and fits several operations, the answer is a guess
+// until a checksum or a signature confirms it.
 //
-// It picks a leftover last. Peers never hear of that, so they never learn to use a longer name.
+// Find picks a leftover last. Peers never hear of a leftover, so they never learn to use a longer name.
 func (v *View) Find(name wire.Name) (leftover dag.Index) {
 	for c := range v.Matches(name) {
 		i := v.history.At(c, name.Seq)

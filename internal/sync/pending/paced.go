@@ -8,10 +8,9 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/missing"
 )
 
-// The history paces a stolen key: it puts off that key's operations for as long as nobody
-// else needs them (history.ErrPaced). Those wait here with their descendants, apart from the
-// arrivals that are put off for a moment. They fill their own link's memory, so that its list
-// stops, and they hold up no other link.
+// The history paces a stolen key, by putting off that key's operations for as long as nobody else needs them (history.ErrPaced). Paced
+// operations wait here with their descendants, apart from the arrivals that are put off for a moment. They fill their own link's
+// memory, which stops that link's list, and hold up no other link.
 
 func (p *Pool) putAmongPaced(a *arrival) {
 	a.paced, a.Op.Paced = true, true

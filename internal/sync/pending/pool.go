@@ -290,8 +290,8 @@ func (p *Pool) round(now time.Time) (found bool) {
 	return found
 }
 
-// takerOfTurn is the source whose arrivals are assembled in a link's turn, or nil. A link that has
-// none lends its turn to one that has brought what it lists. So a backlog has the turns of all who list it.
+// takerOfTurn is the source whose arrivals are assembled in a link's turn, or nil. A link with no arrivals lends its turn to a link
+// that has brought what the lender lists. So a backlog has the turns of all the links that list it.
 func (p *Pool) takerOfTurn(s *Source) *Source {
 	if s.queue.len() > 0 {
 		return s

@@ -143,8 +143,8 @@ func (r *Reader) Served(i dag.Index) {
 	r.sentOps++
 }
 
-// Listed notes that a link has announced an operation that is held here. If the link was not sent
-// it, then a reader that was has passed it on. That reader's turn is renewed, even if it has ended.
+// Listed notes that a link has announced an operation that is held here. If that link was not sent the operation, another reader has
+// passed it on. That reader's turn is renewed, even if the turn has ended.
 func (u *Uplink) Listed(now time.Time, by *Link, i dag.Index) {
 	if !u.contended || i <= by.served {
 		return
@@ -156,9 +156,9 @@ func (u *Uplink) Listed(now time.Time, by *Link, i dag.Index) {
 	}
 }
 
-// sourceOf guesses which reader has passed an operation on, or is nil if none was sent it. One
-// that has been sent much more since would have done so sooner. But the holder keeps the credit
-// for as long as it seems to be spreading, since it may be overtaking a reader that is not.
+// sourceOf guesses which reader has passed an operation on, or is nil if no reader was sent the operation. A reader that has been sent
+// much more since would have passed it on sooner. But the slot's holder keeps the credit while it seems to be spreading, since the
+// holder may be overtaking a reader that spreads nothing.
 func (u *Uplink) sourceOf(now time.Time, i dag.Index) (source *Link) {
 	for _, l := range u.links {
 		switch {

@@ -221,9 +221,8 @@ func (l *Link) NeedsReceipt() bool {
 	return l.sent-l.pinged >= max(pingBytes, (l.sent-l.received)/8) && len(l.unanswered) < mostOpen
 }
 
-// WantsPing reports whether a link should be sent a ping at the end of a step. One is added to a
-// frame that is going anyway. It gets a frame of its own only on a new link, or if the uplink is
-// waiting for news. All backlog is followed by one, and so is a large answer.
+// WantsPing reports whether a link should be sent a ping at the end of a step. A ping is added to a frame that is going anyway, and
+// gets its own frame only on a new link, or if the uplink is waiting for news. A ping follows all backlog, and any large answer.
 func (u *Uplink) WantsPing(now time.Time, l *Link, goingAnyway bool) bool {
 	silence := now.Sub(u.pingedAt)
 	switch {

@@ -37,7 +37,7 @@ func BenchmarkRecord(b *testing.B) {
 	})
 }
 
-// readBitByBit reads so many words as docs/protocol.md gives them.
+// readBitByBit reads so many words as docs/protocol/sync.md gives them.
 func readBitByBit(code []byte, words int) (distances []uint64, ok bool) {
 	at, first := 0, uint64(0)
 	nibble := func() uint64 {

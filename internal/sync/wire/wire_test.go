@@ -56,7 +56,7 @@ func TestMessagesSurviveAFrame(t *testing.T) {
 	}
 }
 
-// The bytes here were worked out by hand from docs/protocol.md.
+// The bytes here come from docs/protocol/sync.md, and not from the encoder.
 func TestTheBytesAreAsSpecified(t *testing.T) {
 	record := Record{PrevDistance: 2, Depth: 9, Far: []Name{short}, Near: DistancesOf(1, 4, 9), Rest: []byte{0xff}}
 	for want, got := range map[string][]byte{

@@ -23,6 +23,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
@@ -38,6 +39,7 @@ func init() {
 }
 
 func TestOneDeviceBehavesAsSQLiteDoes(t *testing.T) {
+	long.Test(t)
 	totals := &tally{counts: map[string]int{}}
 	t.Cleanup(func() {
 		for _, what := range slices.Sorted(maps.Keys(totals.counts)) {

@@ -17,5 +17,5 @@
 //
 // For a long run:
 //
-//	go test ./internal/testing/differential -transactions 100000 -netting-seeds 500 -v
+//	LONG_TESTS=1 go test ./internal/testing/differential -transactions 100000 -netting-seeds 500 -v
 package differential

@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // SQLite runs a transaction on rows, and the fold then judges their lives. Once two devices have entered the same keys,
 // a row has several lives, with other parents and other UNIQUE values. What is saved must still be what SQLite did.
 
-var livesSeeds = flag.Int("lives-seeds", 8, "on how many schemas to compare what is saved with what SQLite did")
+var livesSeeds = flag.Int("lives-seeds", long.Count(8, 1), "on how many schemas to compare what is saved with what SQLite did")
 
 const selectAll = `SELECT 'a', * FROM a UNION ALL SELECT 'b', * FROM b UNION ALL SELECT 'c', * FROM c ORDER BY 1, 2`
 

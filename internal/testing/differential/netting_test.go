@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // Statements must mean in one transaction what they would in several, also against concurrent writes.
 // So two databases go through the same history. In one of them a device sends some statements
 // together, and in the other singly. Another device writes before them, after them, or both, unseen.
 
-var nettingSeeds = flag.Int("netting-seeds", 12, "on how many schemas to compare one transaction with several")
+var nettingSeeds = flag.Int("netting-seeds", long.Count(12, 1), "on how many schemas to compare one transaction with several")
 
 // A netter makes up schemas and statements on few keys, so that most writes meet.
 type netter struct {

@@ -75,7 +75,8 @@ func New() *FS {
 }
 
 // isEncrypted puts package crypt between every FS and its users, so that any test of faults can be run on an encrypted
-// folder. Crashes, failures, flips and limits then act on the stored bytes.
+// folder. Crashes, failures, flips and limits then act on the stored bytes. It is off because most folders are plain.
+// Set it after a change to package crypt, or to how files are written. It has no gain to measure. See journal/encrypted-folder.md.
 var isEncrypted = os.Getenv("DISKTEST_ENCRYPTED") != ""
 
 // BlockBytes serves disk.Padding.

@@ -16,6 +16,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // A cost is the work of one phase. None of it depends on how busy the machine is.
@@ -150,6 +151,7 @@ func suffer(t testing.TB, a attack, n int) []cost {
 // Four times the history may cost eight times the work, where a quadratic cost would be sixteen
 // times. The test counts the whole process's work, so nothing in this package is parallel.
 func TestCostsGrowLinearly(t *testing.T) {
+	long.Test(t)
 	const times, allowed = 4, 8
 	const fewBytes, fewSeconds = 4e6, 0.25 // Caches and buffers grow in steps of about this much.
 	for _, a := range attacks {

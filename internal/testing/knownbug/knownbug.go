@@ -18,7 +18,7 @@ import (
 const variable = "KNOWN_BUGS"
 
 // Expect marks t as a test that fails because of the bug with this slug, under which
-// docs/known-issues.md lists it. It must be the first statement of a top-level test. Once the bug is gone the test
+// README.md lists it. It must be the first statement of a top-level test. Once the bug is gone the test
 // fails with KNOWN_BUGS=expect, so that the mark has to be removed.
 func Expect(t *testing.T, slug string) {
 	t.Helper()
@@ -50,6 +50,6 @@ func expectFailure(t *testing.T, slug string) {
 	case bytes.Contains(output, []byte("--- SKIP: "+t.Name())):
 		t.Skipf("it cannot run here:\n%s", output)
 	default:
-		t.Fatalf("it passed: if %s is fixed, remove the mark and its line in docs/known-issues.md\n%s", slug, output)
+		t.Fatalf("it passed: if %s is fixed, remove the mark and its line in README.md\n%s", slug, output)
 	}
 }

@@ -65,12 +65,12 @@ func markedBugs(t *testing.T) []string {
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	var listed []string
-	for _, match := range listedIssue.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
+	for _, match := range listedIssue.FindAllStringSubmatch(read(t, "README.md"), -1) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(listed)
 	if marked := markedBugs(t); !slices.Equal(listed, marked) {
-		t.Errorf("docs/known-issues.md lists\n\t%v\nand the tests that are expected to fail show\n\t%v", listed, marked)
+		t.Errorf("README.md lists\n\t%v\nand the tests that are expected to fail show\n\t%v", listed, marked)
 	}
 }
 

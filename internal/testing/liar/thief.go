@@ -188,7 +188,7 @@ func (t *Thief) Close() []*op.Op {
 }
 
 // Cost is the most that an operation can be charged under examples/flood.sql. See "Costs and
-// allowances" in docs/protocol.md.
+// allowances" in docs/protocol/validity.md.
 func Cost(o *op.Op) int {
 	const each, change, grant, barrier, hiding = 200, 32, 200, 16_000, 2000
 	cost := each + o.BodySize() + len(o.Parents)

@@ -18,6 +18,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	stored "tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
 
@@ -40,6 +41,7 @@ func (f folder) as(medium disk.FS) folder {
 
 // A call of the migration fails and the process is killed, so what that call dropped still reads back. The power fails after the next start.
 func TestAMigrationThatFailsAtAnyCallLosesNothing(t *testing.T) {
+	long.Test(t)
 	forEachFixture(t, func(t *testing.T, f *fixture) {
 		d := f.Devices[0]
 		d.Alone = callsTo(d.Alone, "/v1/status", "/v1/execute")

@@ -22,12 +22,14 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	stored "tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
 
 // The first opening is where a build migrates a folder. It is cut off before each call of the disk,
 // by a kill, by a power cut that keeps nothing unsynced, and by one that keeps a random share.
 func TestAFirstOpeningThatIsCutOffLosesNothing(t *testing.T) {
+	long.Test(t)
 	forEachDevice(t, func(t *testing.T, f *fixture, d released.Device) {
 		// The state hash stands for the rows, and the log for the histories.
 		d.Alone = callsTo(d.Alone, "/v1/status", "/v1/log", "/v1/execute", "/v1/invites")

@@ -111,7 +111,7 @@ func expectedRow(t *schema.Table, c op.Change, old []op.Value) []op.Value {
 	return row
 }
 
-// revokeSomeone revokes a key. If the default cut is refused, it leaves the key's cancelled work out, and then names it.
+// revokeSomeone revokes a key. If a keep-all cut is refused, it leaves the key's cancelled work out, and then names it.
 func (d *delivery) revokeSomeone() {
 	key := pick(d.rng, d.g.actors...).Key()
 	isThief := d.rng.IntN(2) == 0

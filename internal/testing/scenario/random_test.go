@@ -14,12 +14,13 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed of TestRandomHistories")
-	seeds     = flag.Uint64("seeds", usualSeeds, "how many seeds it runs")
+	seeds     = flag.Uint64("seeds", long.Count[uint64](usualSeeds, 1), "how many seeds it runs")
 	size      = flag.Int("size", 100, "by how many operations a history may exceed 40")
 )
 

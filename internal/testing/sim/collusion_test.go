@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 // In each of these plots, honest replicas build on tens of thousands of cancelled operations,
 // which all the others must then fetch.
 func TestReplicasConvergeWhateverColludersCarryIn(t *testing.T) {
+	long.Test(t)
 	if racing {
 		t.Skip("it is too slow under the race detector")
 	}

@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
@@ -22,10 +23,12 @@ func TestTwoMembersOfSixHundredGroupsConvergeOnPhonesLines(t *testing.T) {
 }
 
 func TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge(t *testing.T) {
+	long.Test(t)
 	convergeInGroups(t, 1100, simnet.FieldLine, inGroups)
 }
 
 func TestTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines(t *testing.T) {
+	long.Test(t)
 	convergeInGroups(t, 1100, simnet.PhoneLine, inRoot)
 }
 

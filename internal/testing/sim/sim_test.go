@@ -7,18 +7,22 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
 
 var seed = flag.Uint64("seed", 0, "run only this seed")
 
+// TestChaos tries this many fixed seeds, and each variant a fifth as many.
+var chaosSeeds = long.Count[uint64](fixedSeeds, 5)
+
 func TestChaos(t *testing.T) {
 	t.Parallel()
 	var seeds []uint64
-	for i := range uint64(fixedSeeds) {
+	for i := range chaosSeeds {
 		seeds = append(seeds, i+1)
 	}
-	for range fixedSeeds / 5 {
+	for range chaosSeeds / 5 {
 		seeds = append(seeds, rand.Uint64())
 	}
 	if *seed != 0 {
@@ -46,7 +50,7 @@ func TestChaosInGroupsWithGrantsInTheRoot(t *testing.T) {
 
 func testVariant(t *testing.T, v Variant, flag string) {
 	t.Parallel()
-	for s := range uint64(fixedSeeds / 5) {
+	for s := range chaosSeeds / 5 {
 		t.Run(fmt.Sprint(s+1), func(t *testing.T) {
 			t.Parallel()
 			if _, err := v.Chaos(s + 1); err != nil {
@@ -58,7 +62,7 @@ func testVariant(t *testing.T, v Variant, flag string) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for s := range uint64(fixedSeeds / 5) {
+	for s := range chaosSeeds / 5 {
 		t.Run(fmt.Sprint(100+s), func(t *testing.T) {
 			t.Parallel()
 			first, _ := Chaos(100 + s)

@@ -581,7 +581,7 @@ func (w *world) checkExports() {
 	}
 }
 
-// checkCut judges a default cut or a stricter policy that a device has made over some partitions.
+// checkCut judges a keep-all cut or a stricter policy that a device has made over some partitions.
 // An accepted run may make one in a partition that it has never fetched, since a group may have no follower left.
 func (w *world) checkCut(d *device, over set) {
 	for p := range (over & w.incomplete(d)).all() {

@@ -7,12 +7,16 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstStory = flag.Uint64("first-story", 0, "the first seed of TestRandomStories")
-	stories    = flag.Uint64("stories", 100, "how many seeds TestRandomStories plays")
-	narrates   = flag.Bool("narrate", false, "shrink each story that fails, and print all that happens in it")
+	stories    = flag.Uint64("stories", long.Count[uint64](100, 20), "how many seeds TestRandomStories plays")
+	// This shows why a story fails. It is off because shrinking plays the story many times. Set it to study one
+	// failing seed. It has no gain to measure. See journal/small-switches.md.
+	narrates = flag.Bool("narrate", false, "shrink each story that fails, and print all that happens in it")
 )
 
 // playIn plays a story on a clock of its own.

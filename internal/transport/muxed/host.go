@@ -132,10 +132,9 @@ func (h *Host) negotiate(s network.Stream) {
 	_ = handle(proto, s) // our handlers report nothing
 }
 
-// connected keeps the incoming connections within bounds. A peer dials only if it has no
-// connection, so its earlier ones are dead. Beyond that a stranger makes room, from the network
-// that has the most. Failing one, a member does whose group has at least two more than the
-// newcomer's had. Otherwise the newcomer is turned away.
+// connected keeps the incoming connections within bounds. A peer dials only if it has no connection, so its earlier connections are
+// dead. If more room is needed, a stranger goes, from the network that has the most. With no stranger, a member goes whose group has
+// at least two more than the newcomer's had. Otherwise the newcomer is turned away.
 func (h *Host) connected(_ network.Network, fresh network.Conn) {
 	h.nat.announce()
 	if fresh.Stat().Direction != network.DirInbound {

@@ -83,6 +83,31 @@ func TestSweepKeepsOnlyWhatIsInUse(t *testing.T) {
 	}
 }
 
+func TestAddressesLastAsLongAsADialDoes(t *testing.T) {
+	key, _, _ := crypto.GenerateEd25519Key(nil)
+	_, otherKey, _ := crypto.GenerateEd25519Key(nil)
+	other, _ := peer.IDFromPublicKey(otherKey)
+	var h *Host
+	h, err := New(Config{
+		Key: key, Member: func(peer.ID) bool { return true },
+		Connect: func(context.Context, ma.Multiaddr) (manet.Conn, error) {
+			h.forget(other) // An earlier connection ends.
+			if len(h.swarm.Peerstore().Addrs(other)) == 0 {
+				t.Error("the address is gone during the dial")
+			}
+			return nil, ErrRefused
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer h.Close()
+	_, err = h.dial(t.Context(), peer.AddrInfo{ID: other, Addrs: []ma.Multiaddr{ma.StringCast("/ip4/127.0.0.1/tcp/1")}})
+	if kept := h.swarm.Peerstore().Addrs(other); !errors.Is(err, ErrRefused) || len(kept) > 0 {
+		t.Errorf("the dial gave %v, and left %v", err, kept)
+	}
+}
+
 func TestARelayWhoseClockIsBehindGivesAReservationButNoPrivateAddressToPunchFrom(t *testing.T) {
 	key, _, _ := crypto.GenerateEd25519Key(nil)
 	h, err := New(Config{

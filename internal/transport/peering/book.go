@@ -113,7 +113,7 @@ func (b *Book[A]) put(all [][]*entry[A], bucket []*entry[A]) [][]*entry[A] {
 	return all
 }
 
-// expendable picks an entry that has failed most, and that was never a link if there is one.
+// expendable picks the entry that has failed most, and prefers an entry that was never a link.
 func (b *Book[A]) expendable(bucket []*entry[A]) int {
 	worth := func(e *entry[A]) int {
 		if !e.lost.IsZero() {

@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var devices = flag.Int("devices", 1200, "how many devices the tests of groups have")
@@ -210,6 +211,7 @@ func TestEveryDeviceFindsItsGroupFromOneAddress(t *testing.T) {
 }
 
 func TestLiarsCutOffFewDevices(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, liars := range []float64{0.05, 0.3} {
 		n := newNetwork(*devices, liars)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // In these tests a key spells out its group, and is its own address.
@@ -125,6 +126,7 @@ func (s *sim) keys(n int, group func() int) (keys []op.Key) {
 // now and then, and half of those that they name are puppets. The replica
 // starts out knowing one honest peer and a full book of puppets.
 func TestPuppetsCannotSurroundAReplica(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ stolen, fewestHonest int }{{1, 6}, {3, 4}, {30, 1}} {
 		fewest, sum, samples, slowest := Own, 0, 0, 0
 		for seed := range uint64(10) {
@@ -197,6 +199,7 @@ func TestHealedPartitionIsFound(t *testing.T) {
 
 // For three days the replica hears only of its own side, where every four hours a peer leaves for good.
 func TestPartitionThatHealsAfterDaysIsFound(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		s := newSim(seed)

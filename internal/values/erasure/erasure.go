@@ -1,9 +1,10 @@
 // Package erasure decides when a value that no row names has waited long enough to be erased. It has no clock and does no I/O.
 //
 // A wrong clock must not hasten an erasure, so the calendar alone counts for nothing. What counts is running
-// time, which a replica measures with its monotonic clock. But a phone that runs for minutes a day would then keep a value
-// for years. So a peer's running time counts too, between two readings that this replica took during the wait, and as
-// far as this replica's calendar agrees. To hasten an erasure thus takes both a wrong clock and a lying peer.
+// time, which a replica measures with its monotonic clock. But an app that runs for minutes a day would then keep a value
+// for years. So a peer's running time counts too, between two readings that this replica took during the wait, as far as
+// both the calendar and the machine's uptime agree. Neither a wrong clock nor a lying peer can move the uptime.
+// A browser has no uptime, so there the two together can hasten an erasure.
 package erasure
 
 import (
@@ -23,18 +24,22 @@ const (
 	mostWitnesses = 32
 )
 
-// A Moment is what a replica's two clocks read.
+// A Moment is what a replica's clocks read.
 type Moment struct {
 	// Running is how long the replica has run in all. A crash may take some of it back.
 	Running time.Duration
 	// CalendarMs is the time of day in Unix milliseconds, which may be wrong.
 	CalendarMs int64
+	// Uptime is how long ago the machine was switched on, counting its sleep. It is zero if unknown.
+	Uptime time.Duration
 }
 
 // A Countdown has the values that wait to be erased. Its JSON is all of its state.
 type Countdown struct {
 	// Cohorts are in the order in which they began. None is empty, and no value is in two.
 	Cohorts []*cohort
+	// Uptime is the machine's, as of the last Update.
+	Uptime time.Duration
 }
 
 // A cohort is the values whose waits began together.
@@ -42,6 +47,8 @@ type cohort struct {
 	Began     Moment
 	Witnesses map[op.Key]readings
 	Values    map[value.Handle]bool
+	// SwitchedOn is how long the machine is known to have been on since the wait began.
+	SwitchedOn time.Duration
 }
 
 // readings are a peer's running time as a cohort first heard it, and as it last did.
@@ -53,9 +60,22 @@ func (c *cohort) byCalendar(now Moment) time.Duration {
 	return time.UnixMilli(now.CalendarMs).Sub(time.UnixMilli(c.Began.CalendarMs))
 }
 
+// countUptime adds the least time that can have passed since the last call, whether or not the machine has restarted.
+func (c *Countdown) countUptime(uptime time.Duration) {
+	passed := uptime - c.Uptime
+	if hasRestarted := passed < 0; hasRestarted {
+		passed = uptime
+	}
+	for _, each := range c.Cohorts {
+		each.SwitchedOn += passed
+	}
+	c.Uptime = uptime
+}
+
 // Update takes in which held values no row names now. Each is true in unnamed if that is sure, and false if the replica may lack
-// rows. Update ends the wait of every other value, and begins one for the sure ones that have none. It reports whether it has changed anything.
+// rows. Update ends the wait of every other value, and begins one for the sure ones that have none. It reports whether it has begun or ended a wait.
 func (c *Countdown) Update(now Moment, wait time.Duration, unnamed map[value.Handle]bool) (changed bool) {
+	c.countUptime(now.Uptime)
 	fresh := maps.Clone(unnamed)
 	maps.DeleteFunc(fresh, func(_ value.Handle, isSure bool) bool { return !isSure })
 	c.Cohorts = slices.DeleteFunc(c.Cohorts, func(each *cohort) bool {
@@ -76,7 +96,7 @@ func (c *Countdown) Update(now Moment, wait time.Duration, unnamed map[value.Han
 			return changed
 		}
 	}
-	c.Cohorts = append(c.Cohorts, &cohort{now, map[op.Key]readings{}, fresh})
+	c.Cohorts = append(c.Cohorts, &cohort{Began: now, Witnesses: map[op.Key]readings{}, Values: fresh})
 	return true
 }
 
@@ -117,6 +137,9 @@ func (c *Countdown) Due(now Moment, wait time.Duration, unnamed map[value.Handle
 		var witnessed time.Duration
 		for _, r := range each.Witnesses {
 			witnessed = max(witnessed, r.span())
+		}
+		if now.Uptime > 0 {
+			witnessed = min(witnessed, each.SwitchedOn)
 		}
 		hasRun, isWitnessed := now.Running-each.Began.Running >= wait, min(witnessed, each.byCalendar(now)) >= wait
 		for h := range each.Values {

@@ -13,7 +13,7 @@ import (
 )
 
 // The model has a hub and some phones, each with a real Countdown, and it alone knows the true time. Rows are deleted, and
-// revocations bring some back. Phones sleep, crash, lose rows with a damaged log, and have either a wrong clock or a lying peer.
+// revocations bring some back. Phones sleep, crash, restart, lose rows with a damaged log, and have a wrong clock, a lying peer or both.
 
 var seeds = flag.Uint64("seeds", 150, "how many stories the model of erasure tries")
 
@@ -34,6 +34,7 @@ const (
 	calendarAlone     variant = "go by the calendar"
 	runningTimeAlone  variant = "go by own running time alone"
 	peersAlone        variant = "believe a peer against the calendar"
+	withoutUptime     variant = "believe a peer and the calendar against the uptime"
 	withoutSync       variant = "count a peer's time before syncing"
 	withoutWholeness  variant = "erase while rows are missing"
 	withoutNewWait    variant = "keep a wait going while the value is named again"
@@ -43,7 +44,7 @@ const (
 type replica struct {
 	isHub, hasWrongClock, hasLiar bool
 	countdown                     Countdown
-	running, clockError           time.Duration
+	running, clockError, bootedAt time.Duration
 	lacksRows                     bool
 	// named is the rows as it last synced them, and namedAt the true time at which it last saw each value named.
 	named, held map[value.Handle]bool
@@ -66,18 +67,20 @@ type world struct {
 	handles  []value.Handle
 	named    map[value.Handle]bool
 	replicas []*replica
+	// areBrowsers takes the uptime from each replica that has at most one of a wrong clock and a liar.
+	areBrowsers bool
 }
 
 func (w *world) oneIn(n int) bool { return w.now < troubled && w.rng.IntN(n) == 0 }
 
 // tell runs one story, and returns the first promise that it breaks.
 func tell(seed uint64, v variant) error {
-	w := &world{variant: v, rng: rand.New(rand.NewPCG(seed, 48)), named: map[value.Handle]bool{}}
-	for i := range 4 {
+	w := &world{variant: v, rng: rand.New(rand.NewPCG(seed, 48)), named: map[value.Handle]bool{}, areBrowsers: seed%2 == 0}
+	for i := range 5 {
 		w.handles = append(w.handles, value.Handle{Size: i})
 		w.named[w.handles[i]] = true
 		w.replicas = append(w.replicas, &replica{
-			isHub: i == 0, hasWrongClock: i < 2, hasLiar: i == 2, named: map[value.Handle]bool{}, held: map[value.Handle]bool{},
+			isHub: i == 0, hasWrongClock: i < 2 || i == 4, hasLiar: i == 2 || i == 4, named: map[value.Handle]bool{}, held: map[value.Handle]bool{},
 			namedAt: map[value.Handle]time.Duration{}, ranUnnamed: map[value.Handle]time.Duration{},
 		})
 	}
@@ -116,6 +119,7 @@ func (w *world) wake(r *replica) error {
 			return err
 		}
 		r.running, r.countdown = s.Running, s.Countdown
+		r.bootedAt = w.now
 	}
 	if r.hasWrongClock && w.oneIn(10) {
 		r.clockError = time.Duration(w.rng.IntN(200)-100) * day
@@ -162,7 +166,11 @@ func (w *world) wake(r *replica) error {
 
 func (w *world) sweep(r *replica, unnamed map[value.Handle]bool, isLinked, isSynced bool) []value.Handle {
 	hub, liar, calendar := op.Key{1}, op.Key{2}, op.Key{3}
-	now := Moment{r.running, (w.now + r.clockError).Milliseconds()}
+	now := Moment{r.running, (w.now + r.clockError).Milliseconds(), w.now - r.bootedAt + time.Minute}
+	isBrowser := w.areBrowsers && !(r.hasWrongClock && r.hasLiar)
+	if isBrowser || w.variant == withoutUptime {
+		now.Uptime = 0
+	}
 	hasChanged := r.countdown.Update(now, wait, unnamed)
 	if w.variant == withEarlyReadings {
 		r.countdown.Hear(hub, r.lastReading)
@@ -195,7 +203,7 @@ func TestTheDesignKeepsItsPromises(t *testing.T) {
 }
 
 func TestEachSimplerDesignBreaksOne(t *testing.T) {
-	for _, v := range []variant{calendarAlone, runningTimeAlone, peersAlone, withoutSync, withoutWholeness, withoutNewWait, withEarlyReadings} {
+	for _, v := range []variant{calendarAlone, runningTimeAlone, peersAlone, withoutUptime, withoutSync, withoutWholeness, withoutNewWait, withEarlyReadings} {
 		var err error
 		for seed := uint64(0); err == nil && seed < 2000; seed++ {
 			err = tell(seed, v)

@@ -93,7 +93,8 @@ export async function takeCalls(replica: string, network: Network, serve: (call:
   const announce = () => news.postMessage({ kind: "running", run, network } satisfies News);
   const news: BroadcastChannel = listen<News>(replica, (heard) => {
     if (heard.kind === "network") Object.assign(network, heard.change);
-    if (heard.kind === "hello") announce();
+    // A change is announced too, since the tab that made it may since have heard an older announcement.
+    if (heard.kind === "hello" || heard.kind === "network") announce();
   });
   announce();
 }

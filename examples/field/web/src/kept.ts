@@ -16,6 +16,7 @@ const fullName = (name: string, { db, key }: Status) => `field.${name}.${db.slic
 
 export function keep(name: string, device: Status, text: string) {
   if (isPrivate) return localStorage.setItem(fullName(name, device), text);
+  // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous, and needs a secure context.
   document.cookie = `${fullName(name, device)}=${encodeURIComponent(text)}; max-age=${lifetimeSeconds}; path=/; samesite=strict`;
 }
 

@@ -28,6 +28,7 @@ export function Sheet({ title, note, onClose, children }: { title: string; note?
   }, []);
   const ifOwn = (event: { target: EventTarget }) => event.target === dialog.current && onClose();
   return createPortal(
+    // biome-ignore lint/a11y/useKeyWithClickEvents: the browser closes a dialog on Escape.
     <dialog ref={dialog} aria-label={title} onClose={ifOwn} onClick={ifOwn}>
       <div className="sheet" tabIndex={-1} ref={(sheet) => sheet?.setAttribute("autofocus", "")}>
         <header>
@@ -130,6 +131,7 @@ export function Stepper({ value, note, less, more, onStep }: { value: number; no
 
 export function Meter({ share, tone, label }: { share: number; tone: string; label: string }) {
   const percent = Math.round(100 * Math.max(0, Math.min(1, share)));
+  // biome-ignore lint/a11y/useSemanticElements: each browser styles <meter> in its own way.
   return <div className={`meter ${tone}`} role="meter" aria-label={label} aria-valuenow={percent}><i style={{ width: `${percent}%` }} /></div>;
 }
 

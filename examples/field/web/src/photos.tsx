@@ -84,7 +84,7 @@ function Album({ of, org, id, title }: Subject) {
 function useProgress(picture: string): ValueInfo | undefined {
   const db = useTidewatch();
   const [info, setInfo] = useState<ValueInfo>();
-  const isSettled = info !== undefined && info.here && info.shared;
+  const isSettled = Boolean(info?.here && info.shared);
   useEffect(() => {
     if (isSettled) return;
     const stop = new AbortController(), { signal } = stop;

@@ -120,7 +120,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
         return setEffect({ ...now, partial: revocation.partial });
       }
     }
-    let whyNoTicket;
+    let whyNoTicket: string | undefined;
     try {
       if (reason !== "leaving" && !move) {
         const replaced = await db.replace({ ...revocation, seconds: 12 * 3600 });

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 func must[T any](v T, err error) T {
@@ -39,6 +41,7 @@ const runner = `
 
 // At the least size every segment is a piece of its own, in the runtime too.
 func TestAReshapedProgramPrintsWhatANativeOneDoes(t *testing.T) {
+	long.Test(t)
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("this test runs WebAssembly, and there is no node on PATH")
 	}

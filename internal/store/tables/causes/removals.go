@@ -42,7 +42,7 @@ type removals struct {
 	writtenHere func(row merge.RowKey) bool
 	// isAhead says that such changes may have hidden ancestors which still show in the tables.
 	isAhead bool
-	// mayHaveMoved, if it is set, limits that to the nearest ancestors, and to those of which it is false.
+	// If mayHaveMoved is set, isAhead covers only the nearest ancestors, and the ancestors that cannot have moved.
 	mayHaveMoved func(row merge.RowKey) bool
 
 	parents map[merge.RowKey]*parentRow

@@ -10,10 +10,12 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // Endless queries hold every turn until just before the live query's own time is up.
 func TestALiveQueryOutlastsAWaitForOtherQueries(t *testing.T) {
+	long.Test(t)
 	const count = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT count(*) FROM n`
 	dir := t.TempDir()
 	must(tidewatch.Init(dir, `CREATE TABLE t (id INTEGER PRIMARY KEY)`))
@@ -37,6 +39,7 @@ func TestALiveQueryOutlastsAWaitForOtherQueries(t *testing.T) {
 
 // There are more than twice as many as may run at once, so that some are always waiting for a turn.
 func TestLiveQueriesThatAreTooSlowAllFail(t *testing.T) {
+	long.Test(t)
 	const endless = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n`
 	db := Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`)
 	ctx, giveUp := context.WithCancel(t.Context())

@@ -12,11 +12,12 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstStart = flag.Uint64("first-start", 0, "the first seed of TestRandomStarts")
-	starts     = flag.Uint64("starts", 4, "how many seeds TestRandomStarts tries")
+	starts     = flag.Uint64("starts", long.Count[uint64](4, 1), "how many seeds TestRandomStarts tries")
 )
 
 // A diskKind is the state of the folder from which a device starts.

@@ -13,11 +13,12 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 var (
 	firstRun = flag.Uint64("first-run", 0, "the first seed of the random runs with groups")
-	runs     = flag.Uint64("runs", 3, "how many seeds it tries")
+	runs     = flag.Uint64("runs", long.Count[uint64](3, 1), "how many seeds it tries")
 )
 
 // Real replicas write, grant, revoke, withdraw, tighten a policy, go offline, and start again narrowed

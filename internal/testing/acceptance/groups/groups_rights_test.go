@@ -12,6 +12,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // These tests hold that a device reads all that its grants allow, and hears when they have ended.
@@ -278,6 +279,7 @@ func TestADeviceThatWasRevokedBeforeHearsOfItsNextRevocation(t *testing.T) {
 
 // Two volunteers of north are each enrolled in the same many groups, by coordinators who have not met since.
 func TestTwoMembersOfManyGroupsTradeThemAll(t *testing.T) {
+	long.Test(t)
 	t.Run("under rules 1, on one link", func(t *testing.T) { tradeManyGroups(NewOldCounty(t), "coordinator", 64, 0) })
 	t.Run("under rules 1, after many that are not shared", func(t *testing.T) { tradeManyGroups(NewOldCounty(t), "coordinator", 4, 70) })
 	t.Run("under rules 1, hundreds", func(t *testing.T) { tradeManyGroups(NewOldCounty(t), "coordinator", 270, 0) })

@@ -369,7 +369,7 @@ func TestAnExportIsRefusedToAKeyWithNoGrantThatIsKnown(t *testing.T) {
 	WantCode(t, tidewatch.ErrForbidden, north.Export(t.Context(), new(bytes.Buffer), held))
 }
 
-// The default cut promises to keep a leaver's work. A device that has left out the group cannot.
+// A keep-all cut promises to keep a leaver's work. A device that has left out the group cannot.
 func TestTheDefaultCutIsRefusedWhereItWouldKeepNothingOfAGroup(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

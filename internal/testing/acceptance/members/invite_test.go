@@ -356,7 +356,6 @@ func TestATicketAdmitsAKeyWhoseRevocationDoesNotEndItsMembership(t *testing.T) {
 			Carry(t, c.Hub, southerner)
 			Carry(t, southerner, device)
 
-			// A witness that has the revocation before its withdrawal issues a notice, and corrects that afterwards.
 			ticket := must(inviter.Invite(ctx, tidewatch.Invitation{Role: "volunteer", Scope: "north"}))
 			Eventually(t, "the device has joined", func() bool {
 				_, err := device.Join(ctx, ticket)

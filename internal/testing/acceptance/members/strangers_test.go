@@ -19,6 +19,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // callWithJunk makes one link under a fresh key that has no grant. It sends a frame that is no
@@ -50,6 +51,7 @@ func callWithJunk(addr string, db tidewatch.ID) bool {
 
 // A stranger makes up to 15,000 short calls, and leaves. A member's write must then get through as before.
 func TestStrangersWhoHaveLeftHoldUpNobody(t *testing.T) {
+	long.Test(t)
 	const schema = `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT);
 				CREATE POLICY anything ON notes USING (has_role('clerk'));`
 	ctx, dir, phoneDir := t.Context(), t.TempDir(), t.TempDir()

@@ -12,9 +12,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
-var streamSeeds = flag.Uint64("stream-seeds", 6, "how many histories TestEveryWriterHearsOfEachOfItsConflicts runs")
+var streamSeeds = flag.Uint64("stream-seeds", long.Count[uint64](6, 2), "how many histories TestEveryWriterHearsOfEachOfItsConflicts runs")
 
 // The stream asks the tables only about the writes that it suspects. Here devices write at random while
 // they are apart, and each must have heard of every conflict of its own after each step.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/examples"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -141,22 +140,7 @@ func TestRaisingTheRulesChangesNoRowAndTheOldLifeGoesOn(t *testing.T) {
 
 // A retyped row leaves an addition out only once the delete of its old parent is revived.
 func TestAWriterHearsThatARevivedCascadeHasStrandedItsAddition(t *testing.T) {
-	w := newFloodTown(t, examples.Flood)
-	w.exec(w.hq, enterGym)
-	w.exec(w.hq, addWater, 7)
-	vera, carla := w.enrol("volunteer"), w.enrol("coordinator")
-	w.exec(vera, addWater, 500)
-	w.exec(carla, closeShelters)
-	w.carry(carla, w.hq)
-	w.exec(w.hq, enterGym)
-	w.exec(w.hq, addWater, 20)
-	revocation := w.revoke(carla.Key())
-	w.carry(w.hq, vera)
-	WantRows(t, `[["water" 527]]`, must(vera.Query(t.Context(), selectSupplies)))
-	position := must(vera.Status()).Position
-	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
-	w.carry(w.hq, vera)
-	WantRows(t, `[["water" 20]]`, must(vera.Query(t.Context(), selectSupplies)))
+	vera, position := reviveACascadeOverAnAddition(t)
 	WantRows(t, `[["stranded"]]`, must(vera.Query(t.Context(), `SELECT kind FROM tidewatch_conflicts WHERE author = author()`)))
 	ctx, cancel := context.WithTimeout(t.Context(), Convergence)
 	defer cancel()

@@ -10,7 +10,7 @@ import (
 )
 
 // These tests hold that revoking a thief who deleted a parent, and used its key again, restores what was entered under the old one.
-// What shows before the revocation is the subject of bug_stale_insert_adds_up_test.go.
+// What shows before the revocation is the subject of stale_inserts_test.go.
 
 var waysToReopenTheGym = map[string][]string{
 	"a delete":  {closeShelters, enterGym},

@@ -201,22 +201,7 @@ func TestOneTransactionMayHaveManyCauses(t *testing.T) {
 
 // A retyped row leaves an addition out only once the delete in its cause is revived.
 func testAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut(t *testing.T) {
-	w := newFloodTown(t, examples.Flood)
-	w.exec(w.hq, enterGym)
-	w.exec(w.hq, addWater, 7)
-	vera, carla := w.enrol("volunteer"), w.enrol("coordinator")
-	w.exec(vera, addWater, 500)
-	w.exec(carla, closeShelters)
-	w.carry(carla, w.hq)
-	w.exec(w.hq, enterGym)
-	w.exec(w.hq, addWater, 20)
-	revocation := w.revoke(carla.Key())
-	w.carry(w.hq, vera)
-	WantRows(t, `[["water" 527]]`, must(vera.Query(t.Context(), selectSupplies)))
-	position := must(vera.Status()).Position
-	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
-	w.carry(w.hq, vera)
-	WantRows(t, `[["water" 20]]`, must(vera.Query(t.Context(), selectSupplies)))
+	vera, position := reviveACascadeOverAnAddition(t)
 	if told := overwrites(t, vera, position); len(told) != 1 {
 		t.Errorf("she is told of %d deliveries, and has lost 1", len(told))
 	}
@@ -600,4 +585,25 @@ func TestARowComesBackFromAThiefThoughItsParentWasMovedAsItWasRetyped(t *testing
 		COMMIT`)
 	w.revoke(thief.Key())
 	w.want(`[[41]]`, `SELECT n FROM folders WHERE id = 'x'`)
+}
+
+// reviveACascadeOverAnAddition returns a device whose addition has stopped counting, and the position just before it stopped.
+func reviveACascadeOverAnAddition(t *testing.T) (*tidewatch.DB, int64) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 7)
+	vera, carla := w.enrol("volunteer"), w.enrol("coordinator")
+	w.exec(vera, addWater, 500)
+	w.exec(carla, closeShelters)
+	w.carry(carla, w.hq)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, addWater, 20)
+	revocation := w.revoke(carla.Key())
+	w.carry(w.hq, vera)
+	WantRows(t, `[["water" 527]]`, must(vera.Query(t.Context(), selectSupplies)))
+	position := must(vera.Status()).Position
+	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
+	w.carry(w.hq, vera)
+	WantRows(t, `[["water" 20]]`, must(vera.Query(t.Context(), selectSupplies)))
+	return vera, position
 }

@@ -5,11 +5,14 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // A database goes on working under rules 1 until its founders raise them. The tests whose names begin with
 // a small letter are of causes, which only rules 1 have.
 func TestUnderRulesOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, test := range []func(*testing.T){
 		TestConcurrentDeliveriesAddUpWhateverAThiefEntered,

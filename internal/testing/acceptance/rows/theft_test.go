@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // These tests hold that, after a revocation, rows are as if the thief's writes had never been
@@ -629,6 +630,7 @@ func TestADeleteEndsEveryReferenceThatItsWriterHasSeen(t *testing.T) {
 }
 
 func TestRowsInACycleThatAThiefHidComeBackWithTheirCounts(t *testing.T) {
+	long.Test(t)
 	const ring = `WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 1999)
 		INSERT INTO beads SELECT i, (i + 1) % 2000, (i + 1999) % 2000, iif(i = 700, 1, NULL), ? FROM n`
 	w := newFloodTown(t, `CREATE ROLE coordinator GRANTED BY founder;

@@ -15,10 +15,11 @@ import (
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
-var schemaTransactions = flag.Uint64("schema-transactions", 30, "how many random transactions that change the schema to try")
+var schemaTransactions = flag.Uint64("schema-transactions", long.Count[uint64](30, 4), "how many random transactions that change the schema to try")
 
 func opsOf(t *testing.T, db *tidewatch.DB) (ops []*op.Op) {
 	t.Helper()
