@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -381,8 +380,8 @@ func (a *Agent) Close() error {
 	a.Stop()
 	// The HTTP server survives a panic, so only the log tells of it.
 	log, _ := os.ReadFile(a.log.Name())
-	if line := regexp.MustCompile(`panic.{0,150}`).Find(log); line != nil {
-		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: "its log has: " + string(line)})
+	if stack := firstPanic(string(log)); stack != "" {
+		a.Record.Add(record.Event{Kind: record.Died, Epoch: a.epoch, Detail: "its log has: " + stack})
 	}
 	return errors.Join(a.Record.Close(), a.log.Close())
 }

@@ -66,8 +66,12 @@ func (r *Report) Print(w io.Writer) {
 		switch broken := r.Broken[p]; {
 		case len(broken) > 0:
 			fmt.Fprintf(w, "%-13s BROKEN %d times in %d\n", p, len(broken), r.Checked[p])
-			for _, evidence := range broken[:min(len(broken), 4)] {
-				fmt.Fprintf(w, "    %.6000s\n", evidence)
+			for i, evidence := range broken {
+				if p == record.Recovers { // A panic's stack is printed whole, since the records may not be kept.
+					fmt.Fprintf(w, "    %s\n", evidence)
+				} else if i < 4 {
+					fmt.Fprintf(w, "    %.6000s\n", evidence)
+				}
 			}
 		case r.Checked[p] == 0:
 			fmt.Fprintf(w, "%-13s not put to the test\n", p)
