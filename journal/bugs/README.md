@@ -816,3 +816,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [unsaved-rowid-gets-out](unsaved-rowid-gets-out.md): some unusual queries still give a rowid that names another row once it is saved
 - [witness-notice-still-lapses](witness-notice-still-lapses.md): a revoked volunteer reads the root again if its witness is retired by one who lacks the revocation
 - [first-pull-waits](first-pull-waits.md) †: a large rejoin over a lossy link often shows its first operation after more than five round trips
+
+## Fixed since d1b82ab3
+
+- [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted

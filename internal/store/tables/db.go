@@ -14,8 +14,8 @@ import (
 )
 
 // A db is a connection that keeps its prepared statements and its first error.
-// After an error every call does nothing, and every query is empty. That is
-// safe because nothing is committed or published without checking err.
+// Under guard, an error ends the work at once. Elsewhere every later call does nothing, and
+// every query is empty. Nothing is committed or published without checking err.
 type db struct {
 	conn       *pages.Conn
 	statements map[query]*sqlite3.Stmt
@@ -26,6 +26,8 @@ type db struct {
 
 	// Between begin and commit, SQLite is given a transaction only once it has work. Most steps leave it none.
 	isBegun, isBegunInSQLite bool
+
+	isGuarded bool // a call of guard is under way
 }
 
 // A query is a statement that can be looked up without being spelled.
@@ -40,10 +42,13 @@ func newDB(conn *pages.Conn) *db {
 	return &db{conn: conn, statements: map[query]*sqlite3.Stmt{}, ownTrees: map[*ownTable][]btree.Tree{}}
 }
 
-// ok records err if it is the first, and reports whether there has been none.
+// ok records err if it is the first, and reports whether there has been none. Under guard it returns only if so.
 func (d *db) ok(err error) bool {
 	if d.err == nil {
 		d.err = err
+	}
+	if d.err != nil && d.isGuarded {
+		panic(halt{})
 	}
 	return d.err == nil
 }
@@ -70,7 +75,7 @@ func (d *db) enter() bool {
 		d.isBegunInSQLite = true
 		d.exec(literal(`BEGIN`))
 	}
-	return d.err == nil
+	return d.ok(nil)
 }
 
 // isInterrupted is for work that passes SQLite by, and so must look for the connection's interrupt itself.
@@ -80,7 +85,7 @@ func (d *db) isInterrupted() bool { return !d.ok(d.conn.GetInterrupt().Err()) }
 func (d *db) script(sql string) {
 	if d.enter() {
 		if err := d.conn.Exec(sql); err != nil {
-			d.err = fmt.Errorf("%.200s: %w", sql, err)
+			d.ok(fmt.Errorf("%.200s: %w", sql, err))
 		}
 	}
 }
@@ -201,12 +206,20 @@ func readColumns(values []op.Value, s *sqlite3.Stmt) []op.Value {
 	return values
 }
 
-// guard runs work, and records as an error the panic with which SQLite runs out
-// of memory.
+// A halt is the panic with which ok ends guarded work.
+type halt struct{}
+
+// guard runs work until the first error, so that no code goes on with the empty result of a read
+// that failed or was interrupted. It also records as an error the panic with which SQLite runs out of memory.
 func (d *db) guard(work func()) {
+	wasGuarded := d.isGuarded
+	d.isGuarded = true
 	defer func() {
+		d.isGuarded = wasGuarded
 		switch r := recover().(type) {
 		case nil:
+		case halt:
+			d.ok(nil) // which ends the work of an outer guard too
 		case runtime.Error:
 			panic(r)
 		default:

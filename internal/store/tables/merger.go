@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/lsm"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
 // An outcome is what a step's edits make of one row. Working it out changes
@@ -162,9 +163,18 @@ func (m *merger) edit(row *merge.Row, e *edit, a action) (links bool) {
 	return links
 }
 
+// entry is the log's Entry. A failure to read is an error of the merger's db.
+func (m *merger) entry(p Pos) oplog.Entry {
+	e := m.fold.log.Entry(p)
+	if e.Seq == 0 {
+		m.db.ok(m.fold.log.Err())
+	}
+	return e
+}
+
 func (m *merger) ID(p Pos) op.ID {
 	if p < firstProvisional {
-		return m.fold.log.ID(p)
+		return m.entry(p).ID
 	}
 	if s := m.fold.provisional; s != nil && s.pos == p {
 		return s.id
@@ -174,7 +184,7 @@ func (m *merger) ID(p Pos) op.ID {
 
 func (m *merger) Origin(p Pos) op.Origin {
 	if p < firstProvisional {
-		e := m.fold.log.Entry(p)
+		e := m.entry(p)
 		return op.OriginOf(m.fold.log.KeyOf(e.Author), e.ID, e.Depth)
 	}
 	if s := m.fold.provisional; s != nil && s.pos == p {
@@ -187,7 +197,7 @@ func (m *merger) Author(p Pos) uint32 {
 	if p >= firstProvisional {
 		return 0
 	}
-	return uint32(m.fold.log.Entry(p).Author) + 1
+	return uint32(m.entry(p).Author) + 1
 }
 
 func (m *merger) IsLeftover(p Pos) bool { return m.fold.view.Leftover.Has(p) }
