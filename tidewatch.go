@@ -243,6 +243,10 @@ func Open(dir string, o Options) (*DB, error) {
 	if err := o.Values.check(); err != nil {
 		return nil, err
 	}
+	dir, err := filepath.Abs(dir) // The app may change its working directory while the replica runs.
+	if err != nil {
+		return nil, wrap(err)
+	}
 	folder, lock, signer, err := claim(dir)
 	if err != nil {
 		return nil, wrap(err)

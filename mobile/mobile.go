@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -132,6 +133,9 @@ func Open(dir string, options *Options) (*Replica, error) {
 		if o.DB, err = tidewatch.ParseID(options.Database); err != nil {
 			return nil, coded(err)
 		}
+	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, coded(err)
 	}
 	db, err := tidewatch.Open(dir, o)
 	if err != nil {

@@ -15,9 +15,13 @@ import (
 )
 
 // Dir is the folder at path, which it creates if need be. What it creates,
-// files included, only the owner can read.
+// files included, only the owner can read. A later change of the working directory does not move the folder.
 func Dir(path string) (FS, error) {
-	if err := makeDir(filepath.Clean(path)); err != nil {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDir(path); err != nil {
 		return nil, err
 	}
 	return dir(path), nil

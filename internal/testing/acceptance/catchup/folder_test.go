@@ -37,3 +37,19 @@ func TestAReplicaDeletesNoFileThatIsNotItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaStaysInItsFolderWhenTheAppChangesDirectory(t *testing.T) {
+	home, elsewhere := t.TempDir(), t.TempDir()
+	t.Chdir(home)
+	must(tidewatch.Init("replica", clerksNotes))
+	db := OpenOffline(t, "replica")
+	t.Chdir(elsewhere)
+	addNote(t, db, 1, "saved")
+	must(db.Verify(t.Context(), nil))
+	must(0, db.Close())
+	if strays := must(os.ReadDir(elsewhere)); len(strays) > 0 {
+		t.Errorf("the replica has written %v in the new directory", strays)
+	}
+	db = OpenOffline(t, filepath.Join(home, "replica"))
+	WantRows(t, `[[1]]`, must(db.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
