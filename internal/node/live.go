@@ -63,8 +63,8 @@ func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 			var err error
 			if first {
 				err = n.prepare(ctx, s.query.After, s.query.Stale)
-			} else {
-				err = s.awaitChange(ctx)
+			} else if err = s.awaitChange(ctx); err == nil {
+				err = n.prepare(ctx, nil, s.query.Stale) // A peer may have shown meanwhile that the disk is old.
 			}
 			if err != nil {
 				return apitype.Update{}, err

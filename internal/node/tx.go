@@ -125,6 +125,9 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Result, rows apitype.Rows, err error) {
 	result.Tally = st.Tally
 	rows, err = within(ctx, t, func(ctx context.Context) (_ apitype.Rows, err error) {
+		if err := t.node.CatchingUp(); err != nil { // A peer may have shown meanwhile that the disk is old.
+			return apitype.Rows{}, err
+		}
 		if !t.isWriting() && sandbox.IsWrite(st.SQL) {
 			if err := t.lock(ctx); err != nil {
 				return apitype.Rows{}, err

@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"errors"
+	"iter"
 	"strings"
 	"testing"
 	"time"
@@ -46,4 +47,36 @@ func TestAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering(t *testing.T)
 	if s := must(phone.Status()); s.Synced || s.Position > 10*bulkNotes {
 		t.Errorf("it answers only with %d operations, and synced is %t", s.Position, s.Synced)
 	}
+}
+
+// The live query and the transaction begin while the snapshot still passes for a restart. The phone's lost write lies beyond the bulk.
+func TestALiveQueryAndATransactionStopAnsweringOnceTheDiskProvesOld(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone, dir := c.Enrol("clerk", "*")
+	must(0, phone.Close())
+	snapshot := BackUp(t, dir)
+	addBulk(c)
+	phone = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	Eventually(t, "the phone has shown the bulk", func() bool { return must(phone.Status()).Position == must(c.Hub.Status()).Position })
+	wantAnswer(t, phone)
+	AwaitOpWithin(t, time.Minute, c.Hub, addNote(t, phone, -1, "own"))
+	must(0, phone.Close())
+
+	const count = `SELECT count(*) FROM notes`
+	phone = c.Open(snapshot, tidewatch.Options{})
+	wantAnswer(t, phone)
+	tx := must(phone.Begin(t.Context()))
+	defer tx.Rollback()
+	next, stop := iter.Pull2(phone.Subscribe(t.Context(), tidewatch.Query{SQL: count}))
+	defer stop()
+	_, err, _ := next()
+	must(0, err)
+	must(0, phone.AddPeer(stallingProxy(t, must(c.Hub.Status()).Addrs[0], bulkNotes*bulkNoteBytes/2)))
+	Eventually(t, "the phone knows that it is old, and has some of the bulk", func() bool {
+		s := must(phone.Status())
+		return !s.Ready && s.Position > 20
+	})
+	_, err, _ = next()
+	WantCode(t, tidewatch.ErrCatchingUp, err)
+	WantCode(t, tidewatch.ErrCatchingUp, second(tx.Query(t.Context(), count)))
 }
