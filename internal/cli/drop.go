@@ -22,6 +22,10 @@ grant for the group, or leave the group out with --follow. No other device is af
 A peer that follows the group must first confirm that it has all that this device holds
 of the group. If serve is not running, drop connects to the peers itself.
 
+Writers who are not linked still count on this device to keep what it has acknowledged.
+So their writes, and this device's own, stay in the folder, in a file dropped.*.ops.
+Remove that file once a peer that you trust has the group.
+
 The replica copies all that it keeps, so it needs that much free space, and it answers
 nothing meanwhile.`,
 		Example: "  tidewatch drop south\n  tidewatch drop south --follow north",

@@ -90,6 +90,13 @@ func (n *Node) retract(ctx context.Context, group string) error {
 		n.engine.AskRest(time.Now(), q)
 		n.inbox.wake()
 		isHeard := q.Open+q.Unasked == 0
+		n.peers.toldOfDrop = nil
+		for _, p := range n.engine.Peers() {
+			// A peer that waits may have lost the very writes that it has left here.
+			if isHeard && isCaughtUp(p) && !p.WaitsIn.Has(group) {
+				n.peers.toldOfDrop = append(n.peers.toldOfDrop, p.Key)
+			}
+		}
 		n.mu.Unlock()
 		if isHeard {
 			break
@@ -145,5 +152,5 @@ func (n *Node) CloseAndDropGroup(group string) error {
 	if err := n.Close(); err != nil {
 		return err
 	}
-	return replica.DropGroup(n.folder, n.key, group, oplog.Options{})
+	return replica.DropGroup(n.folder, n.key, group, n.peers.toldOfDrop, oplog.Options{})
 }

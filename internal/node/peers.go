@@ -57,6 +57,8 @@ type peerWatch struct {
 	join join
 	// dropped is the groups that it has dropped, and has not fetched again. Its peers are told of them.
 	dropped []string
+	// toldOfDrop is the members who have heard of the latest drop that this run has begun.
+	toldOfDrop []op.Key
 	// lastWrite is the device's latest operation when it last dropped a group, or nil.
 	lastWrite *author.LastWrite
 	// writing is held while the file is written, so that the last to be made is the one that stays.

@@ -24,7 +24,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-design-can-do) state each, and none is counted as fixed.
 
 - [absent-peer-outweighed](absent-peer-outweighed.md): a copy can answer without a later write of its own that only an absent peer has
-- [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
@@ -819,4 +818,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 
 ## Fixed since d1b82ab3
 
+- [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
+- [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
+- [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted

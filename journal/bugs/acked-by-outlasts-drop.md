@@ -1,21 +1,23 @@
 # acked-by-outlasts-drop: `acked_by` names a peer that has since dropped the group
 
-**Status:** a stated limit.
+**Status:** fixed.
 
 **How it showed.** A laptop acknowledged a write and then dropped its group. The writer still listed it, though the guarantees say that the write is on the disk of each honest peer there. Another follower had confirmed that it has the write, so nothing was lost.
 
 **Cause.** An acknowledgement was never taken back.
 
-**Fix.** In part. The new message `Dropped` takes back a device's acknowledgements in a group. It sends that before it deletes anything, and waits up to a second for its linked peers to have had it. It keeps the group's name in `peers.json`, and says so again on every later link until it has fetched the group anew. `TestADropTakesBackItsAcknowledgements` in drop_test.go has the first reproduction, and a writer that comes back. It fails without the fix with "acked_by names a peer that has deleted the write". What is left is a writer that was away during the drop, until it next links to that device.
+**The first fix** was only in part. The new message `Dropped` takes back a device's acknowledgements in a group. It sends that before it deletes anything, and waits up to a second for its linked peers to have had it. It keeps the group's name in `peers.json`, and says so again on every later link until it has fetched the group anew. `TestADropTakesBackItsAcknowledgements` in drop_test.go has the first reproduction, and a writer that comes back. It fails without the fix with "acked_by names a peer that has deleted the write". That left a writer that was away during the drop, until it next links to that device.
 
-**Why no fix is possible.** A writer that is away gets no message. It cannot tell a run in which its peer drops the group from one in which it does not, and in the second it has to name that peer, connected or not. So in the first the peer would have to keep the write, or refuse the drop until that writer is back, which may be never. A device acknowledges to each peer all that the peer has written, so either way most drops would free nothing, and freeing the space is all that a drop is for. The write itself is safe: a drop needs a follower's word that it has it.
+**A wrong argument.** A writer that is away cannot learn of a drop, so the peer would have to keep the write or refuse the drop, and "most drops would free nothing". That is a cost, and no proof. Nor was the write safe: the drop rests on one follower's word, which may be a lie.
 
-**Under [the floor](../the-floor.md).** The argument stands, since the floor sends nothing to a writer that is away. The device that drops a group now keeps the group's heads as missing entries, so it cannot pass for whole there again without the write.
+**Fix.** A drop deletes an operation only if its author is linked, has caught up, and has heard that the acknowledgements are taken back. Every other author's operations go to `dropped.*.ops`, with all that came before them in the group. So whoever `acked_by` names has the write on its disk.
 
-**Test.** `TestAWriterThatMissedADropIsToldAtTheNextLinkAndItsWriteIsHeldElsewhere` in internal/testing/acceptance/catchup/stated_limits_test.go holds what is safe.
+| option | why not |
+| --- | --- |
+| Refuse the drop until each writer has been told | A writer who has left would forbid it for ever |
+| Keep a list of the authors who were acknowledged, and keep only theirs | A device that was restored from its key has lost that list |
+| Remove the file once its authors have been told | Authors that never link to this device would keep it anyway |
 
-**Cost.** Protocol: one message. A drop may take a second longer, and fails if `peers.json` cannot be written.
+**Test.** `TestADropKeepsWhatItHasAcknowledgedToAnAbsentWriter` in internal/testing/acceptance/catchup loses the hub that confirmed the drop, and gets the write back from the file. It fails without the fix.
 
-**Attempts to break it.** An independent check read the argument, and found no way round it: a writer that gets no message cannot learn of a drop. By reading, a writer is also never told if it has lost its grant in that group, or if the device has fetched the group again before they next link. In that last case the device normally has the write again.
-
-An independent check considered keeping, in `dropped.*.ops`, only the writes of direct peers that have not been told. In a group of up to 30 those are all its writes. Acknowledgements that lapse after a time would need a drop to wait as long. The argument stands.
+**Cost.** In a group with many writers, a drop frees the tables and the indexes, and keeps most of the operations as an export until the owner removes that. The device does not serve them from there. The message `Dropped` may make a drop a second longer, and a drop fails if `peers.json` cannot be written.

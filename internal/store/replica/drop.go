@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"path"
+	"slices"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -18,7 +19,9 @@ import (
 
 // DropGroup rewrites the log of a folder that is not open, without one group's operations.
 // A crash leaves all of them or none. The tables then fit the log no more, so Open rebuilds them.
-func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error {
+//
+// Told is the authors who have heard that the device takes back its acknowledgements. All others' operations are set aside.
+func DropGroup(folder disk.FS, own op.Key, group string, told []op.Key, o oplog.Options) error {
 	o.Own, o.IsOnOwnBranch = own, ledger.IsOnOwnBranch
 	return oplog.Replace(folder, o, func(old, fresh *oplog.Log) error {
 		from, fromErr := ledger.Open(old, op.ID{})
@@ -29,7 +32,7 @@ func DropGroup(folder disk.FS, own op.Key, group string, o oplog.Options) error 
 		if err := outlastDrop(from, own, group); err != nil {
 			return fmt.Errorf("saving request ids: %w", err)
 		}
-		if err := setAside(folder, from, own, group); err != nil {
+		if err := setAside(folder, from.Log(), toKeep(from, own, group, told)); err != nil {
 			return fmt.Errorf("setting operations aside: %w", err)
 		}
 		return from.CopyWithout(group, to)
@@ -73,17 +76,30 @@ func readTips(folder disk.FS, name string, own op.Key, tips map[string]apitype.T
 	}
 }
 
-// setAside writes to an export file those operations of a group of which this may be the only copy. The
-// peer who confirmed that it has the device's own may have lied, and none was asked about leftovers.
-func setAside(folder disk.FS, l *ledger.Ledger, own op.Key, group string) error {
+// toKeep lists those operations of a group that must stay on this disk, ascending. The peer who has confirmed that it has
+// them may have lied, and none was asked about leftovers. An author who has not been told of the drop still counts on this
+// device's acknowledgement, and such a write is of use only with its past, so all that came before it stays too.
+func toKeep(l *ledger.Ledger, own op.Key, group string, told []op.Key) (kept []Pos) {
 	log := l.Log()
 	leftover := l.View().Leftover
-	var kept []Pos
+	var released []Pos // since the last write of an author who has not been told
 	for p, e := range log.Entries(1, log.Len()) {
-		if log.PartitionOf(e.Author) == group && (log.KeyOf(e.Author) == own || l.IsLocal(p) || leftover.Has(p)) {
+		switch author := log.KeyOf(e.Author); {
+		case log.PartitionOf(e.Author) != group:
+		case author == own || l.IsLocal(p) || leftover.Has(p):
 			kept = append(kept, p)
+		case slices.Contains(told, author):
+			released = append(released, p)
+		default:
+			kept, released = append(append(kept, released...), p), nil
 		}
 	}
+	slices.Sort(kept)
+	return kept
+}
+
+// setAside writes some operations to an export file.
+func setAside(folder disk.FS, log *oplog.Log, kept []Pos) error {
 	if err := log.Err(); err != nil || len(kept) == 0 {
 		return err
 	}

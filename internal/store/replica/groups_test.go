@@ -115,7 +115,7 @@ func TestDroppingAGroupSurvivesAFailureAtEveryCall(t *testing.T) {
 			finished, left = false, append(left, trial.Crash(rng), trial.Kill())
 			return disk.ErrFull
 		})
-		err := DropGroup(trial, founder.Key(), "south", small.Log)
+		err := DropGroup(trial, founder.Key(), "south", nil, small.Log)
 		trial.SetHook(nil)
 		for _, folder := range left {
 			check(folder)

@@ -45,25 +45,6 @@ func TestACopyThatWritesWithoutAnAbsentPeersPartLosesNothingAndIsTold(t *testing
 	})
 }
 
-// The writer is away during the drop.
-func TestAWriterThatMissedADropIsToldAtTheNextLinkAndItsWriteIsHeldElsewhere(t *testing.T) {
-	c := NewCounty(t)
-	laptop, dir := c.Enrol("lead", "*")
-	writer, _ := c.Enrol("coordinator", "south")
-	must(0, writer.AddPeer(must(laptop.Status()).Addrs[0]))
-	result := must(AddTask(t, writer, "south", "evacuate"))
-	key, write := laptop.Key(), *result.Op
-	isNamed := func() bool { return slices.Contains(must(writer.Op(t.Context(), write)).AckedBy, key) }
-	Eventually(t, "the laptop acknowledges the write", isNamed)
-	Await(t, c.Hub, result)
-	must(0, writer.Pause())
-	laptop = OnlyNorth(c, laptop, dir, c.Hub)
-	Eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
-	must(c.Hub.Op(t.Context(), write))
-	Link(writer, laptop)
-	Eventually(t, "the acknowledgement is taken back", func() bool { return !isNamed() })
-}
-
 // The only whole copy is lost during a first download, so the device holds all that there still is.
 func TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts(t *testing.T) {
 	c, dir := newHub(t, clerksNotes), t.TempDir()
