@@ -11,6 +11,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
+- [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 cannot pass on its later writes
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
@@ -820,5 +821,6 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
+- [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted

@@ -48,6 +48,7 @@ type Valid struct {
 	changedCatalog *schema.Catalog
 	memo           []byte // see WriteAnswer
 	suspends       bool   // see Suspends
+	ordinary       bool   // see IsOrdinary; only CheckAhead sets it
 	awaited        bool   // a barrier was waiting for it, by a mark, when it was checked
 	local          bool   // see flagLocal
 	recalled       bool   // see flagRecalled
@@ -106,6 +107,8 @@ func (l *Ledger) CheckAhead(v op.Verified, logged []Pos, ahead []*Valid) (Valid,
 		return Valid{}, ErrNeedsLog
 	}
 	valid.parents = nil
+	valid.ordinary = err == nil && valid.partition == schema.Root && l.source.schemas.hasAll(valid.past) &&
+		!l.forks.isFlagged(valid.chain) && len(valid.suspects) == 0
 	return valid, err
 }
 
@@ -119,11 +122,9 @@ type Era struct {
 // Era is the present one.
 func (l *Ledger) Era() Era { return Era{len(l.source.schemas.all), l.forks.opened, l.aborts} }
 
-// IsOrdinary reports whether an operation that has just passed CheckAhead is in the root, has
-// seen every version of the schema, and has a chain and a lineage that the parent rule leaves alone.
-func (l *Ledger) IsOrdinary(v *Valid) bool {
-	return v.partition == schema.Root && l.source.schemas.hasAll(v.past) && !l.forks.isFlagged(v.chain) && len(v.suspects) == 0
-}
+// IsOrdinary reports whether the operation passed CheckAhead, is in the root, had seen every version of the schema,
+// and had a chain and a lineage that the parent rule leaves alone. That holds for the Era in which it was checked.
+func (v *Valid) IsOrdinary() bool { return v.ordinary }
 
 // CheckFully is Check for a caller that has nothing else to do meanwhile.
 func (l *Ledger) CheckFully(v op.Verified, parents []Pos) (Valid, error) {

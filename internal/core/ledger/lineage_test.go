@@ -191,7 +191,7 @@ func TestKeepersSpareTheSearch(t *testing.T) {
 	r := g.replica(t)
 	first := g.volunteer.Next(op.Merge{}, revocation)
 	ahead := must(r.CheckAhead(first, positions(r, kept, revocation), nil))
-	if r.IsOrdinary(&ahead) {
+	if ahead.IsOrdinary() {
 		t.Error("a parent whose lineage has forked may be left out")
 	}
 	leadsGrant := r.Log().Find(g.lead.Uses[0].Op)
