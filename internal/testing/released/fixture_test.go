@@ -36,10 +36,21 @@ type file struct {
 	modified time.Time
 }
 
-// forEachFixture runs a parallel subtest for each archive.
+// ofFirstRelease matches the archives that are under rules 1, and whose folders have no journal.
+var ofFirstRelease = []string{"4376b9f1-*"}
+
+// forEachFixture runs a parallel subtest for each archive that has a ticket, and no values.
 func forEachFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	forEachArchive(t, []string{"*-plain", "*-groups"}, test)
+}
+
+// forEachArchive runs a parallel subtest for each archive whose name matches a pattern.
+func forEachArchive(t *testing.T, patterns []string, test func(*testing.T, *fixture)) {
 	t.Parallel()
-	paths := must(filepath.Glob("testdata/*.tar.gz"))
+	var paths []string
+	for _, pattern := range patterns {
+		paths = append(paths, must(filepath.Glob("testdata/"+pattern+".tar.gz"))...)
+	}
 	if len(paths) == 0 {
 		t.Fatal("there are no fixtures")
 	}
@@ -102,6 +113,7 @@ func (f folder) unpack(t *testing.T) (dir string) {
 	dir = t.TempDir()
 	for name, file := range f {
 		path := filepath.Join(dir, name)
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
 		must(0, os.WriteFile(path, file.contents, 0o600))
 		must(0, os.Chtimes(path, file.modified, file.modified))
 	}

@@ -92,7 +92,7 @@ func TestAFolderOnAFullDiskIsReadAndMigratedLater(t *testing.T) {
 
 // The owner upgrades, writes, is killed, and goes back by copying a backup over the folder. The journal of that run stays behind.
 func TestAJournalFromBeforeARollbackDoesNotCount(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, f *fixture) {
+	forEachArchive(t, ofFirstRelease, func(t *testing.T, f *fixture) {
 		d := f.Devices[0]
 		dir := stampAsOriginal(f.folders[d.Name].unpack(t))
 		upgraded := checkAlone(t, d, dir)
@@ -106,7 +106,7 @@ func TestAJournalFromBeforeARollbackDoesNotCount(t *testing.T) {
 }
 
 func TestAMigrationLeavesOnlyTheUsersFiles(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, f *fixture) {
+	forEachArchive(t, ofFirstRelease, func(t *testing.T, f *fixture) {
 		d := f.Devices[0]
 		dir := stampAsOriginal(f.folders[d.Name].unpack(t))
 		must(0, os.WriteFile(filepath.Join(dir, "journal"), []byte("a diary"), 0o600))

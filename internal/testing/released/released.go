@@ -24,6 +24,10 @@ type Record struct {
 	Further []Call `json:"further"`
 	// Backup is what an empty folder answered once it had imported BackupFile.
 	Backup []Call `json:"backup"`
+	// Values has the bytes of each erasable value, by its handle.
+	Values map[string][]byte `json:"values,omitempty"`
+	// Passphrase opens the folders, if they are encrypted.
+	Passphrase string `json:"passphrase,omitempty"`
 }
 
 // A Device is one folder of a fixture.
@@ -33,6 +37,8 @@ type Device struct {
 	Follow []string `json:"follow,omitempty"`
 	// IsIncomplete says that the folder lacks operations, and refused queries until it had met a peer.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// Values is the handles of the erasable values that the folder holds.
+	Values []string `json:"values,omitempty"`
 
 	// Alone is what the folder answered with no peer, and Reunited once all the devices had synced.
 	Alone    []Call `json:"alone"`

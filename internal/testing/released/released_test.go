@@ -49,7 +49,7 @@ func TestUnsentWritesArriveAndTheTicketCanBeSpent(t *testing.T) {
 }
 
 func TestUnsentWritesArriveAfterTheRulesAreRaised(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, f *fixture) {
+	forEachArchive(t, ofFirstRelease, func(t *testing.T, f *fixture) {
 		all := f.openAll(t, "")
 		raised := must(all[f.Devices[0].Name].Do(t.Context(), tidewatch.Action{Schema: "RULES 2"}))
 		f.link(all)
@@ -89,14 +89,18 @@ func TestACopyHoldsAllAndWaitsForItsPeers(t *testing.T) {
 }
 
 func TestABackupImports(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, f *fixture) {
-		r := open(t, "the backup", t.TempDir(), tidewatch.Options{Offline: true})
-		if report, err := r.Import(t.Context(), bytes.NewReader(f.backup), 0, nil); err != nil || report.Refused > 0 {
-			t.Fatalf("importing: %v, %+v", err, report)
-		}
-		r.awaitAnswers(f.Backup)
-		r.checkVerifies()
-	})
+	forEachFixture(t, func(t *testing.T, f *fixture) { f.restore(t) })
+}
+
+// restore imports the backup into an empty folder, and compares all that was recorded of that.
+func (f *fixture) restore(t *testing.T) *replica {
+	r := open(t, "the backup", t.TempDir(), tidewatch.Options{Offline: true})
+	if report, err := r.Import(t.Context(), bytes.NewReader(f.backup), 0, nil); err != nil || report.Refused > 0 {
+		t.Fatalf("importing: %v, %+v", err, report)
+	}
+	r.awaitAnswers(f.Backup)
+	r.checkVerifies()
+	return r
 }
 
 // openAll opens every folder as the original, but for the named one, which is a copy. Each follows all its groups.

@@ -34,8 +34,18 @@ type device struct {
 
 func (w *world) device(name string) *device {
 	d := &device{world: w, name: name, dir: filepath.Join(w.dir, name), addr: anyPort}
+	if w.record.Passphrase != "" {
+		d.run("encrypt")
+	}
 	d.key = d.run("id")
 	return d
+}
+
+func (d *device) environment() []string {
+	if d.world.record.Passphrase == "" {
+		return os.Environ()
+	}
+	return append(os.Environ(), "TIDEWATCH_PASSPHRASE_FILE="+filepath.Join(d.world.dir, passphraseFile))
 }
 
 // found makes the database, and starts the device.
@@ -49,7 +59,7 @@ func (d *device) found(schema string, flags ...string) {
 
 func (d *device) run(args ...string) string {
 	command := exec.Command(d.world.program, append([]string{"--dir", d.dir}, args...)...)
-	command.Env = append(os.Environ(), "TIDEWATCH_LISTEN="+anyPort)
+	command.Env = append(d.environment(), "TIDEWATCH_LISTEN="+anyPort)
 	var complaints bytes.Buffer
 	command.Stderr = &complaints
 	output, err := command.Output()
@@ -65,6 +75,7 @@ func (d *device) start(flags ...string) {
 		args = append(args, "--follow", group)
 	}
 	d.serve = exec.Command(d.world.program, append(args, flags...)...)
+	d.serve.Env = d.environment()
 	must(d.serve.StdinPipe())
 	check(d.serve.Start())
 	d.until("serves", func() bool {

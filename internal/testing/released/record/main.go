@@ -1,6 +1,6 @@
 // Command record makes the fixtures of package released, by running a released build as its users would.
 //
-//	go run ./internal/testing/released/record -commit 4376b9f1 [-program PATH] -out FOLDER
+//	go run ./internal/testing/released/record -commit d1b82ab3 [-program PATH] -out FOLDER
 //
 // Without -program it builds that commit from git. Keys and times are fresh in each run.
 package main
@@ -23,7 +23,7 @@ import (
 )
 
 func main() {
-	commit := flag.String("commit", "4376b9f1", "the released commit, which names the fixtures")
+	commit := flag.String("commit", "d1b82ab3", "the released commit, which names the fixtures")
 	program := flag.String("program", "", "a build of that commit")
 	out := flag.String("out", ".", "the folder for the fixtures")
 	flag.Parse()
@@ -33,7 +33,7 @@ func main() {
 	if *program == "" {
 		*program = build(*commit, scratch)
 	}
-	for name, story := range map[string]func(*world){"plain": plainStory, "groups": groupsStory} {
+	for name, story := range map[string]func(*world){"plain": plainStory, "groups": groupsStory, "values": valuesStory, "encrypted": encryptedStory} {
 		w := &world{program: *program, dir: filepath.Join(scratch, name)}
 		check(os.Mkdir(w.dir, 0o700))
 		story(w)
@@ -71,11 +71,12 @@ func (w *world) archive() []byte {
 	zipped := must(gzip.NewWriterLevel(&packed, gzip.BestCompression))
 	archive := tar.NewWriter(zipped)
 	for _, d := range w.kept {
-		for _, file := range must(os.ReadDir(d.dir)) {
-			if !file.IsDir() {
-				w.pack(archive, d.name+"/"+file.Name())
+		check(fs.WalkDir(os.DirFS(w.dir), d.name, func(name string, file fs.DirEntry, err error) error {
+			if err == nil && !file.IsDir() {
+				w.pack(archive, name)
 			}
-		}
+			return err
+		}))
 	}
 	w.pack(archive, released.BackupFile)
 
@@ -104,7 +105,7 @@ func (w *world) recordAnswers() {
 			if !d.isIncomplete {
 				d.awaitReady()
 			}
-			w.record.Devices[i] = released.Device{Name: d.name, Follow: d.follow, IsIncomplete: d.isIncomplete, Alone: d.everything()}
+			w.record.Devices[i] = released.Device{Name: d.name, Follow: d.follow, IsIncomplete: d.isIncomplete, Values: d.heldValues(), Alone: d.everything()}
 			d.stop()
 		})
 	}

@@ -38,7 +38,7 @@ func plainStory(w *world) {
 	w.further = []string{
 		`UPDATE tasks SET title = 'fire the triggers' WHERE title = 'unsent'`,
 		`UPDATE supplies SET quantity = quantity + 1`,
-		`UPDATE shelters SET id = 'college' WHERE id = 'school'`,
+		`UPDATE shelters SET name = 'College' WHERE id = 'school'`,
 		`DELETE FROM shelters WHERE id = 'arena'`,
 	}
 
@@ -49,11 +49,12 @@ func plainStory(w *world) {
 		`INSERT INTO supplies SELECT id, 'water', 100 FROM shelters`))
 	w.sync(all...)
 
-	// Each kind of clash: counters, a change of key, a cascade, a key that is used again, and a UNIQUE.
+	// Each kind of clash: counters, two inserts of one key, a cascade, a key that is used again, and a UNIQUE.
 	part(all...)
 	w.note(hq.write(
 		`UPDATE supplies SET quantity = quantity + 5 WHERE shelter = 'school'`,
-		`UPDATE shelters SET id = 'arena' WHERE id = 'gym'`,
+		`INSERT INTO shelters (id, name, occupancy) VALUES ('arena', 'Arena', 20)`,
+		`INSERT INTO supplies VALUES ('arena', 'water', 100)`,
 		`DELETE FROM shelters WHERE id IN ('hall', 'barn')`,
 		`INSERT INTO shelters (id, name, phone) VALUES ('barn', 'New barn', '555')`,
 		`INSERT INTO supplies VALUES ('barn', 'water', 5)`))
@@ -63,7 +64,8 @@ func plainStory(w *world) {
 		`INSERT INTO shelters (id, name, phone) VALUES ('church', 'Church', '555')`))
 	killed.write(
 		`UPDATE shelters SET occupancy = 40 WHERE id = 'school'`,
-		`UPDATE shelters SET id = 'arena' WHERE id = 'gym'`,
+		`INSERT INTO shelters (id, name, occupancy) VALUES ('arena', 'Arena', 20)`,
+		`INSERT INTO supplies VALUES ('arena', 'water', 100)`,
 		`INSERT INTO supplies VALUES ('school', 'cots', 4)`)
 	damaged.write(`UPDATE shelters SET name = 'School', occupancy = occupancy + 2 WHERE id = 'school'`)
 	w.sync(all...)
@@ -83,20 +85,20 @@ func plainStory(w *world) {
 	hq.post("/v1/names", object{"key": killed.key, "name": "Vera"})
 	w.sync(all...)
 
-	// Concurrent schema changes give one name to two columns, so one founder's view and trigger are respelt.
-	// The view on the dropped column cannot be. The new policy cancels a write that had not seen it.
+	// Concurrent schema changes give one name to two columns, so one founder's view fails, as does the view on the
+	// dropped column. The new policy cancels a write that had not seen it.
 	part(all...)
 	hq.migrate(`ALTER TABLE tasks ADD COLUMN due TEXT DEFAULT 'today';
 		CREATE VIEW hq_due AS SELECT title, due FROM tasks;
-		CREATE TRIGGER hq_late AFTER UPDATE OF title ON tasks BEGIN INSERT INTO notes VALUES ('hq: ' || new.due); END;
 		ALTER TABLE shelters DROP COLUMN old; ALTER TABLE shelters RENAME COLUMN lat TO latitude;`)
 	w.note(hq.migrate(`ALTER ROLE volunteer ALLOWANCE 8 MB;
 		CREATE OR REPLACE POLICY work ON supplies USING (has_role('volunteer')) WITH CHECK (quantity < 1000);`))
 	deputy.migrate(`ALTER TABLE tasks ADD COLUMN due INTEGER DEFAULT 7;
 		CREATE VIEW deputy_due AS SELECT title, due FROM tasks;
-		CREATE TRIGGER deputy_late AFTER UPDATE OF title ON tasks BEGIN INSERT INTO notes VALUES ('deputy: ' || new.due); END;
 		CREATE VIEW old_names AS SELECT old FROM shelters;`)
 	phone.write(`UPDATE shelters SET lat = 1.5, old = 'c' WHERE id = 'mill'`, `INSERT INTO supplies VALUES ('mill', 'sand', 5000)`)
+	w.sync(all...)
+	hq.write(`CREATE TRIGGER renamed AFTER UPDATE OF title ON tasks BEGIN INSERT INTO notes VALUES ('renamed: ' || new.title); END;`)
 	w.sync(all...)
 	w.note(phone.write(`UPDATE tasks SET title = 'mend the big pump' WHERE title = 'mend the pump'`))
 	w.sync(all...)
@@ -114,7 +116,7 @@ func plainStory(w *world) {
 	part(all...)
 	phone.write(
 		`UPDATE supplies SET quantity = quantity + 11 WHERE shelter = 'school'`,
-		`UPDATE shelters SET id = 'windmill' WHERE id = 'mill'`,
+		`UPDATE shelters SET name = 'Windmill' WHERE id = 'mill'`,
 		`INSERT INTO tasks (title) VALUES ('unsent') RETURNING title`)
 	killed.write(`UPDATE supplies SET quantity = quantity + 13 WHERE shelter = 'school'`, `DELETE FROM shelters WHERE id = 'barn'`)
 	damaged.write(`UPDATE supplies SET quantity = quantity + 17 WHERE shelter = 'school'`)
@@ -136,7 +138,7 @@ CREATE TABLE supplies (
 CREATE POLICY work ON shelters USING (has_role('coordinator'));
 CREATE POLICY work ON supplies USING (has_role('volunteer', org));`
 
-// groupsStory is a database with two groups. Volunteers are granted and revoked inside the groups.
+// groupsStory is a database with two groups.
 func groupsStory(w *world) {
 	hub := w.device("hub")
 	hub.found(groupsSchema)
@@ -156,12 +158,11 @@ func groupsStory(w *world) {
 	part(all...)
 	w.note(north.write(`DELETE FROM shelters WHERE id = 'gym'`))
 	phone.write(`UPDATE supplies SET quantity = quantity + 5`, `INSERT INTO supplies VALUES ('north', 'gym', 'soup', 3)`)
-	damaged.write(`UPDATE supplies SET quantity = quantity - 20`, `INSERT INTO supplies VALUES ('south', 'school', 'cot', 6)`,
-		`UPDATE supplies SET item = 'cots' WHERE item = 'cot'`)
+	damaged.write(`UPDATE supplies SET quantity = quantity - 20`, `INSERT INTO supplies VALUES ('south', 'school', 'cots', 6)`)
 	dropper.write(`UPDATE supplies SET quantity = quantity + 2 WHERE org = 'south'`)
 	w.sync(all...)
 
-	// The first revocation is made in a group, so the other group hears of it by a notice. The second is made in the root.
+	// A group's coordinator makes the first revocation, and the founder the second.
 	thief, rogue := north.invite("thief", "volunteer", "north"), hub.invite("rogue", "coordinator", "south")
 	honest := thief.write(`UPDATE supplies SET quantity = quantity + 1`)
 	w.note(thief.write(`UPDATE supplies SET quantity = 0`))
