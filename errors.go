@@ -122,6 +122,7 @@ var codes = []struct {
 	{disk.ErrLocked, ErrLocked},
 	{values.ErrUnnamed, ErrNotFound},
 	{values.ErrUnreachable, ErrTimeout},
+	{values.ErrLost, ErrCatchingUp},
 	{values.ErrQuota, ErrAllowanceSpent},
 	{value.ErrMismatch, ErrBadRequest},
 	{crypt.ErrNeedsSecret, ErrNeedsSecret},

@@ -12,6 +12,10 @@ type Holdings struct {
 	Key *op.Key `json:"key,omitempty"`
 	// Credentials show that the key has a grant, to an exporter that does not follow the group in which that was made.
 	Credentials [][]byte `json:"credentials,omitempty"`
+	// MissingValues has the tags of erasable values that the replica's rows name and that it lacks. The export has those that the exporter holds.
+	MissingValues []string `json:"missing_values,omitempty"`
+	// WithoutLostValues lets an export succeed though the exporter lacks some of its own erasable values, or finds one damaged. The file lists them.
+	WithoutLostValues bool `json:"without_lost_values,omitempty"`
 }
 
 // A Tip is the last operation on one branch of an author's chain.
@@ -37,8 +41,10 @@ type ImportReport struct {
 	// Refusals says why, for the first 1,000.
 	Refusals []Refusal `json:"refusals"`
 	// Warning says where the file's writer has stated that it lacks operations, if this replica lacks them too.
+	// It also counts the erasable values that the rows name and that the replica still lacks.
 	Warning string `json:"warning,omitempty"`
-	// Values counts the erasable values that were new here. ValuesSkipped counts those that no row here names, or that a quota kept out.
+	// Values counts the erasable values that were new here. ValuesSkipped counts those that this device has erased,
+	// and those that a quota kept out, which fail the import.
 	Values        int `json:"values,omitempty"`
 	ValuesSkipped int `json:"values_skipped,omitempty"`
 }

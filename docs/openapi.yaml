@@ -1270,6 +1270,8 @@ components:
         checkpoints: {$ref: "#/components/schemas/Hexes"}
         key: {$ref: "#/components/schemas/Hex"}
         credentials: {type: array, items: {type: string, format: byte}}
+        missing_values: {type: array, items: {type: string}}
+        without_lost_values: {type: boolean}
     Tip:
       type: object
       required: [author, seq, op]

@@ -6,6 +6,18 @@ and an independent check must confirm that. This is that check. It covers the co
 **How.** The diff of the tests was read, and the names of the tests before and after were compared. Each renamed test of a bug was compared with its old body.
 Fixtures that had been pinned to one rules number were switched to the other and run. The slow model's own changes were not reviewed line by line.
 
+## Tests that the rule for a value's last copy has changed
+
+These have yet to be checked by someone else. [The rule](custody-of-values.md) has the reasons.
+
+| test | change |
+| --- | --- |
+| cli/testdata/values.txtar | It demanded three of the bugs: success for a backup that lacks an own value, a replaced backup once a row is deleted, and a skipped value. It now demands the opposite of each |
+| `TestADeviceThatLeavesAGroupHandsItsValuesOver`, and the story `leavingWithValues` | The leaver has a short `--erase-after`, since a hand-over now takes that wait. No assertion changed |
+| The story `valueQuota` | Its import may fail, as one must that a quota cuts short. The bound on what is held is unchanged |
+| `TestAPeerGetsNothingOfAnotherGroupAndFreesNothing` | The liar ends by claiming both values, since only a peer's last word counts. No assertion changed |
+| `TestHandlesThatNameNothingDoNotHoldUpOthers` | It allows for the second file of settings |
+
 ## Where strictness was lost
 
 | what was lost | what restoring it showed | now |

@@ -39,7 +39,7 @@ var shortValueStories = []Story{
 	{"a liar gets no value of another group", []int{173}, valuesOfAnotherGroup},
 	{"a value that status calls shared outlasts its author", []int{175}, sharedValue},
 	{"a device that has left a group erases its own values only once it sees the rows", []int{175, 178}, erasureAfterLeaving},
-	{"a handle keeps its value only in an erasable column of its own group", []int{173, 178, 179}, handlesInOtherColumns},
+	{"a handle keeps its value only in a row of its own group", []int{173, 178, 179}, handlesInOtherColumns},
 }
 
 // eraseAfter is the wait of the devices that are started with soon.
@@ -274,7 +274,7 @@ func valueQuota(s *stage) {
 	hub.holds(own...)
 	honest.refuses("403 allowance_spent", "POST /v1/values?group=north", make([]byte, largeValue))
 	hub.restart("--peer", thief.Listen)
-	hub.take(thief)
+	hub.try("POST /v1/import", thief.export()) // That fails, since the quota keeps values out.
 	time.Sleep(2 * time.Second)
 	var held int
 	fmt.Sscan(hub.status().text("values", "bytes"), &held)
@@ -322,6 +322,7 @@ func leavingWithValues(s *stage) {
 	own := leaver.photograph("north", "b", largeValue)
 	leaver.holds(theirs)
 	taker.wipe()
+	leaver.restart(soon...)
 	leaver.leaveNorth(hub)
 	s.eventually(func() { leaver.lacks(theirs) })
 	hub.holds(theirs, own)

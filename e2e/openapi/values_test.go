@@ -20,4 +20,5 @@ func (c *contract) tourValues() {
 	c.call(a, 409, "POST /v1/values/"+handle+"/evict", "")
 	c.call(a, 200, "POST /v1/values/"+handle+"0/evict", "")
 	c.call(a, 404, "GET /v1/values/"+handle+"0", "")
+	c.call(a, 200, "POST /v1/export", `{"missing_values": ["0123456789abcdef"], "without_lost_values": true}`)
 }

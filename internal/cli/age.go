@@ -10,14 +10,17 @@ import (
 	"strings"
 
 	"filippo.io/age"
+	"filippo.io/age/armor"
 
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
 
-// ageMagic begins each file that age has encrypted.
-const ageMagic = "age-encryption.org/"
+// isEncrypted reports whether a file that begins with these bytes is one of age's, in its binary form or as text.
+func isEncrypted(head []byte) bool {
+	return bytes.HasPrefix(head, []byte("age-encryption.org/")) || bytes.HasPrefix(head, []byte(armor.Header))
+}
 
 // ageFlags say how export files are encrypted and decrypted, in the format of age-encryption.org.
 type ageFlags struct {
@@ -49,8 +52,13 @@ func (f ageFlags) encrypted(fill func(io.Writer) error) func(io.Writer) error {
 // decrypted returns the contents of a file, whether or not age has encrypted it.
 func (f ageFlags) decrypted(file io.Reader) (io.Reader, error) {
 	contents := bufio.NewReader(file)
-	if head, _ := contents.Peek(len(ageMagic)); string(head) != ageMagic {
+	head, _ := contents.Peek(len(armor.Header))
+	if !isEncrypted(head) {
 		return contents, nil
+	}
+	file = contents
+	if string(head) == armor.Header {
+		file = armor.NewReader(contents)
 	}
 	if f.identity == "" {
 		return nil, fmt.Errorf("the file is encrypted; name the file with its key in --identity")
@@ -63,7 +71,7 @@ func (f ageFlags) decrypted(file io.Reader) (io.Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--identity: %w", err)
 	}
-	return age.Decrypt(contents, identities...)
+	return age.Decrypt(file, identities...)
 }
 
 // readExport is decrypted, but also reads the export files that a repair or a drop leaves in an encrypted folder.

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
@@ -23,8 +21,8 @@ type oldBackup struct {
 	path string
 	read os.FileInfo // what was at that path when it was read, or nil
 	self op.Key      // the exporting device's
-	// followed is the partitions whose rows that device shows, if the database has groups.
-	followed []tidewatch.Partition
+	// isWhole says that the file has the database's first operation, and meetsPart that the new export is made for another device's holdings.
+	isWhole, meetsPart bool
 
 	// unmatched is the file's operations that the new export has not had yet. It leaves out those that
 	// the file has a child of, since a replica holds the parents of all that it holds.
@@ -33,7 +31,7 @@ type oldBackup struct {
 	partitions map[string]bool
 	// values is the file's erasable values that the new export has not had yet.
 	values map[value.Handle]bool
-	// isUnread says that part of the file is damaged, or in an older format, and so cannot be compared.
+	// isUnread says that part of the file is damaged, encrypted or in another format, and so cannot be compared.
 	isUnread bool
 }
 
@@ -43,15 +41,15 @@ type origin struct {
 	partition string
 }
 
-// readOldBackup reads the file at path, if there is one and it is an export.
-func readOldBackup(ctx context.Context, path string, device tidewatch.Status, keys ageFlags) (*oldBackup, error) {
+// readOldBackup reads the file at path, if there is one. Whatever it cannot read may be a backup too.
+func readOldBackup(ctx context.Context, path string, self op.Key, keys ageFlags) (*oldBackup, error) {
 	// Whatever is no ordinary file is refused later, and opening a pipe would block.
 	info, err := os.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() {
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return &oldBackup{path: path, read: info}, nil
 	}
 	b := &oldBackup{
-		path: path, read: info, self: device.Key, followed: device.Partitions,
+		path: path, read: info, self: self,
 		unmatched: map[op.ID]origin{}, partitions: map[string]bool{}, values: map[value.Handle]bool{}, isUnread: true,
 	}
 	f, err := os.Open(path)
@@ -63,15 +61,13 @@ func readOldBackup(ctx context.Context, path string, device tidewatch.Status, ke
 	if err != nil {
 		return b, nil
 	}
-	contents := bufio.NewReader(plain)
-	if head, err := contents.Peek(64); (err == nil || err == io.EOF) && !opfile.IsExport(head) {
-		return &oldBackup{path: path, read: info}, nil
-	}
-	for file := opfile.NewReader(contents); ctx.Err() == nil; {
+	for file := opfile.NewReader(plain); ctx.Err() == nil; {
 		o, err := file.Next()
 		if err != nil {
-			b.isUnread = !errors.Is(err, io.EOF) || file.Values(func(h value.Handle, _ []byte) error {
-				b.values[h] = true
+			b.isUnread = !errors.Is(err, io.EOF) || file.Values(func(v opfile.Value) error {
+				if v.Absence == opfile.Present {
+					b.values[v.Handle] = true
+				}
 				return nil
 			}) != nil
 			return b, nil
@@ -82,6 +78,7 @@ func readOldBackup(ctx context.Context, path string, device tidewatch.Status, ke
 }
 
 func (b *oldBackup) add(o *op.Op) {
+	b.isWhole = b.isWhole || len(o.Parents) == 0
 	from := origin{isOwn: o.Author == b.self, partition: o.Partition}
 	for _, parent := range o.Parents {
 		// An own operation is told from the others by name, so only another of its kind can stand for it.
@@ -100,14 +97,20 @@ func (b *oldBackup) compare(o *op.Op) {
 	}
 }
 
-// forgetErased leaves only the values that a row may still name, so that an erasure does not have every old backup kept.
-func (b *oldBackup) forgetErased(ctx context.Context, c *client.Client) {
-	for h := range b.values {
-		showsRows := h.IsOf("") || slices.ContainsFunc(b.followed, func(p tidewatch.Partition) bool { return p.Group != nil && h.IsOf(*p.Group) })
-		if !showsRows {
+// forgetHeld passes over what the folder still holds, if both files only carry changes to another device.
+// So a stick does not fill with kept files, while a backup gives way only to a file that has all of it.
+func (b *oldBackup) forgetHeld(ctx context.Context, c *client.Client) {
+	if b.isWhole || !b.meetsPart {
+		return
+	}
+	for id := range b.unmatched {
+		if _, err := client.Get[struct{}](ctx, c, "/v1/ops/"+id.String()); err != nil {
 			return
 		}
-		if _, err := client.Get[tidewatch.ValueInfo](ctx, c, "/v1/values/"+h.String()+"/info"); !errors.Is(err, tidewatch.ErrNotFound) {
+		delete(b.unmatched, id)
+	}
+	for h := range b.values {
+		if info, _ := client.Get[tidewatch.ValueInfo](ctx, c, "/v1/values/"+h.String()+"/info"); !info.Here {
 			return
 		}
 		delete(b.values, h)
@@ -118,18 +121,19 @@ func (b *oldBackup) forgetErased(ctx context.Context, c *client.Client) {
 // bring back. If that may have anything else that the new one lacks, such as a dropped group, it gets another name.
 func (b *oldBackup) giveWay(notes io.Writer) error {
 	for _, from := range b.unmatched {
-		if from.isOwn && b.partitions[from.partition] {
+		if from.isOwn && b.partitions[from.partition] && !b.meetsPart {
 			return fmt.Errorf("%s has writes of this device that this folder lacks, and was left alone; import it first, or name another file", b.path)
 		}
 	}
-	if len(b.unmatched)+len(b.values) == 0 && !b.isUnread && !b.isReplaced() {
+	isComparable := !b.isUnread && !(b.isWhole && b.meetsPart) // A part may have an operation without its ancestors.
+	if isComparable && len(b.unmatched)+len(b.values) == 0 && !b.isReplaced() {
 		return nil
 	}
 	kept := b.path + ".kept-" + rand.Text()[:8]
 	if err := os.Rename(b.path, kept); err != nil {
 		return err
 	}
-	fmt.Fprintf(notes, "Warning: the old %s may have operations or values that this folder lacks, and is kept as %s.\n", b.path, kept)
+	fmt.Fprintf(notes, "Warning: the old %s may have something that the new one lacks, and is kept as %s.\n", b.path, kept)
 	return nil
 }
 

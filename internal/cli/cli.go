@@ -182,10 +182,15 @@ func withClient(attach func(context.Context) (*client.Client, error), f clientFu
 
 // attach reaches the replica. If serve is not running, it dials nobody.
 func (g *globals) attach(ctx context.Context) (*client.Client, error) {
+	return g.attachOffline(ctx, tidewatch.ValueOptions{})
+}
+
+// attachOffline is attach for a command that may change the settings for values.
+func (g *globals) attachOffline(ctx context.Context, values tidewatch.ValueOptions) (*client.Client, error) {
 	if err := g.needKey(); err != nil {
 		return nil, err
 	}
-	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true, LeaveOutParts: true})
+	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true, LeaveOutParts: true, Values: values})
 }
 
 // attachOnline is attach for a command that needs the peers. It reads the options once the flags have been parsed.
@@ -202,6 +207,9 @@ func (g *globals) attachOnline(o *tidewatch.Options) func(context.Context) (*cli
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
+	if err == nil && c.Local == nil && o.Values != (tidewatch.ValueOptions{}) {
+		return nil, errors.Join(errValueFlagsWhileServing, c.Close())
+	}
 	if err == nil && c.Local != nil {
 		g.guardCopy(c)
 	}

@@ -18,7 +18,6 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
-	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
@@ -53,15 +52,15 @@ func replaceOutput(path string, fill func(io.Writer) error) error {
 	})
 }
 
-// isExportFile is also true for any file that age has encrypted.
+// isExportFile is also true for any file that age has encrypted, or that cannot be read.
 func isExportFile(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return !errors.Is(err, os.ErrNotExist)
 	}
 	defer file.Close()
-	head, _ := io.ReadAll(io.LimitReader(file, 64))
-	return opfile.IsExport(head) || strings.HasPrefix(string(head), ageMagic)
+	head, err := io.ReadAll(io.LimitReader(file, 64))
+	return err != nil || opfile.IsExport(head) || isEncrypted(head)
 }
 
 // replaceOutside is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.
@@ -135,7 +134,7 @@ has no history, so it is no backup.`,
 			if err != nil {
 				return err
 			}
-			return g.export(ctx, c, args[0], except, holdingsFile == "")
+			return g.export(ctx, c, args[0], except)
 		}),
 	}
 	cmd.Flags().StringVar(&holdingsFile, "except", "", "leave out what is in this `file`, from the other device's holdings command")
@@ -180,42 +179,46 @@ func readHoldings(file string) (h tidewatch.Holdings, err error) {
 	return h, nil
 }
 
-func (g *globals) export(ctx context.Context, c *client.Client, file string, except tidewatch.Holdings, isWhole bool) error {
+func (g *globals) export(ctx context.Context, c *client.Client, file string, except tidewatch.Holdings) error {
 	if file == standard && terminal.Is(os.Stdout) {
 		return errors.New("an export is not text; name a file, or redirect it")
 	}
+	status, err := client.Get[tidewatch.Status](ctx, c, "/v1/status")
+	if err != nil {
+		return err
+	}
 	old := new(oldBackup)
-	if file != standard && isWhole {
-		status, err := client.Get[tidewatch.Status](ctx, c, "/v1/status")
-		if err != nil {
-			return err
-		}
-		if old, err = readOldBackup(ctx, file, status, g.age); err != nil {
+	if file != standard {
+		if old, err = readOldBackup(ctx, file, status.Key, g.age); err != nil {
 			return err
 		}
 	}
+	old.meetsPart = !except.IsZero()
+	except.WithoutLostValues = status.Values != nil // The rest is worth having. The command fails once that is written.
 	body, err := c.Open(ctx, http.MethodPost, "/v1/export", except)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	var ops int64
-	fill := g.age.encrypted(func(w io.Writer) (err error) {
-		ops, err = copyOps(w, body, old)
-		return err
+	var written exported
+	fill := g.age.encrypted(func(w io.Writer) error {
+		return written.copy(w, body, old)
 	})
 	if g.secret != nil && len(g.age.recipients) == 0 {
 		printWarning(g.notes, "the folder is encrypted, but the export is not; give --encrypt-to")
 	}
 	if file == standard {
 		g.answered = true
-		return fill(os.Stdout)
+		if err := fill(os.Stdout); err != nil {
+			return err
+		}
+		return written.checkValues(g.notes)
 	}
 	err = replaceOutside(file, func(w io.Writer) error {
 		if err := fill(w); err != nil {
 			return err
 		}
-		old.forgetErased(ctx, c)
+		old.forgetHeld(ctx, c)
 		return old.giveWay(g.notes)
 	})
 	if err != nil {
@@ -224,32 +227,58 @@ func (g *globals) export(ctx context.Context, c *client.Client, file string, exc
 	if except.Key != nil {
 		fmt.Fprintf(g.notes, "The file is for the device %s, and may have all that its grants let it read.\n", except.Key.Short())
 	}
-	return g.showf(client.Object{"file": file, "ops": ops}, "Wrote %s to %s.\n", terminal.Count(ops, "operation"), file)
+	if err := written.checkValues(g.notes); err != nil {
+		return err
+	}
+	return g.showf(client.Object{"file": file, "ops": written.ops}, "Wrote %s to %s.\n", terminal.Count(written.ops, "operation"), file)
 }
 
-// copyOps reads what it copies, so a file that it completes is whole. It compares each operation and value with the old backup.
-func copyOps(w io.Writer, r io.Reader, old *oldBackup) (ops int64, err error) {
+// exported counts what a new export has, and the values that it says it does not have.
+type exported struct{ ops, lacking, lost int64 }
+
+// copy reads what it copies, so a file that it completes is whole. It compares each operation and value with the old backup.
+func (e *exported) copy(w io.Writer, r io.Reader, old *oldBackup) error {
 	bar := terminal.NewBar("exporting")
 	defer bar.Clear()
-	for file := opfile.NewReader(io.TeeReader(r, w)); ; ops++ {
-		o, err := file.Next()
-		if err == io.EOF {
-			return ops, file.Values(func(h value.Handle, _ []byte) error {
-				delete(old.values, h)
-				return nil
-			})
-		} else if err != nil {
-			return ops, fmt.Errorf("the export broke off: %w", err)
+	file := opfile.NewReader(io.TeeReader(r, w))
+	for o, err := file.Next(); err != io.EOF; o, err = file.Next() {
+		if err != nil {
+			return fmt.Errorf("the export broke off: %w", err)
 		}
 		old.compare(o)
-		if ops%20_000 == 19_999 {
-			bar.Show(ops+1, 0, 0)
+		if e.ops++; e.ops%20_000 == 0 {
+			bar.Show(e.ops, 0, 0)
 		}
 	}
+	return file.Values(func(v opfile.Value) error {
+		switch v.Absence {
+		case opfile.Present, opfile.Erased:
+			delete(old.values, v.Handle)
+		case opfile.Lacking:
+			e.lacking++
+		case opfile.Lost:
+			e.lost++
+		}
+		return nil
+	})
+}
+
+// checkValues fails if the file lacks a value that the device had or made, and warns of those that it has yet to fetch.
+func (e *exported) checkValues(notes io.Writer) error {
+	if e.lacking > 0 {
+		printWarning(notes, "the file lacks "+terminal.Count(e.lacking, "value")+" that its rows name, and that this device has not fetched")
+	}
+	if e.lost == 0 {
+		return nil
+	}
+	message := "the file is written, but is no whole backup: this device has lost " + terminal.Count(e.lost, "value") +
+		"; sync or import a backup, and export again, or run verify to see which"
+	return &tidewatch.Error{Code: tidewatch.ErrCatchingUp, Message: message}
 }
 
 func importCommand(g *globals) *cobra.Command {
 	var rows csvFlags
+	var settings tidewatch.ValueOptions
 	cmd := &cobra.Command{
 		Use:   "import FILE | --csv FILE --table TABLE",
 		Short: "Take operations from a file, or rows from CSV",
@@ -282,7 +311,7 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 			if _, err := tidewatch.DeviceKey(g.dir); err != nil {
 				return err
 			}
-			c, err := g.attach(ctx)
+			c, err := g.attachOffline(ctx, settings)
 			if err != nil {
 				return err
 			}
@@ -297,7 +326,9 @@ lines and saves nothing. With --update, a row whose key the table has is updated
 	// tidewatch.CSVOptions.DryRun says what this gains, why it is off and when to turn it on. See journal/apps.md.
 	cmd.Flags().BoolVar(&rows.dryRun, "dry-run", false, "only try the rows")
 	cmd.Flags().StringVar(&g.age.identity, "identity", "", "the `file` with the age key of an encrypted export")
+	quotaFlag(cmd, &settings)
 	cmd.MarkFlagsRequiredTogether("csv", "table")
+	cmd.MarkFlagsMutuallyExclusive("csv", "value-quota")
 	return cmd
 }
 
@@ -334,7 +365,7 @@ func (g *globals) imported(r *tidewatch.ImportReport, failure error) error {
 	return errors.Join(failure, g.show(r, func() {
 		g.printf("Imported %s; %s already here.\n", terminal.Count(r.Imported, "operation"), terminal.Number(r.Known))
 		if r.Values+r.ValuesSkipped > 0 {
-			g.printf("Imported %s; skipped %s that no row here names, or that exceed a quota.\n", terminal.Count(r.Values, "value"), terminal.Number(r.ValuesSkipped))
+			g.printf("Imported %s; skipped %s that this device has erased, or that exceed a quota.\n", terminal.Count(r.Values, "value"), terminal.Number(r.ValuesSkipped))
 		}
 		t := terminal.NewTable()
 		for _, refusal := range r.Refusals[:min(len(r.Refusals), sampleOps)] {

@@ -87,7 +87,7 @@ func TestAnInterruptedImportSaysThatRowsMayBeSaved(t *testing.T) {
 
 func TestAnExportKeepsTheFileThatALaterOneHasWrittenMeanwhile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.ops")
-	old, err := readOldBackup(t.Context(), path, tidewatch.Status{}, ageFlags{})
+	old, err := readOldBackup(t.Context(), path, tidewatch.Key{}, ageFlags{})
 	if err := errors.Join(err, os.WriteFile(path, []byte("later"), 0o600), old.giveWay(io.Discard)); err != nil {
 		t.Fatal(err)
 	}

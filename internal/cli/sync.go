@@ -50,6 +50,9 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 	if err != nil {
 		return err
 	}
+	if s.Values != nil && s.Values.OverQuota > 0 {
+		printWarning(g.notes, "this device has not fetched "+terminal.Count(s.Values.OverQuota, "value")+" beyond their authors' quotas; see --value-quota")
+	}
 	return g.showf(s, "In sync with %s. This device holds %s.\n", terminal.Count(members(s), "peer"), terminal.Count(s.Position, "operation"))
 }
 

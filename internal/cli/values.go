@@ -121,19 +121,26 @@ func warnOfMissingValues(ctx context.Context, w io.Writer, c *client.Client) {
 
 // valueFlags adds the flags for tidewatch.ValueOptions, which says what the cache gains, why it is off and when to turn it on.
 func valueFlags(cmd *cobra.Command, o *tidewatch.ValueOptions) {
-	mebibytes := func(into *int64) func(string) error {
-		return func(text string) error {
-			n, err := strconv.ParseInt(text, 10, 32)
-			*into = n << 20
-			return err
-		}
-	}
 	flags := cmd.Flags()
 	flags.DurationVar(&o.EraseAfter, "erase-after", 0, "erase a value once no row has named it for this long; the folder remembers it (336h until set)")
-	flags.Func("value-quota", "hold this many `MiB` of each author's values; the folder remembers it (512 until set)", mebibytes(&o.QuotaBytes))
+	quotaFlag(cmd, o)
 	// tidewatch.ValueOptions.CacheBytes says what this gains, why it is off and when to turn it on. See journal/erasable-values.md.
 	flags.Func("value-cache", "fetch large values only on demand, and keep this many `MiB` of them; -1 fetches all; the folder remembers it", mebibytes(&o.CacheBytes))
 }
+
+func quotaFlag(cmd *cobra.Command, o *tidewatch.ValueOptions) {
+	cmd.Flags().Func("value-quota", "hold this many `MiB` of each author's values; the folder remembers it (512 until set)", mebibytes(&o.QuotaBytes))
+}
+
+func mebibytes(into *int64) func(string) error {
+	return func(text string) error {
+		n, err := strconv.ParseInt(text, 10, 32)
+		*into = n << 20
+		return err
+	}
+}
+
+var errValueFlagsWhileServing = errors.New("serve is running, and takes --erase-after, --value-quota and --value-cache only when it starts; restart it with them")
 
 // awaitValues waits until a peer has each of this device's values, and until others' values have stopped coming and going.
 func (g *globals) awaitValues(ctx context.Context, c *client.Client) (tidewatch.Status, error) {

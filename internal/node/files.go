@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
@@ -23,7 +21,13 @@ import (
 
 // Holdings sums up what this replica has.
 func (n *Node) Holdings() (apitype.Holdings, error) {
-	return call(context.Background(), n, func(context.Context) (apitype.Holdings, error) { return locked(n, n.replica.Holdings) })
+	return call(context.Background(), n, func(ctx context.Context) (apitype.Holdings, error) {
+		holdings, err := locked(n, n.replica.Holdings)
+		if err == nil {
+			err = n.values.addMissing(ctx, &holdings)
+		}
+		return holdings, err
+	})
 }
 
 // errNoBackup keeps what is left of a log from replacing the backup that could mend it.
@@ -76,14 +80,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings)
 	if err != nil {
 		return err
 	}
-	if err := export.Write(ctx, w); err != nil {
-		return err
-	}
-	return n.values.use(func(keeper *values.Keeper) error {
-		return keeper.Export(ctx, w, func(v values.Naming) bool {
-			return except.IsZero() || export.GivesValues(v.Group) && export.HasWritten(replica.Pos(v.Written))
-		})
-	})
+	return n.values.export(ctx, w, export, except)
 }
 
 // Import saves the operations in an export file, whose size may be 0 if unknown.
@@ -96,31 +93,8 @@ func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress fun
 	if err != nil {
 		return report, err
 	}
-	isReviewed := false
-	var damage error // One damaged value does not keep out the rest.
-	err = ops.Values(func(h value.Handle, body []byte) error {
-		isNew, err := WithValues(ctx, n, func(ctx context.Context, keeper *values.Keeper) (bool, error) {
-			if !isReviewed {
-				isReviewed = true
-				if err := keeper.ReviewAll(ctx); err != nil {
-					return false, err
-				}
-			}
-			return keeper.Import(ctx, h, body)
-		})
-		switch {
-		case isNew:
-			report.Values++
-		case errors.Is(err, values.ErrQuota), errors.Is(err, values.ErrUnnamed), errors.Is(err, ErrNoValues):
-			report.ValuesSkipped++
-		case errors.Is(err, value.ErrMismatch):
-			damage = cmp.Or(damage, err)
-		default:
-			return err
-		}
-		return nil
-	})
-	return report, cmp.Or(err, damage)
+	err = n.values.importAll(ctx, ops, &report)
+	return report, err
 }
 
 func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64, progress func(apitype.Progress)) (apitype.ImportReport, error) {

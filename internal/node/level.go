@@ -30,6 +30,9 @@ func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (api
 		err = n.values.use(func(keeper *values.Keeper) error {
 			if state.Done {
 				keeper.SweepOnce(ctx)
+				state.Done = keeper.HasHeardPeers()
+			}
+			if state.Done {
 				state.Unshared = keeper.Status(ctx).Unshared
 				state.Done = state.Unshared == 0
 			}

@@ -289,6 +289,9 @@ func (n *Node) begin() error {
 	if damage := log.Damage(); damage != nil {
 		n.logger.Error("the log is damaged; fetching the rest again from peers", "damage", damage.String())
 	}
+	if err := n.values.saveSettings(); err != nil {
+		return err
+	}
 	repair, err := n.newRepair()
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/history"
@@ -39,7 +40,11 @@ type valueHost struct {
 	// isThrifty is set while the device is to relay as little as it can.
 	isThrifty atomic.Bool
 
-	// Only Census uses the rest. Its last success was at the snapshot counted. It has since met the handles in unreported.
+	// groups is the ledger's, as of the last value whose group was not among them. Listing guards it.
+	listing sync.Mutex
+	groups  []string
+
+	// Only Census and Origin use the rest. The last census was at the snapshot counted. It has since met the handles in unreported.
 	mentions   replica.Mentions
 	counted    *replica.Snapshot
 	unreported []value.Handle
@@ -69,8 +74,11 @@ func PutValue(ctx context.Context, n *Node, group string, contents []byte) (valu
 	})
 }
 
-// open returns the keeper, which it starts if need be. The caller is counted in Node.busy.
-func (v *valueHost) open() (*values.Keeper, error) {
+// open returns the keeper, which it starts if the database has a use for one. The caller is counted in Node.busy.
+func (v *valueHost) open() (*values.Keeper, error) { return v.openFor(false) }
+
+// openFor is open for a caller that may have a value to store, whatever the schema says.
+func (v *valueHost) openFor(hasValue bool) (*values.Keeper, error) {
 	v.opening.Lock()
 	defer v.opening.Unlock()
 	if keeper := v.keeper.Load(); keeper != nil {
@@ -81,19 +89,52 @@ func (v *valueHost) open() (*values.Keeper, error) {
 	if catalog == nil || v.path == "" {
 		return nil, errors.Join(ErrNoValues, n.CatchingUp())
 	}
-	if !disk.HasDir(v.path) && !slices.ContainsFunc(catalog.Tables, value.HasColumn) {
+	isNeeded := hasValue || slices.ContainsFunc(catalog.Tables, value.HasColumn)
+	if !isNeeded && !disk.HasDir(v.path) {
 		return nil, ErrNoValues
 	}
+	folder, err := v.folder()
+	if err != nil {
+		return nil, err
+	}
+	if !isNeeded && values.HasOnlySettings(folder) {
+		return nil, ErrNoValues
+	}
+	keeper, err := values.Open(folder, v, n.key, v.settings, n.logger)
+	if err != nil {
+		return nil, err
+	}
+	if n.config.Copied {
+		keeper.RestartWaits()
+	}
+	v.keeper.Store(keeper)
+	n.busy.Go(func() { keeper.Run(n.life) })
+	return keeper, nil
+}
+
+func (v *valueHost) folder() (disk.FS, error) {
 	plain, err := disk.Dir(v.path)
 	if err != nil {
 		return nil, err
 	}
-	keeper, err := values.Open(crypt.Like(n.folder, plain), v, n.key, v.settings, n.logger)
-	if err == nil {
-		v.keeper.Store(keeper)
-		n.busy.Go(func() { keeper.Run(n.life) })
+	return crypt.Like(v.node.folder, plain), nil
+}
+
+// saveSettings has the folder remember the owner's choices, though this run may never open a keeper.
+// A full disk does not keep the node from starting, and the keeper then tries again.
+func (v *valueHost) saveSettings() error {
+	if v.path == "" || v.settings == (values.Settings{}) {
+		return nil
 	}
-	return keeper, err
+	folder, err := v.folder()
+	if err == nil {
+		err = values.SaveSettings(folder, v.settings)
+	}
+	if disk.IsFull(err) {
+		v.node.logger.Error("cannot save the settings for values; give them again at the next start", "error", err)
+		return nil
+	}
+	return err
 }
 
 // use calls f with the keeper, unless the node keeps no values.
@@ -205,18 +246,68 @@ func (v *valueHost) findNamings(ctx context.Context, s *replica.Snapshot, handle
 			naming, _ = known(h)
 		}
 		if naming.Written != uint32(at.Written) {
-			o, err := s.Log().Op(at.Written)
-			if err != nil {
+			if naming, err = v.describe(s, at); err != nil {
 				return nil, err
 			}
-			v.node.mu.Lock()
-			sponsor := v.node.replica.Ledger.Roster().SponsorOf(o)
-			v.node.mu.Unlock()
-			naming = values.Naming{Group: at.Group, Author: o.Author, Sponsor: sponsor.Key, Written: uint32(at.Written)}
 		}
 		named[h], byWrite[at] = naming, naming
 	}
 	return named, nil
+}
+
+// describe finds who made a write.
+func (v *valueHost) describe(s *replica.Snapshot, at replica.Naming) (values.Naming, error) {
+	o, err := s.Log().Op(at.Written)
+	if err != nil {
+		return values.Naming{}, err
+	}
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	sponsor := v.node.replica.Ledger.Roster().SponsorOf(o)
+	return values.Naming{Group: at.Group, Author: o.Author, Sponsor: sponsor.Key, Written: uint32(at.Written)}, nil
+}
+
+// Origin implements values.Host.
+func (v *valueHost) Origin(ctx context.Context, h value.Handle) (values.Naming, error) {
+	return call(ctx, v.node, func(context.Context) (values.Naming, error) {
+		first := replica.Naming{Written: v.mentions.First(h)}
+		first.Group, _ = v.GroupOf(h)
+		if first.Written == 0 {
+			return values.Naming{Group: first.Group}, nil
+		}
+		return v.describe(v.node.shown.last(), first)
+	})
+}
+
+// GroupOf implements values.Host.
+func (v *valueHost) GroupOf(h value.Handle) (group string, isKnown bool) {
+	if h.IsOf(schema.Root) {
+		return schema.Root, true
+	}
+	v.listing.Lock()
+	defer v.listing.Unlock()
+	at := slices.IndexFunc(v.groups, h.IsOf)
+	if at < 0 {
+		v.node.mu.Lock()
+		v.groups = v.node.replica.Ledger.Groups()
+		v.node.mu.Unlock()
+		if at = slices.IndexFunc(v.groups, h.IsOf); at < 0 {
+			return schema.Root, false
+		}
+	}
+	return v.groups[at], true
+}
+
+// Follows implements values.Host.
+func (v *valueHost) Follows(group string) bool {
+	return v.node.shown.last().View().Following.Has(group)
+}
+
+// IsRevoked implements values.Host.
+func (v *valueHost) IsRevoked(key op.Key) bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return v.node.isRevoked(key)
 }
 
 // Standing implements values.Host.
@@ -247,15 +338,17 @@ func (v *valueHost) Peers() (peers []values.Peer) {
 	defer n.mu.Unlock()
 	for _, p := range n.engine.Peers() {
 		link := n.links[p.Link]
-		if !p.Member || link == nil {
+		if link == nil || !p.Member && !n.isRevoked(p.Key) {
 			continue
 		}
-		// The engine hears of a revocation only at its next step.
-		if access := n.history.Access(p.Key, limit.Rules, nil); access.Member || access.Until == 0 {
-			peer := valuePeer(p, access, view.Rules())
-			peer.Link, peer.Generation = link, view.Generation
-			peers = append(peers, peer)
+		peer := values.Peer{Key: p.Key, IsFormer: true}
+		if p.Member { // The engine hears of a revocation only at its next step.
+			if access := n.history.Access(p.Key, limit.Rules, nil); access.Member || access.Until == 0 {
+				peer = valuePeer(p, access, view.Rules())
+			}
 		}
+		peer.Link, peer.Generation = link, view.Generation
+		peers = append(peers, peer)
 	}
 	return peers
 }

@@ -10,7 +10,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/pipeline"
-	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -77,7 +76,15 @@ func (o *OpReader) Import(ctx context.Context, ownDB func() op.ID, size int64, m
 }
 
 // Values calls take with each erasable value that follows the operations, once Import has succeeded.
-func (o *OpReader) Values(take func(value.Handle, []byte) error) error { return o.file.Values(take) }
+func (o *OpReader) Values(take func(opfile.Value) error) error { return o.file.Values(take) }
+
+// Writer is the key that has signed the file, or zero, once Import has succeeded.
+func (o *OpReader) Writer() (key op.Key) {
+	if head := o.file.Head(); head != nil {
+		key = head.Writer
+	}
+	return key
+}
 
 // checkDB refuses a file that says it is of another database.
 func checkDB(stated, own op.ID) error {

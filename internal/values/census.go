@@ -108,6 +108,9 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 	census, err := k.host.Census(ctx, asked, k.naming)
 	if census.IsRejudged {
 		signal(k.rejudged)
+		for _, s := range *k.sessions.Load() {
+			s.restartAudit()
+		}
 	}
 	if err != nil || len(census.Covered) == 0 {
 		return census, err
@@ -124,7 +127,13 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 			if k.countdown.End(h) {
 				k.hasEndedWait = true
 			}
+			if err := k.erased.Strike(h); err != nil {
+				k.logger.Warn("cannot save that a row names an erased value again", "error", err)
+			}
 			continue
+		}
+		if _, wasNamed := k.named[h]; wasNamed && k.shared[h] {
+			k.forgetWords(h) // The peers may erase the value.
 		}
 		delete(k.named, h)
 		if w := k.wants[h]; w != nil && !w.isClaimed {

@@ -1,67 +1,210 @@
 package values
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/vault"
 )
 
-// Export adds values to an export whose operations have been written. It adds those that are here,
-// and that gives accepts. A value that no row names is described with a Written of zero.
-func (k *Keeper) Export(ctx context.Context, to io.Writer, gives func(Naming) bool) error {
-	if err := k.ReviewAll(ctx); err != nil {
+// ErrLost fails an export that lacks a value for which the device answers.
+var ErrLost = errors.New("this would be no whole backup")
+
+// An Export says which values go into a file.
+type Export struct {
+	// Gives chooses among the values, by the write that names each, or else by the first. It is nil for a backup, which has them all.
+	Gives func(value.Handle, Naming) bool
+	// WithoutLost lets the export succeed though the device has lost values.
+	WithoutLost bool
+}
+
+// Missing lists the values that the rows name, and that the device should have and lacks.
+func (k *Keeper) Missing(ctx context.Context) (map[value.Handle]Naming, error) {
+	err := k.ReviewAll(ctx)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	missing := map[value.Handle]Naming{}
+	for h, n := range k.named {
+		if !k.vault.Has(h) && !k.isCached(h, k.labelOf(h, n)) {
+			missing[h] = n
+		}
+	}
+	return missing, err
+}
+
+// CheckExport says why Export is sure to fail, so that the caller can refuse before it has written anything.
+func (k *Keeper) CheckExport(ctx context.Context, x Export) error {
+	absent, err := k.listAbsent(ctx, x)
+	return cmp.Or(err, x.refuseLost(absent))
+}
+
+func (x Export) refuseLost(absent map[value.Handle]opfile.Absence) error {
+	for h, absence := range absent {
+		if absence == opfile.Lost && !x.WithoutLost {
+			return fmt.Errorf("%w: this device has lost the value %s; sync, import a backup, or export with without_lost_values", ErrLost, h)
+		}
+	}
+	return nil
+}
+
+// listAbsent lists the values that a file is to mention and lack.
+func (k *Keeper) listAbsent(ctx context.Context, x Export) (map[value.Handle]opfile.Absence, error) {
+	missing, err := k.Missing(ctx)
+	absent, isBackup := map[value.Handle]opfile.Absence{}, x.Gives == nil
+	for h, n := range missing {
+		if isBackup && n.Author == k.self {
+			absent[h] = opfile.Lost
+		} else if isBackup || x.Gives(h, n) {
+			absent[h] = opfile.Lacking
+		}
+	}
+	if isBackup && err == nil {
+		err = k.eachErased(ctx, func(h value.Handle) { absent[h] = opfile.Erased })
+	}
+	return absent, err
+}
+
+// Export adds the section of values to a file whose operations have been written.
+func (k *Keeper) Export(ctx context.Context, to io.Writer, x Export) error {
+	absent, err := k.listAbsent(ctx, x)
+	if err != nil {
 		return err
 	}
-	out := opfile.ValueWriter{To: to}
-	for h, e := range k.vault.Entries() {
-		n, _ := k.naming(h)
-		if !e.IsWhole || !gives(n) {
-			continue
-		}
+	given, err := k.listGiven(ctx, x)
+	if err != nil {
+		return err
+	}
+	out := opfile.NewValueWriter(to)
+	for _, h := range given {
 		body, err := k.read(h, 0, h.BodyBytes())
-		if err == nil {
-			err = out.Write(h, body)
+		_, hasFile := k.vault.Entry(h)
+		switch {
+		case err == nil:
+			delete(absent, h)
+			if err := out.Write(opfile.Value{Handle: h, Body: body}); err != nil {
+				return err
+			}
+		case !hasFile: // It has been erased or evicted meanwhile.
+		case errors.Is(err, value.ErrMismatch), errors.Is(err, vault.ErrAbsent):
+			absent[h] = opfile.Lost
+		default:
+			return err
 		}
-		if err != nil && !errors.Is(err, vault.ErrAbsent) {
+	}
+	if err := x.refuseLost(absent); err != nil {
+		return err
+	}
+	for h, absence := range absent {
+		if err := out.Write(opfile.Value{Handle: h, Absence: absence}); err != nil {
 			return err
 		}
 	}
 	return out.Close()
 }
 
-// Import stores a value from a file, and reports whether that was new. It fails with ErrUnnamed for a value that no row
-// names, so an old backup brings nothing back that has been erased. The quotas hold too. Call ReviewAll before the first.
-func (k *Keeper) Import(ctx context.Context, h value.Handle, body []byte) (isNew bool, err error) {
-	w, err := k.demand(h)
-	if w == nil {
-		return false, err
-	}
-	defer k.endDemand(w)
-	for {
+// listGiven lists the whole values that go into a file. The named ones come first, so that they have the first claim to the reader's quotas.
+// A file for another device leaves out the values of deleted rows, but not those of cancelled writes, which the reader may revive.
+func (k *Keeper) listGiven(ctx context.Context, x Export) ([]value.Handle, error) {
+	var named, unnamed []value.Handle
+	for h, e := range k.vault.Entries() {
 		k.mu.Lock()
-		hasEnded, isFree := k.wants[h] != w, !w.isClaimed
-		if isFree && !hasEnded {
-			w.isClaimed = true
-		}
+		n, isNamed := k.named[h]
+		hasLiveWrite := k.written[h]
 		k.mu.Unlock()
-		if hasEnded {
-			return false, nil
-		} else if isFree {
-			break
-		} else if !sleep(ctx, leastRest) { // A peer is being asked.
+		switch {
+		case !e.IsWhole:
+		case isNamed:
+			if x.Gives == nil || x.Gives(h, n) {
+				named = append(named, h)
+			}
+		case x.Gives == nil:
+			unnamed = append(unnamed, h)
+		case !hasLiveWrite || !k.host.Follows(e.Group):
+			origin, err := k.origin(ctx, h)
+			if err != nil {
+				return nil, err
+			}
+			if h.IsOf(origin.Group) && x.Gives(h, origin) {
+				unnamed = append(unnamed, h)
+			}
+		}
+	}
+	return append(named, unnamed...), nil
+}
+
+func (k *Keeper) origin(ctx context.Context, h value.Handle) (Naming, error) {
+	if err := k.reviewing.Acquire(ctx, 1); err != nil {
+		return Naming{}, err
+	}
+	defer k.reviewing.Release(1)
+	return k.host.Origin(ctx, h)
+}
+
+// Import stores a value from a file that some key has written, and reports whether the value was new. Call ReviewAll before the first.
+//
+// It takes a value whether or not a row names it, since the row may yet come or come back. It fails with ErrErased for a value that this device
+// has erased, and with ErrQuota for another author's value that does not fit, unless the file is this device's own.
+func (k *Keeper) Import(ctx context.Context, writer op.Key, h value.Handle, body []byte) (isNew bool, err error) {
+	n, isNamed := k.naming(h)
+	if !isNamed {
+		if n, err = k.origin(ctx, h); err != nil {
+			return false, err
+		}
+		n.Author, n.Sponsor = cmp.Or(n.Author, writer), cmp.Or(n.Sponsor, writer)
+	}
+	w, label, err := k.claimForImport(h, n, writer)
+	for ; err == errClaimed; w, label, err = k.claimForImport(h, n, writer) {
+		if !sleep(ctx, leastRest) {
 			return false, ctx.Err()
 		}
 	}
+	if w == nil {
+		return false, err
+	}
 	defer k.release(w)
-	if err := k.store(h, w.label, body); err != nil {
+	if err := k.store(h, label, body); err != nil {
 		return false, fmt.Errorf("the value %s: %w", h, err)
 	}
 	return true, nil
+}
+
+var errClaimed = errors.New("a peer is being asked for the value")
+
+// claimForImport returns no want if the value is here and sound. What a file brings is never a mere cached copy, since the file may be the last other one.
+func (k *Keeper) claimForImport(h value.Handle, n Naming, writer op.Key) (*want, vault.Label, error) {
+	_, _ = k.read(h, 0, h.BodyBytes()) // This finds any damage, which the file then mends.
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	label := k.labelOf(h, n)
+	label.IsCached = false
+	e, _ := k.vault.Entry(h)
+	w := k.wants[h]
+	switch {
+	case w != nil && w.isClaimed:
+		return nil, label, errClaimed
+	case e.IsWhole && e.IsCached:
+		return nil, label, k.vault.Relabel(h, label)
+	case e.IsWhole:
+		return nil, label, nil
+	case k.erased.Has(h):
+		return nil, label, ErrErased
+	case w != nil:
+	case k.admit(h, label):
+		w = k.addWant(h, label)
+	case label.Author == k.self || writer == k.self:
+		k.charge(h, label, 1)
+		w = k.addWant(h, label)
+	default:
+		return nil, label, fmt.Errorf("%w: this device holds %d MiB for %s; import again with a larger --value-quota", ErrQuota, k.QuotaBytes>>20, label.Author.Short())
+	}
+	w.isClaimed = true
+	return w, label, nil
 }
 
 // Verify reads every value. It lists those that are damaged, which are then fetched again, and the device's own that are missing.

@@ -1,8 +1,9 @@
 // Package values keeps a replica's erasable values in step with its rows.
 //
-// The rows decide everything. A census finds which values they name, and whose write named each (census.go). The Keeper
-// fetches what is named and missing, within each author's quota (wants.go), and erases what has long been unnamed (sweep.go). Each link to a
-// member has a session, which serves the peer (session.go) and pulls from it (pull.go), at a pace that builds no queue (pace.go).
+// A census finds which values the rows name, and whose write named each (census.go). The Keeper fetches what is named and
+// missing, within each author's quota (wants.go). Each sweep (sweep.go) asks which copies may go, and custody.go alone decides that.
+// Each link has a session, which serves the peer (session.go), learns what the peer keeps (words.go), and pulls from it (pull.go),
+// at a pace that builds no queue (pace.go).
 //
 // No operation ever waits for a value, and nothing here bears on validity or the state hash.
 package values
@@ -46,6 +47,8 @@ var (
 	ErrUnnamed = errors.New("the value is not on this device, and no row here names it; it may have been erased")
 	// ErrUnreachable means that a row names a value, and that no linked peer has given it.
 	ErrUnreachable = errors.New("the value is not on this device yet, and no peer in reach has given it")
+	// ErrErased means that this device has erased a value on purpose, and that no row has named it since.
+	ErrErased = errors.New("this device has erased the value")
 	// ErrQuota means that a value would put its author over the quota.
 	ErrQuota = errors.New("the quota for one author's values is used up")
 )
@@ -64,7 +67,16 @@ type Host interface {
 	Census(ctx context.Context, asked []value.Handle, known func(value.Handle) (Naming, bool)) (Census, error)
 	// Standing says how well the replica knows a group's rows.
 	Standing(group string) Standing
-	// Peers describes the links to members.
+	// Origin describes the first write of a value's handle. If the log has none, it gives only the group, or the root if that is unknown.
+	// No call overlaps another, or a Census.
+	Origin(ctx context.Context, h value.Handle) (Naming, error)
+	// GroupOf finds a value's group among those that the replica has heard of.
+	GroupOf(h value.Handle) (group string, isKnown bool)
+	// Follows reports whether the replica follows a group, even while its Standing is in doubt.
+	Follows(group string) bool
+	// IsRevoked reports whether a key has lost its last grant.
+	IsRevoked(key op.Key) bool
+	// Peers describes the links to members and to former members.
 	Peers() []Peer
 	// Generation changes whenever the replica shows a change in who may read what. It is cheap.
 	Generation() uint64
@@ -128,6 +140,8 @@ type Keeper struct {
 	hasSweptOnce atomic.Bool
 	// timesHeard counts the running times that peers have told.
 	timesHeard atomic.Int64
+	// keepersCheckedAt is one more than the host's generation when the keepers' grants were last looked at.
+	keepersCheckedAt atomic.Uint64
 	// sweptAt is the last edition of the rows in which every value has been looked for, or zero.
 	sweptAt atomic.Uint32
 	// reviewing is held for the whole of a review. It comes before mu.
@@ -136,7 +150,7 @@ type Keeper struct {
 	traffic atomic.Int64
 	// nudged holds a token if a review is due, and rejudged if a sweep is.
 	nudged, rejudged chan struct{}
-	// sessions has the session of each link to a member. Only Run replaces it.
+	// sessions has the session of each link. Only Run replaces it.
 	sessions atomic.Pointer[map[Link]*session]
 
 	// mu guards the rest, and each session's queue.
@@ -158,11 +172,15 @@ type Keeper struct {
 	errandBytes int64
 	// sent is how far peers have fetched each of the device's own values that is not shared yet.
 	sent map[value.Handle]int
-	// leftBehind has the values in groups that the device has left, as of the last sweep. Of those, disowned has the ones
+	// shared has the device's own values that a peer is said to keep.
+	shared map[value.Handle]bool
+	// offered has the values that the device wants a peer to take over, as of the last sweep. Of those, disowned has the ones
 	// that a follower has called unnamed, and that therefore wait for no peer to take them.
-	leftBehind []value.Handle
-	disowned   map[value.Handle]bool
-	countdown  erasure.Countdown
+	offered  map[value.Handle]bool
+	disowned map[value.Handle]bool
+	// countdown has the waits that end in an erasure, and handOver those after which a copy is left to a peer.
+	countdown, handOver erasure.Countdown
+	erased              *vault.Erased
 	// hasEndedWait is set if a review has changed the countdown since the last sweep.
 	hasEndedWait bool
 }
@@ -198,10 +216,15 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
 		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
 		pulled: map[value.Handle]bool{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{},
-		disowned: map[value.Handle]bool{},
+		disowned: map[value.Handle]bool{}, shared: map[value.Handle]bool{},
 	}
 	k.sessions.Store(new(map[Link]*session))
-	k.loadCountdown()
+	if k.erased, err = vault.OpenErased(folder); err != nil {
+		logger.Warn("cannot read the list of erased values; an old backup may bring some back for another wait", "error", err)
+	}
+	if err := k.load(); err != nil {
+		return nil, err
+	}
 	k.recount()
 	return k, nil
 }
@@ -376,6 +399,7 @@ func (k *Keeper) Status(ctx context.Context) (s apitype.ValueStatus) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_, err := k.review(ctx)
+	k.checkKeepers()
 	s.Unshared = len(k.listUnshared(err != nil))
 	s.Held, s.Bytes = k.vault.Totals()
 	k.mu.Lock()
@@ -384,23 +408,18 @@ func (k *Keeper) Status(ctx context.Context) (s apitype.ValueStatus) {
 	return s
 }
 
-// listUnshared lists the device's own values that wait for a peer to keep them. Unless all are wanted, it leaves out those that no row names.
-func (k *Keeper) listUnshared(wantsAll bool) (unshared []value.Handle) {
-	hasLeft := map[string]bool{}
-	for h, e := range k.vault.Unshared() {
-		if _, isKnown := hasLeft[e.Group]; !isKnown {
-			hasLeft[e.Group] = k.hasLeft(e.Group)
+// MissingOf counts the values that rows name by a key's writes, and that the device should have and lacks. A device with a cache counts large values too,
+// since it cannot tell whether anyone else has them.
+func (k *Keeper) MissingOf(ctx context.Context, author op.Key) (count int, err error) {
+	err = k.ReviewAll(ctx)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for h, n := range k.named {
+		if n.Author == author && !k.vault.Has(h) {
+			count++
 		}
-		k.mu.Lock()
-		_, isNamed := k.named[h]
-		if k.isUnshared(e) && (wantsAll || isNamed || hasLeft[e.Group] && !k.disowned[h]) {
-			unshared = append(unshared, h)
-		}
-		k.mu.Unlock()
 	}
-	return unshared
+	return count, err
 }
-
-func (k *Keeper) isUnshared(e vault.Entry) bool { return e.Author == k.self && !e.IsShared }
 
 func (k *Keeper) hasLeft(group string) bool { return k.host.Standing(group) == Left }

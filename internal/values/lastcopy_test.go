@@ -1,12 +1,16 @@
 package values
 
 import (
+	"io/fs"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 // These tests try to make a device give up a value, or believe that a peer keeps it.
@@ -142,5 +146,31 @@ func TestNeitherAWrongClockNorALiarHastensAnErasure(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestDamageToTheSettingsShortensNoWait(t *testing.T) {
+	folder, chosen := disktest.New(), Settings{EraseAfter: 9000 * time.Hour, QuotaBytes: 1, CacheBytes: 2}
+	open := func(s Settings) (*Keeper, error) {
+		return Open(folder, nil, op.Key{1}, s, slog.New(slog.DiscardHandler))
+	}
+	must(open(chosen))
+	for call := 1; call < 40; call++ {
+		folder = folder.Kill()
+		folder.FailAt(call, fs.ErrPermission)
+		open(Settings{})
+		folder = folder.Kill()
+		if got := must(open(Settings{})).Settings; got != chosen {
+			t.Fatalf("after call %d has failed once, the settings are %+v", call, got)
+		}
+	}
+	folder.Flip("erasure", 40, 0)
+	if got := must(open(Settings{})).Settings; got != chosen {
+		t.Fatalf("with one damaged file, the settings are %+v", got)
+	}
+	folder.Flip("erasure", 40, 0)
+	folder.Flip("erasure.copy", 40, 0)
+	if got := must(open(Settings{})).EraseAfter; got < chosen.EraseAfter {
+		t.Errorf("with both files damaged, the wait is %v", got)
 	}
 }

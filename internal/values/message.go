@@ -3,7 +3,6 @@ package values
 import (
 	"encoding/binary"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/value"
 )
 
@@ -22,9 +21,17 @@ const (
 	kindTime                // My running time is that number of milliseconds.
 	kindFetch               // Get this value from your other peers, for me.
 	kindFetched             // I am done with that, whether or not I have the value.
+	kindAudit               // Which of these values do you keep? The data is offset bytes of their group's name, and then their handles.
+	kindAudited             // Here is a word for each value of the kindAudit with that number.
 )
 
 const mayEvict, hasWrite = 1, 1
+
+// These flags make up the number of a kindOpen. Earlier builds set none.
+const (
+	answersAudits = 1 << iota
+	answersOpen
+)
 
 // A message is a kind, three varints, a handle unless it is a kindData, and then any data.
 type message struct {
@@ -65,5 +72,5 @@ func decode(b []byte) (m message, ok bool) {
 		return m, true
 	}
 	m.handle, m.data, ok = value.Cut(b)
-	return m, ok && len(m.data) <= limit.NameBytes
+	return m, ok && len(m.data) <= mostSliceBytes
 }

@@ -37,8 +37,10 @@ type network struct {
 	named   map[value.Handle]Naming
 	deleted []value.Handle
 	keys    byte
-	// cacheBytes is the setting of the devices that start from now on.
-	cacheBytes int64
+	revoked sync.Map // by key
+	// These hold for the devices that start from now on.
+	cacheBytes  int64
+	hasNoUptime bool
 }
 
 func inNetwork(t *testing.T, test func(*testing.T, *network)) {
@@ -66,6 +68,19 @@ func (d *device) Standing(group string) Standing {
 }
 
 func (d *device) Changed() {}
+
+func (d *device) Follows(group string) bool { return d.Standing(group) != Left }
+
+func (d *device) IsRevoked(key op.Key) bool {
+	_, isRevoked := d.net.revoked.Load(key)
+	return isRevoked
+}
+
+func (d *device) GroupOf(value.Handle) (string, bool) { return "north", true }
+
+func (d *device) Origin(context.Context, value.Handle) (Naming, error) {
+	return Naming{Group: "north"}, nil
+}
 
 func (d *device) Peers() []Peer {
 	d.net.mu.Lock()
@@ -103,6 +118,9 @@ func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d := &device{net: n, disk: folder}
 	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
 	d.uptime = func() time.Duration { return time.Since(time.Unix(0, 0)) }
+	if n.hasNoUptime {
+		d.uptime = func() time.Duration { return 0 }
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { d.Run(ctx) })
@@ -271,7 +289,7 @@ func TestHandlesThatNameNothingDoNotHoldUpOthers(t *testing.T) {
 		n.connect(author, hub, nil)
 		time.Sleep(2 * time.Second)
 		hub.expectWithin(3*time.Second, author.name(must(author.Put("north", photo[:99])), "north"), photo[:99])
-		if files := must(hub.disk.List()); len(files) > 2 {
+		if files := must(hub.disk.List()); len(files) > 1+len(savedFiles) {
 			t.Errorf("the hub has made %d files", len(files))
 		}
 	})
@@ -310,6 +328,11 @@ func TestAPeerGetsNothingOfAnotherGroupAndFreesNothing(t *testing.T) {
 			hub.Receive(hub.Peers()[0].Link, encoded[:max(len(encoded)-rng.IntN(60)*rng.IntN(2), 0)])
 			time.Sleep(10 * time.Millisecond)
 		}
+		time.Sleep(time.Minute)
+		for _, h := range handles { // A peer's last word is the one that counts.
+			hub.Receive(hub.Peers()[0].Link, message{kind: kindHave, handle: h}.encode())
+		}
+		time.Sleep(time.Minute)
 		if s := hub.Status(t.Context()); s.Held != 2 || s.Unshared != 1 || given.Load() == 0 {
 			t.Errorf("the hub has %+v, and has given %d bytes", s, given.Load())
 		}

@@ -2,6 +2,7 @@ package values
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,7 @@ type Link interface {
 	Earn(n int)
 }
 
-// A Peer is a member at the other end of a link.
+// A Peer is a member or a former member at the other end of a link.
 type Peer struct {
 	Link Link
 	Key  op.Key
@@ -45,19 +46,29 @@ type Peer struct {
 	Reads wire.Scope
 	// MayRead is the groups in which the peer is known to have a live grant, whether or not this replica follows them.
 	MayRead wire.Scope
+	// IsFormer says that the peer has lost its last grant. It may still hand over values, but reads none, and its word counts for nothing.
+	IsFormer bool
 	// Generation is the host's, from before it worked out those rights.
 	Generation uint64
 }
 
 func (p *Peer) mayRead(group string) bool { return p.Reads.Has(group) || p.MayRead.Has(group) }
 
+func (p *Peer) isMember() bool { return p.Link != nil && !p.IsFormer }
+
+// mayBeAsked is true of those who may learn a value's handle, or who wrote it.
+func (p *Peer) mayBeAsked(w *want) bool {
+	return p.Reads.Has(w.label.Group) || p.Link != nil && p.Key == w.label.Author
+}
+
 // A session is the trade in values on one link. One of its goroutines answers the peer, and the other pulls.
 type session struct {
 	keeper *Keeper
 	link   Link
-	// life lasts until end is called, when the link has ended or its peer is no member.
-	life context.Context
-	end  context.CancelFunc
+	// life lasts until end is called, when the link has ended or the host no longer describes it.
+	life  context.Context
+	end   context.CancelFunc
+	began time.Time
 	// peer is as the host last described it, and told as it was at the last kindOpen. Only reviewPeers uses told.
 	peer atomic.Pointer[Peer]
 	told Peer
@@ -71,13 +82,16 @@ type session struct {
 	hasDropped atomic.Bool
 	// reminded holds a token if the offers are to be made again.
 	reminded chan struct{}
+	// asksTime is set if the peer's running time is to be asked for after the offers.
+	asksTime atomic.Bool
 	// opened is closed once the peer has said that it listens.
 	opened chan struct{}
-	// declined has the device's own values, in groups that it has left, that the peer has no need of. Only answer uses it.
-	declined map[value.Handle]bool
+	audit  audit
 
-	// queue has the values to ask the peer for. Keeper.mu guards it.
+	// queue has the values to ask the peer for. Keeper.mu guards it, and words.
 	queue queue
+	// words has what the peer has said on this link about the device's own values, and about those that the device offers.
+	words map[value.Handle]word
 }
 
 // reviewPeers starts and ends sessions, and tells each peer whose rights have changed.
@@ -90,7 +104,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		if isNew {
 			s = &session{
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
-				reminded: make(chan struct{}, 1), opened: make(chan struct{}), declined: map[value.Handle]bool{}, queue: newQueue(),
+				reminded: make(chan struct{}, 1), opened: make(chan struct{}), words: map[value.Handle]word{}, queue: newQueue(), began: time.Now(),
 			}
 			s.life, s.end = context.WithCancel(ctx)
 		}
@@ -112,8 +126,9 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 	}
 	for _, s := range changed {
 		s.askForAll()
-		s.send(message{kind: kindOpen})
+		s.send(message{kind: kindOpen, number: answersAudits})
 	}
+	k.checkKeepers()
 }
 
 // currentPeer has the peer's rights as they are now, and not at the last review. A former member has none.
@@ -157,7 +172,7 @@ func (s *session) send(m message) { s.link.SendValues(m.encode()) }
 // announce tells the peer that a value is here.
 func (s *session) announce(h value.Handle, label vault.Label) {
 	m := message{kind: kindHave, handle: h}
-	if s.keeper.isCached(h, label) || !s.peer.Load().Reads.Has(label.Group) && s.keeper.hasLeft(label.Group) {
+	if !s.keeper.wouldKeep(h, label) {
 		m.number = mayEvict
 	}
 	s.send(m)
@@ -168,7 +183,7 @@ func (s *session) askForAll() {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
 	for _, w := range s.keeper.wants {
-		if s.peer.Load().Reads.Has(w.label.Group) {
+		if s.peer.Load().mayBeAsked(w) {
 			s.queue.add(w)
 		}
 	}
@@ -176,10 +191,10 @@ func (s *session) askForAll() {
 
 // remind has the offers made again, and may ask for the peer's running time.
 func (s *session) remind(asksTime bool) {
-	signal(s.reminded)
 	if asksTime {
-		s.send(message{kind: kindAskTime})
+		s.asksTime.Store(true)
 	}
+	signal(s.reminded)
 }
 
 // answer handles the peer's requests and announcements, and makes this replica's offers.
@@ -206,9 +221,12 @@ func (s *session) answer(ctx context.Context) {
 				sleep(ctx, offerGap) // That costs as much as there are wants, so a peer may not cause it often.
 			}
 		case <-s.reminded:
+			s.resumeAudit()
 			if len(offers) == 0 {
 				offers, offersDue = s.listOffers(), time.After(0)
 			}
+		case <-s.audit.overdue:
+			s.sendAudit()
 		case <-offersDue:
 			count := min(len(offers), offersAtOnce)
 			for _, h := range offers[:count] {
@@ -219,22 +237,24 @@ func (s *session) answer(ctx context.Context) {
 			}
 			if offers = offers[count:]; len(offers) > 0 {
 				offersDue = time.After(offerGap)
+			} else if s.asksTime.Swap(false) {
+				s.send(message{kind: kindAskTime})
 			}
 		}
 	}
 }
 
 // listOffers lists the values that wait for this peer's word: the device's
-// own that no peer is known to keep, and those in groups that the device has left.
+// own that no peer is known to keep, and those that it wants taken over.
 func (s *session) listOffers() []value.Handle {
 	k := s.keeper
 	offers := k.listUnshared(false)
 	k.mu.Lock()
-	offers = append(offers, k.leftBehind...)
-	k.mu.Unlock()
+	defer k.mu.Unlock()
+	offers = slices.AppendSeq(offers, maps.Keys(k.offered))
 	return slices.DeleteFunc(offers, func(h value.Handle) bool {
 		e, _ := k.vault.Entry(h)
-		return s.declined[h] || !s.peer.Load().mayRead(e.Group)
+		return s.words[h] == keeps || s.words[h] == needless || !s.peer.Load().mayRead(e.Group)
 	})
 }
 
@@ -245,19 +265,14 @@ func (s *session) handle(m message) {
 	isReadable := e.IsWhole && h.IsOf(e.Group) && peer.mayRead(e.Group)
 	switch m.kind {
 	case kindOpen:
-		select {
-		case <-s.opened:
-		default: // The peer may not have been listening when it was first told.
-			close(s.opened)
-			s.send(message{kind: kindOpen})
-			s.remind(true)
-		}
+		s.hearOpen(m.number)
 	case kindGet:
+		s.hearRequest(h)
 		var data []byte
 		if isReadable && 0 < m.length && m.length <= mostSliceBytes && m.offset+m.length <= h.BodyBytes() {
 			data, _ = k.read(h, m.offset, m.offset+m.length)
 		}
-		if data != nil && k.isUnshared(e) {
+		if data != nil && e.Author == k.self && !e.IsShared {
 			k.mu.Lock()
 			k.sent[h] = max(k.sent[h], m.offset+m.length-h.ManifestBytes())
 			k.mu.Unlock()
@@ -266,47 +281,64 @@ func (s *session) handle(m message) {
 		s.send(message{kind: kindData, number: m.number, data: data})
 	case kindHave:
 		s.askFor(h)
-		if isReadable && k.isUnshared(e) && m.number != mayEvict {
-			e.IsShared = true
-			_ = k.vault.Relabel(h, e.Label) // If that is lost, the value is offered again.
+		if m.number == mayEvict {
+			s.hear(h, declines)
+		} else if isReadable {
+			s.hear(h, keeps)
 		}
 	case kindOffer:
 		s.askFor(h)
 		s.answerOffer(h, string(m.data))
-	case kindSpare, kindUnnamed:
+	case kindSpare:
 		if isReadable && k.hasLeft(e.Group) {
-			s.hearOfLeft(m, e.Author == k.self)
+			s.hear(h, keeps)
+		}
+	case kindUnnamed:
+		if isReadable && k.hasLeft(e.Group) {
+			s.hearUnnamed(m)
 		}
 	case kindFetch:
 		s.runErrand(h)
 	case kindFetched:
 		s.endErrand(h)
+	case kindAudit:
+		s.answerAudit(m)
+	case kindAudited:
+		s.hearAudit(m)
 	case kindAskTime:
-		s.send(message{kind: kindTime, number: uint64(k.now().Running.Milliseconds())})
+		if peer.isMember() {
+			s.send(message{kind: kindTime, number: uint64(k.now().Running.Milliseconds())})
+		}
 	case kindTime:
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.countdown.Hear(peer.Key, time.Duration(m.number)*time.Millisecond)
-		k.timesHeard.Add(1)
+		if peer.isMember() {
+			k.hearTime(peer.Key, time.Duration(m.number)*time.Millisecond)
+		}
 	}
 }
 
-// hearOfLeft takes in the peer's word on a value in a group that the device has left, whose rows it no longer sees.
-// That word can release another author's value. For one of the device's own, it only ends the offers on this link.
-func (s *session) hearOfLeft(m message, isOwn bool) {
-	k, h := s.keeper, m.handle
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if m.kind == kindUnnamed {
-		if mayLackRow := m.number != hasWrite && (k.written[h] || k.sweptAt.Load() == 0); mayLackRow {
-			return
-		}
-		k.disowned[h] = true
+// hearOpen takes in that the peer listens. The peer may have begun a new session on this link, or may follow other groups,
+// so it is told again that this end listens, and all that it has said is asked again.
+func (s *session) hearOpen(flags uint64) {
+	if !s.isOpen() {
+		close(s.opened)
+		s.send(message{kind: kindAskTime})
 	}
-	if isOwn {
-		s.declined[h] = true
-	} else if m.kind == kindSpare {
-		_ = k.remove(h) // If that fails, the value is offered again.
+	if flags&answersOpen == 0 {
+		s.send(message{kind: kindOpen, number: answersAudits | answersOpen})
+	}
+	s.keeper.mu.Lock()
+	maps.DeleteFunc(s.words, func(_ value.Handle, w word) bool { return w != awaits })
+	s.keeper.mu.Unlock()
+	s.audit.isAnswered = flags&answersAudits != 0
+	s.restartAudit()
+}
+
+func (s *session) isOpen() bool {
+	select {
+	case <-s.opened:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -328,7 +360,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
 		s.announce(h, e.Label)
 	}
-	if isMember := peer.Link != nil; !isMember || peer.Reads.Has(group) || !h.IsOf(group) {
+	if !peer.isMember() || peer.Reads.Has(group) || !h.IsOf(group) {
 		return
 	}
 	unnamed := message{kind: kindUnnamed, handle: h}
@@ -338,11 +370,10 @@ func (s *session) answerOffer(h value.Handle, group string) {
 		unnamed.number = hasWrite
 	}
 	k.mu.Unlock()
-	isKept := e.IsWhole && !k.isCached(h, e.Label)
-	switch standing := k.host.Standing(group); {
-	case isKept && standing != Left:
+	switch {
+	case e.IsWhole && e.Group == group && k.wouldKeep(h, e.Label):
 		s.send(message{kind: kindSpare, handle: h})
-	case !isNamed && standing == Synced && k.sweptAt.Load() > 0:
+	case !isNamed && k.host.Standing(group) == Synced && k.sweptAt.Load() > 0:
 		s.send(unnamed)
 	}
 }

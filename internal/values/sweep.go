@@ -1,19 +1,12 @@
 package values
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/value"
-	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/store/vault"
 	"tidewatch.example/tidewatch/internal/values/erasure"
 )
 
@@ -36,7 +29,7 @@ func (k *Keeper) keepSweeping(ctx context.Context) {
 		case <-ctx.Done():
 			k.sweeping.Lock()
 			defer k.sweeping.Unlock()
-			_ = k.saveCountdown() // What is lost only delays an erasure.
+			_ = k.save() // What is lost only delays an erasure.
 			return
 		case <-k.rejudged:
 		case <-due.C:
@@ -96,10 +89,10 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 		standings[group] = min(before, k.host.Standing(group))
 	}
 	due, hasChanged, isWaiting := k.countDown(held, standings)
-	err = k.erase(ctx, due)
+	err = k.giveUp(ctx, due)
 	k.remindPeers(isWaiting)
 	if hasChanged || time.Since(k.savedAt) > min(saveGap, k.EraseAfter/sweepsInWait) {
-		err = errors.Join(err, k.saveCountdown())
+		err = errors.Join(err, k.save())
 	}
 	return isWaiting, err
 }
@@ -119,101 +112,14 @@ func (k *Keeper) ReviewAll(ctx context.Context) error {
 	return nil
 }
 
-// countDown begins and ends the waits of the held values, and lists those that are due to be erased.
-func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[string]Standing) (due []value.Handle, hasChanged, isWaiting bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.leftBehind = nil
-	unnamed := map[value.Handle]bool{}
-	for h, e := range held {
-		switch n, isNamed := k.named[h]; {
-		case isNamed && e.Author == (op.Key{}) && e.IsWhole:
-			_ = k.vault.Relabel(h, k.labelOf(h, n)) // This mends a damaged label.
-		case isNamed:
-		case hasLostGroup(h, e): // It may be a last copy, in a group whose rows are not here.
-		case standings[e.Group] != Left:
-			unnamed[h] = standings[e.Group] >= Whole
-		case e.Author == k.self: // Only the device's own rows can condemn its own value, since a peer can lie.
-			k.leftBehind = append(k.leftBehind, h)
-		default:
-			k.leftBehind = append(k.leftBehind, h)
-			unnamed[h] = k.disowned[h] || !e.IsWhole // Nobody can be handed a part.
-		}
-	}
-	now := k.now()
-	hasChanged = k.countdown.Update(now, k.EraseAfter, unnamed) || k.hasEndedWait
-	k.hasEndedWait = false
-	due = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool {
-		standing := standings[held[h].Group]
-		return standing == Synced || standing == Left
-	})
-	return due, hasChanged, len(k.countdown.Cohorts) > 0
-}
-
-// hasLostGroup reports whether a whole value's label is damaged, so that its group is unknown.
-func hasLostGroup(h value.Handle, e vault.Entry) bool { return e.IsWhole && !h.IsOf(e.Group) }
-
-// erase deletes some values, unless a row has come to name them during the sweep. It then gives out the quotas afresh.
-func (k *Keeper) erase(ctx context.Context, due []value.Handle) error {
-	census, err := k.review(ctx, due...)
-	if err != nil {
-		return err
-	}
-	due = slices.DeleteFunc(due, func(h value.Handle) bool {
-		_, isNamed := census.Named[h]
-		return isNamed
-	})
-	k.mu.Lock()
-	err = k.remove(due...)
-	k.recount()
-	k.mu.Unlock()
-	if len(due) > 0 {
-		k.logger.Info("erased values that no row names", "count", len(due))
-		k.host.Changed()
-	}
-	return err
-}
-
 func (k *Keeper) now() erasure.Moment {
 	return erasure.Moment{Running: k.ranBefore + time.Since(k.started), CalendarMs: time.Now().UnixMilli(), Uptime: k.uptime()}
 }
 
-// countdownFile has a SHA-256, and then the JSON of a savedCountdown.
-const countdownFile = "erasure"
-
-type savedCountdown struct {
-	Settings  Settings
-	Running   time.Duration
-	Countdown erasure.Countdown
-}
-
-// loadCountdown starts every wait afresh if the file is missing or damaged. It saves new settings at once, so that a crash cannot undo them.
-func (k *Keeper) loadCountdown() {
-	var saved savedCountdown
-	b, _ := disk.ReadFile(k.folder, countdownFile)
-	if len(b) > sha256.Size && sha256.Sum256(b[sha256.Size:]) == [sha256.Size]byte(b) && json.Unmarshal(b[sha256.Size:], &saved) == nil {
-		k.ranBefore, k.countdown = saved.Running, saved.Countdown
-	}
-	k.EraseAfter = cmp.Or(k.EraseAfter, saved.Settings.EraseAfter, defaultEraseAfter)
-	k.QuotaBytes = cmp.Or(k.QuotaBytes, saved.Settings.QuotaBytes, defaultQuota)
-	k.CacheBytes = cmp.Or(k.CacheBytes, saved.Settings.CacheBytes)
-	if k.Settings != saved.Settings {
-		_ = k.saveCountdown() // If that fails, the first sweep tries again.
-	}
-}
-
-// saveCountdown leaves the save due if it fails.
-func (k *Keeper) saveCountdown() error {
-	k.savedAt = time.Time{}
+func (k *Keeper) hearTime(peer op.Key, running time.Duration) {
 	k.mu.Lock()
-	text, err := json.Marshal(savedCountdown{k.Settings, k.now().Running, k.countdown})
-	k.mu.Unlock()
-	if sum := sha256.Sum256(text); err == nil {
-		err = disk.WriteFile(k.folder, countdownFile, append(sum[:], text...))
-	}
-	if err != nil {
-		return fmt.Errorf("saving which values wait to be erased: %w", err)
-	}
-	k.savedAt = time.Now()
-	return nil
+	defer k.mu.Unlock()
+	k.countdown.Hear(peer, running)
+	k.handOver.Hear(peer, running)
+	k.timesHeard.Add(1)
 }

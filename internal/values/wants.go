@@ -7,12 +7,11 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/vault"
 )
 
-// This file decides which values the replica holds: quotas, the cache, and who may write each file.
+// This file decides which values the replica fetches: quotas, the cache, and who may write each file.
 
 // An account is an author's, or that of a sponsor with all whom it has enrolled.
 type account struct {
@@ -49,19 +48,26 @@ func (k *Keeper) tryCharge(h value.Handle, label vault.Label) bool {
 // labelOf is the label under which a named value is stored. A file keeps the label that it has, also while it is mended.
 // A value of the device's own is not shared just because it has come back, since it may have come from a cache or a file.
 func (k *Keeper) labelOf(h value.Handle, n Naming) vault.Label {
-	if e, _ := k.vault.Entry(h); e.Author != (op.Key{}) {
+	if e, _ := k.vault.Entry(h); isSound(h, e.Label) {
+		e.IsCached = e.IsCached && k.isCached(h, e.Label)
 		return e.Label
 	}
-	return vault.Label{Group: n.Group, Author: n.Author, Sponsor: n.Sponsor, IsShared: n.Author != k.self}
+	label := vault.Label{Group: n.Group, Author: n.Author, Sponsor: n.Sponsor, IsShared: n.Author != k.self}
+	label.IsCached = k.isCached(h, label)
+	return label
 }
 
 // recount works out afresh what each account uses, and seeks the values that now fit. A value
 // that no row names counts until it is erased, so a thief gains nothing by replacing its values.
 func (k *Keeper) recount() {
 	clear(k.used)
+	clear(k.shared)
 	held := k.vault.Entries()
 	for h, e := range held {
 		k.charge(h, e.Label, 1)
+		if e.Author == k.self && e.IsShared {
+			k.shared[h] = true
+		}
 	}
 	for h, w := range k.wants {
 		if _, isHeld := held[h]; !isHeld {
@@ -115,10 +121,10 @@ func (k *Keeper) endWant(w *want) {
 	}
 }
 
-// seek has each peer that reads a value's group asked for it.
+// seek has each peer that may know of a value asked for it.
 func (k *Keeper) seek(w *want) {
 	for _, s := range *k.sessions.Load() {
-		if s.peer.Load().Reads.Has(w.label.Group) {
+		if s.peer.Load().mayBeAsked(w) {
 			s.queue.add(w)
 		}
 	}
@@ -198,54 +204,4 @@ func (k *Keeper) release(w *want) {
 			s.announce(w.handle, w.label)
 		}
 	}
-}
-
-// makeRoom evicts the cached values that were read longest ago, until the rest and those that are wanted fit the cache.
-func (k *Keeper) makeRoom() {
-	var cached []value.Handle
-	excess := -k.CacheBytes
-	for h, w := range k.wants {
-		if k.isCached(h, w.label) {
-			excess += int64(h.Size)
-		}
-	}
-	for h, e := range k.vault.Entries() {
-		if k.isEvictable(h, e) && k.wants[h] == nil {
-			cached, excess = append(cached, h), excess+int64(h.Size)
-		}
-	}
-	slices.SortFunc(cached, func(a, b value.Handle) int { return k.readAt[a].Compare(k.readAt[b]) })
-	count := 0
-	for ; excess > 0 && count < len(cached); count++ {
-		excess -= int64(cached[count].Size)
-	}
-	if err := k.remove(cached[:count]...); err != nil {
-		k.logger.Warn("cannot evict values", "error", err)
-	}
-}
-
-// isEvictable is false for a value whose label is damaged, since that may be the device's own.
-func (k *Keeper) isEvictable(h value.Handle, e vault.Entry) bool {
-	return k.isCached(h, e.Label) && e.Author != op.Key{}
-}
-
-// remove deletes those of some values that are not being written.
-func (k *Keeper) remove(handles ...value.Handle) error {
-	return k.vault.Remove(slices.DeleteFunc(handles, func(h value.Handle) bool {
-		delete(k.readAt, h)
-		delete(k.sent, h)
-		delete(k.disowned, h)
-		return k.wants[h] != nil && k.wants[h].isClaimed
-	})...)
-}
-
-// Evict deletes this device's copy of a cached value, if it has one.
-func (k *Keeper) Evict(h value.Handle) error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if e, isHeld := k.vault.Entry(h); isHeld && !k.isEvictable(h, e) {
-		return fmt.Errorf("%w: only others' large values can be evicted, on a device that fetches them on demand; "+
-			"to erase a value, remove its handle from the rows", schema.ErrConstraint)
-	}
-	return k.remove(h)
 }

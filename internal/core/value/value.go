@@ -75,6 +75,9 @@ func (h Handle) tagOf(group string) [8]byte {
 // IsOf reports whether the value belongs to a group, or to the root if that is empty.
 func (h Handle) IsOf(group string) bool { return h.tag == h.tagOf(group) }
 
+// Tag is a short text by which one who has the handle can tell that it is meant. It shows nothing to anyone else.
+func (h Handle) Tag() string { return hex.EncodeToString(h.tag[:]) }
+
 // IsSmall reports whether the value goes wherever its row does.
 func (h Handle) IsSmall() bool { return h.Size <= SmallBytes }
 

@@ -23,9 +23,18 @@ func attestation(db op.ID, statement []byte) op.Attestation {
 // NewStatedWriter is NewWriter for a file that begins with its writer's statement, and has compact forms.
 // Every operation must be of the database db.
 func NewStatedWriter(w io.Writer, db op.ID, writer *op.Signer, s coverage.Statement) *Writer {
+	return newStatedWriter(w, statedMagic, db, writer, s)
+}
+
+// NewValuedWriter is NewStatedWriter for a file that a ValueWriter will finish.
+func NewValuedWriter(w io.Writer, db op.ID, writer *op.Signer, s coverage.Statement) *Writer {
+	return newStatedWriter(w, valuedMagic, db, writer, s)
+}
+
+func newStatedWriter(w io.Writer, magic string, db op.ID, writer *op.Signer, s coverage.Statement) *Writer {
 	statement := s.Bounded().Append(nil)
 	key, sig := writer.Key(), writer.Attest(attestation(db, statement))
-	out := newWriter(w, statedMagic, db)
+	out := newWriter(w, magic, db)
 	out.compactor = newCompactor()
 	out.frame(slices.Concat(key[:], sig[:], statement)) // An error is sticky.
 	return out

@@ -21,9 +21,11 @@ import (
 )
 
 // A file that begins with statedMagic has its writer's statement before its operations, which are in compact form.
+// So has one that begins with valuedMagic, and that one is cut short unless a section of values follows.
 const (
 	magic       = "tidewatch ops 7\n"
 	statedMagic = "tidewatch ops 8\n"
+	valuedMagic = "tidewatch ops 9\n"
 )
 
 // oldMagics began the files of earlier format versions.
@@ -114,6 +116,8 @@ type Reader struct {
 	err     error
 	notes   Notes
 	head    *Head
+	// promisesValues is set if the file must have a section of values.
+	promisesValues bool
 
 	expander expander
 	run      codec.Reader // what is left of the last frame of compact forms
@@ -140,7 +144,8 @@ func (r *Reader) header() error {
 	if err == nil && slices.Contains(oldMagics, string(b[:len(magic)])) {
 		return fmt.Errorf("%w: this file was exported by an older build, whose operations this one cannot read", ErrMalformed)
 	}
-	isStated := err == nil && string(b[:len(magic)]) == statedMagic
+	r.promisesValues = err == nil && string(b[:len(magic)]) == valuedMagic
+	isStated := r.promisesValues || err == nil && string(b[:len(magic)]) == statedMagic
 	if errors.Is(err, ErrTruncated) || err == nil && string(b[:len(magic)]) != magic && !isStated {
 		return fmt.Errorf("%w: this is not a Tidewatch export file", ErrMalformed)
 	}
@@ -219,7 +224,7 @@ func (r *Reader) Notes() Notes { return r.notes }
 var errMoreAfterEnd = fmt.Errorf("%w: there is more after the end mark; import one file at a time", ErrMalformed)
 
 func (r *Reader) end() error {
-	if beginsValues(r.r) {
+	if r.promisesValues || beginsValues(r.r) {
 		return io.EOF
 	}
 	_, err := r.r.ReadByte()

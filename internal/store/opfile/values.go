@@ -2,42 +2,58 @@ package opfile
 
 import (
 	"bufio"
-	"bytes"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/value"
 )
 
-// An export may go on after its end mark with erasable values. That section is valuesMagic,
-// then for each value a line with its handle and then its body, and then an empty line.
+// An export may go on after its end mark with erasable values. That section is valuesMagic, then for each value
+// either a line with its handle and then its body, or a line with its handle and its Absence, and then an empty line.
 const valuesMagic = "tidewatch values 1\n"
 
-// A ValueWriter adds values to an export whose operations have been written. It adds nothing if it is given none.
-type ValueWriter struct {
-	To       io.Writer
-	hasBegun bool
+// An Absence says why a file that mentions a value does not have it.
+type Absence string
+
+const (
+	Present Absence = ""
+	Erased  Absence = "erased"  // The writer has erased the value on purpose.
+	Lacking Absence = "lacking" // A row names the value, and the writer has yet to fetch it.
+	Lost    Absence = "lost"    // The value is the writer's own and is missing there, or the writer has just found it damaged.
+)
+
+// A Value is an entry of the section. Its Body is unverified, and is valid until the next entry is read.
+type Value struct {
+	Handle  value.Handle
+	Absence Absence
+	Body    []byte
 }
 
-// Write adds one value.
-func (w *ValueWriter) Write(h value.Handle, body []byte) error {
-	head := h.String() + "\n"
-	if !w.hasBegun {
-		head, w.hasBegun = valuesMagic+head, true
-	}
-	if _, err := io.WriteString(w.To, head); err != nil {
-		return err
-	}
-	_, err := w.To.Write(body)
+// A ValueWriter adds the section to an export whose operations have been written.
+type ValueWriter struct {
+	w *bufio.Writer // Its errors are sticky, so only the last write's is checked.
+}
+
+// NewValueWriter begins the section, which is complete only after Close.
+func NewValueWriter(to io.Writer) ValueWriter {
+	w := bufio.NewWriter(to)
+	w.WriteString(valuesMagic)
+	return ValueWriter{w}
+}
+
+// Write adds one entry.
+func (w ValueWriter) Write(v Value) error {
+	w.w.WriteString(strings.TrimSpace(v.Handle.String()+" "+string(v.Absence)) + "\n")
+	_, err := w.w.Write(v.Body)
 	return err
 }
 
 // Close ends the section.
-func (w *ValueWriter) Close() (err error) {
-	if w.hasBegun {
-		_, err = io.WriteString(w.To, "\n")
-	}
-	return err
+func (w ValueWriter) Close() error {
+	w.w.WriteByte('\n')
+	return w.w.Flush()
 }
 
 func beginsValues(r *bufio.Reader) bool {
@@ -45,9 +61,12 @@ func beginsValues(r *bufio.Reader) bool {
 	return string(head) == valuesMagic
 }
 
-// Values calls take with each value of a file for which Next has returned io.EOF. It does not verify the bodies.
-func (r *Reader) Values(take func(h value.Handle, body []byte) error) error {
+// Values calls take with each entry of a file for which Next has returned io.EOF.
+func (r *Reader) Values(take func(Value) error) error {
 	if !beginsValues(r.r) {
+		if r.promisesValues {
+			return fmt.Errorf("%w: its values are missing", ErrTruncated)
+		}
 		return nil
 	}
 	_, _ = r.r.Discard(len(valuesMagic))
@@ -64,16 +83,26 @@ func (r *Reader) Values(take func(h value.Handle, body []byte) error) error {
 			}
 			return nil
 		}
-		var h value.Handle
-		if err := h.UnmarshalText(bytes.TrimSuffix(line, []byte("\n"))); err != nil {
-			return err
-		}
-		body, err := r.take(h.BodyBytes())
+		v, err := r.value(string(line[:len(line)-1]))
 		if err == nil {
-			err = take(h, body)
+			err = take(v)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// value reads the rest of the entry that begins with a line.
+func (r *Reader) value(line string) (v Value, err error) {
+	handle, absence, _ := strings.Cut(line, " ")
+	if err := v.Handle.UnmarshalText([]byte(handle)); err != nil {
+		return v, err
+	}
+	if v.Absence = Absence(absence); v.Absence == Present {
+		v.Body, err = r.take(v.Handle.BodyBytes())
+	} else if !slices.Contains([]Absence{Erased, Lacking, Lost}, v.Absence) {
+		err = fmt.Errorf("%w: the line of the value %s is damaged", ErrMalformed, handle)
+	}
+	return v, err
 }

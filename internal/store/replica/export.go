@@ -126,6 +126,8 @@ type Export struct {
 	hasEnd bool // the reader is a former member
 	// Statement goes at the head of the file.
 	Statement coverage.Statement
+	// HasValues says that the caller will add a section of erasable values.
+	HasValues bool
 
 	signer *op.Signer
 	log    *oplog.Reader
@@ -212,7 +214,11 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	}
 	introduction := e.withAncestors(ctx, e.introduced, upto)
 	e.written = make(denseSet, e.log.Len()/8+1)
-	out := opfile.NewStatedWriter(w, e.log.DB(), e.signer, e.Statement)
+	newWriter := opfile.NewStatedWriter
+	if e.HasValues {
+		newWriter = opfile.NewValuedWriter
+	}
+	out := newWriter(w, e.log.DB(), e.signer, e.Statement)
 	for p, record := range e.log.Scan(upto+1, e.log.Len()) {
 		if held.has(p) || !introduction.has(p) && !e.mayHave(p, e.log.PartitionOf(record.Author)) {
 			continue

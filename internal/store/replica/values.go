@@ -79,15 +79,13 @@ func (m *Mentions) CatchUp(ctx context.Context, s *Snapshot) (met []value.Handle
 	return met, cmp.Or(s.log.Err(), ctx.Err())
 }
 
-// Namings says which of some values the rows name, be they shown or listed as conflicts. S must come from Flush.
+// Namings says which of some values the rows name, be they shown or listed as conflicts. A column of any type counts.
+// S must come from Flush.
 func (m *Mentions) Namings(ctx context.Context, s *Snapshot, handles []value.Handle) (map[value.Handle]Naming, error) {
 	named, isDone := map[value.Handle]Naming{}, map[value.Handle]bool{}
 	err := tables.WithCells(ctx, s.state, s.log, func(cells tables.Cells) {
 		for _, h := range handles {
-			names := func(column *schema.Column, cell op.Value) bool {
-				if !value.IsErasable(column) {
-					return false
-				}
+			names := func(_ *schema.Column, cell op.Value) bool {
 				held, isHandle := value.Of(cell)
 				return isHandle && held == h
 			}
@@ -110,11 +108,11 @@ func (m *Mentions) Namings(ctx context.Context, s *Snapshot, handles []value.Han
 	return named, cmp.Or(err, ctx.Err())
 }
 
-// erasableDefaults lists what rows show in the erasable columns that were added after them. A handle there counts as the genesis's.
+// erasableDefaults lists what rows show in the columns that were added after them, if that is a handle. It counts as the genesis's.
 func (s *Snapshot) erasableDefaults() (cells []op.Value) {
 	for _, t := range s.view.Catalog.Tables {
 		for _, column := range t.Columns {
-			if column.Default.Type() != op.TypeNull && value.IsErasable(column) {
+			if _, isHandle := value.Of(column.Default); isHandle {
 				cells = append(cells, column.Default)
 			}
 		}
@@ -124,6 +122,14 @@ func (s *Snapshot) erasableDefaults() (cells []op.Value) {
 
 // Has reports whether some change has written a handle.
 func (m *Mentions) Has(h value.Handle) bool { return m.changes[h] != nil }
+
+// First is the position of the first change that has written a handle, or zero.
+func (m *Mentions) First(h value.Handle) Pos {
+	if !m.Has(h) {
+		return 0
+	}
+	return m.changes[h][0].pos
+}
 
 // Written has those of some handles that a change has written. Each is true unless all such changes are cancelled.
 func (m *Mentions) Written(s *Snapshot, handles []value.Handle) map[value.Handle]bool {

@@ -33,9 +33,20 @@ type Label struct {
 	Author, Sponsor op.Key
 	// IsShared says that a peer has said that it keeps the value.
 	IsShared bool
+	// Keeper is that peer, if the value is the device's own. It is zero in the labels of earlier builds.
+	Keeper op.Key
+	// IsCached says that the value was fetched on demand, so that no device counts on this copy.
+	IsCached bool
 }
 
-// A label is stored as the two keys, a flag, the group's length, the padded group and a CRC-32. Its length
+// These are a label's flags. A keeper is stored in place of the sponsor, which then reads as the author.
+const (
+	flagShared = 1 << iota
+	flagCached
+	flagKeeper
+)
+
+// A label is stored as the two keys, the flags, the group's length, the padded group and a CRC-32. Its length
 // is a multiple of 16, as a manifest's is, so that no block of an encrypted folder's cipher lies in two segments.
 const (
 	groupAt    = 2*len(op.Key{}) + 2
@@ -46,7 +57,14 @@ const (
 func (l Label) encode() []byte {
 	b := slices.Concat(l.Author[:], l.Sponsor[:], []byte{0, byte(len(l.Group))}, []byte(l.Group), make([]byte, checksumAt-groupAt-len(l.Group)))
 	if l.IsShared {
-		b[groupAt-2] = 1
+		b[groupAt-2] |= flagShared
+	}
+	if l.IsCached {
+		b[groupAt-2] |= flagCached
+	}
+	if l.Keeper != (op.Key{}) {
+		b[groupAt-2] |= flagKeeper
+		copy(b[len(l.Author):], l.Keeper[:])
 	}
 	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
@@ -56,7 +74,13 @@ func decodeLabel(b []byte) Label {
 	if binary.BigEndian.Uint32(b[checksumAt:]) != crc32.ChecksumIEEE(b[:checksumAt]) || int(b[groupAt-1]) > limit.NameBytes {
 		return Label{}
 	}
-	return Label{Group: string(b[groupAt:][:b[groupAt-1]]), Author: op.Key(b), Sponsor: op.Key(b[len(op.Key{}):]), IsShared: b[groupAt-2] == 1}
+	l := Label{Group: string(b[groupAt:][:b[groupAt-1]]), Author: op.Key(b), Sponsor: op.Key(b[len(op.Key{}):])}
+	flags := b[groupAt-2]
+	l.IsShared, l.IsCached = flags&flagShared != 0, flags&flagCached != 0
+	if flags&flagKeeper != 0 {
+		l.Keeper, l.Sponsor = l.Sponsor, l.Author
+	}
+	return l
 }
 
 // An Entry describes one file.

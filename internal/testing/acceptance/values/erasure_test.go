@@ -191,3 +191,13 @@ func TestALargeSortLeavesNoValueInTheTablesFile(t *testing.T) {
 		t.Errorf("the value is in %v", names)
 	}
 }
+
+func TestAHandleInAPlainColumnKeepsItsValue(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	handle := hub.put("north", []byte("Ana"))
+	hub.exec(`INSERT INTO people (org, id, bed) VALUES ('north', 'ana', ?)`, handle)
+	hub.hurry()
+	if hub.outwait(); !hub.has(handle) {
+		t.Error("the value is erased")
+	}
+}

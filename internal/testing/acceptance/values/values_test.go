@@ -152,7 +152,7 @@ func TestADeviceThatLeavesAGroupHandsItsValuesOver(t *testing.T) {
 	must(0, author.Close())
 	must(0, c.hub.Close())
 	must(0, os.Remove(c.hub.fileOf(others))) // The leaver now has the only copy in reach.
-	leaver.restart(tidewatch.Options{Follow: []string{"north"}, Offline: true})
+	leaver.restart(tidewatch.Options{Follow: []string{"north"}, Offline: true, Values: quickly})
 	c.hub.restart(tidewatch.Options{Offline: true})
 	if leaver.values().Held != 2 {
 		t.Fatal("a value was deleted before it was handed over")
@@ -162,4 +162,13 @@ func TestADeviceThatLeavesAGroupHandsItsValuesOver(t *testing.T) {
 	if !c.hub.has(others) || !leaver.has(own) {
 		t.Error("a value was lost")
 	}
+}
+
+func TestARevokedDeviceStillHandsOverTheValuesOfItsLiveRows(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20})
+	leaver, photo := c.enrol("north", 0), photoOf("roof", 99_000)
+	handle := leaver.admit("north", "ana", photo)
+	c.eventually("the hub has the row", func() bool { return second(c.hub.ValueInfo(t.Context(), handle)) == nil })
+	acceptance.Await(t, leaver.DB, must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: leaver.Key(), KeepAll: true})))
+	c.hub.expect(handle, photo)
 }

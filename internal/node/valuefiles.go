@@ -1,0 +1,116 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/transfer"
+	"tidewatch.example/tidewatch/internal/values"
+)
+
+// This file has the erasable values' part in holdings, exports and imports.
+
+// tagsInTip is how many tags of values take the room of one tip, in the JSON of some holdings.
+const tagsInTip = 8
+
+// addMissing lists in some holdings the values that the device lacks. They may take the room of the older half of the tips.
+func (v *valueHost) addMissing(ctx context.Context, holdings *apitype.Holdings) error {
+	return v.use(func(keeper *values.Keeper) error {
+		missing, err := keeper.Missing(ctx)
+		for h := range missing {
+			if len(holdings.MissingValues) < limit.HoldingsTips/2*tagsInTip {
+				holdings.MissingValues = append(holdings.MissingValues, h.Tag())
+			}
+		}
+		room := limit.HoldingsTips - len(holdings.MissingValues)/tagsInTip
+		holdings.Tips = holdings.Tips[max(0, len(holdings.Tips)-room):]
+		return err
+	})
+}
+
+// export writes a planned file, with its values if the node keeps any.
+func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Export, except apitype.Holdings) error {
+	keeper, err := v.open()
+	if errors.Is(err, ErrNoValues) {
+		return file.Write(ctx, w)
+	} else if err != nil {
+		return err
+	}
+	chosen := values.Export{WithoutLost: except.WithoutLostValues}
+	if !except.IsZero() {
+		isMissing := map[string]bool{}
+		for _, tag := range except.MissingValues {
+			isMissing[tag] = true
+		}
+		chosen.Gives = func(h value.Handle, n values.Naming) bool {
+			return file.GivesValues(n.Group) && (file.HasWritten(replica.Pos(n.Written)) || isMissing[h.Tag()])
+		}
+	} else if err := keeper.CheckExport(ctx, chosen); err != nil {
+		return err
+	}
+	file.HasValues = true
+	if err := file.Write(ctx, w); err != nil {
+		return err
+	}
+	return keeper.Export(ctx, w, chosen)
+}
+
+// importAll stores the values that follow a file's operations. One value that is damaged or beyond a quota fails the import, but keeps out no other.
+func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, report *apitype.ImportReport) error {
+	var keeper *values.Keeper
+	var leftOut error
+	err := file.Values(func(entry opfile.Value) error {
+		if entry.Absence != opfile.Present {
+			return nil
+		}
+		isNew, err := call(ctx, v.node, func(ctx context.Context) (_ bool, err error) {
+			if keeper == nil {
+				if keeper, err = v.openFor(true); err == nil {
+					err = keeper.ReviewAll(ctx)
+				}
+			}
+			if err != nil {
+				return false, err
+			}
+			return keeper.Import(ctx, file.Writer(), entry.Handle, entry.Body)
+		})
+		switch {
+		case isNew:
+			report.Values++
+		case errors.Is(err, values.ErrErased):
+			report.ValuesSkipped++
+		case errors.Is(err, values.ErrQuota):
+			report.ValuesSkipped++
+			leftOut = cmp.Or(leftOut, err)
+		case errors.Is(err, value.ErrMismatch):
+			leftOut = cmp.Or(leftOut, err)
+		default:
+			return err
+		}
+		return nil
+	})
+	if err := cmp.Or(err, leftOut); err != nil {
+		return err
+	}
+	return v.node.do(ctx, func(ctx context.Context) error { return v.warnOfMissing(ctx, report) })
+}
+
+func (v *valueHost) warnOfMissing(ctx context.Context, report *apitype.ImportReport) error {
+	return v.use(func(keeper *values.Keeper) error {
+		missing, err := keeper.Missing(ctx)
+		if len(missing) > 0 {
+			const format = "%s; this device still lacks %d of the values that its rows name; sync, or import a file from a device that has them"
+			report.Warning = strings.TrimPrefix(fmt.Sprintf(format, report.Warning, len(missing)), "; ")
+		}
+		return err
+	})
+}

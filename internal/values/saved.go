@@ -1,0 +1,143 @@
+package values
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/values/erasure"
+)
+
+// savedFiles each have a SHA-256, and then the JSON of a saved. The second has only the settings, in case the first is damaged.
+var savedFiles = []string{"erasure", "erasure.copy"}
+
+// forever is the wait of a folder whose settings are lost, since the owner may have chosen any.
+const forever = 100 * 365 * 24 * time.Hour
+
+// saved is what a folder remembers besides its values.
+type saved struct {
+	Settings            Settings
+	Running             time.Duration
+	Countdown, HandOver erasure.Countdown
+	// MarksCached is false in a file of the builds whose labels did not say which values were fetched on demand.
+	MarksCached bool
+}
+
+var errDamaged = errors.New("the file is damaged")
+
+func readSaved(folder disk.FS, name string) (s saved, err error) {
+	b, err := disk.ReadFile(folder, name)
+	if err != nil {
+		return s, err
+	}
+	if len(b) <= sha256.Size || sha256.Sum256(b[sha256.Size:]) != [sha256.Size]byte(b) || json.Unmarshal(b[sha256.Size:], &s) != nil {
+		return saved{}, errDamaged
+	}
+	return s, nil
+}
+
+func writeSaved(folder disk.FS, name string, text []byte) error {
+	sum := sha256.Sum256(text)
+	return disk.WriteFile(folder, name, append(sum[:], text...))
+}
+
+// recall returns what a folder remembers, with some settings in place of the last. It fails rather than guess at a file that may be readable later.
+// IsStale says that the files have yet to get those settings.
+func recall(folder disk.FS, chosen Settings) (s saved, isStale bool, err error) {
+	s, err = readSaved(folder, savedFiles[0])
+	spare, spareErr := readSaved(folder, savedFiles[1])
+	last := s.Settings
+	if err != nil && spareErr == nil {
+		s = spare
+	} else if err != nil {
+		for _, err := range []error{err, spareErr} {
+			if err == errDamaged {
+				s.Settings.EraseAfter = forever
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return s, false, fmt.Errorf("reading the settings for values: %w", err)
+			}
+		}
+	}
+	s.MarksCached = s.MarksCached || s.Settings.CacheBytes <= 0
+	s.Settings = chosen.or(s.Settings)
+	return s, s.Settings != last || s.Settings != spare.Settings, nil
+}
+
+// remember writes both files.
+func remember(folder disk.FS, s saved) error {
+	for i, contents := range []saved{s, {Settings: s.Settings, MarksCached: true}} {
+		text, err := json.Marshal(contents)
+		if err == nil {
+			err = writeSaved(folder, savedFiles[i], text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// or fills in each zero from the last run's settings, or else from the defaults.
+func (s Settings) or(last Settings) Settings {
+	return Settings{
+		EraseAfter: cmp.Or(s.EraseAfter, last.EraseAfter, defaultEraseAfter),
+		QuotaBytes: cmp.Or(s.QuotaBytes, last.QuotaBytes, defaultQuota),
+		CacheBytes: cmp.Or(s.CacheBytes, last.CacheBytes),
+	}
+}
+
+// SaveSettings has a folder remember some settings. No Keeper may have the folder open.
+func SaveSettings(folder disk.FS, chosen Settings) error {
+	s, isStale, err := recall(folder, chosen)
+	if isStale {
+		return remember(folder, s)
+	}
+	return err
+}
+
+// HasOnlySettings reports whether a folder is sure to have nothing but what SaveSettings leaves.
+func HasOnlySettings(folder disk.FS) bool {
+	names, err := folder.List()
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(savedFiles, strings.TrimSuffix(name, ".tmp")) })
+}
+
+// load saves new settings at once, so that a crash cannot undo them.
+func (k *Keeper) load() error {
+	s, isStale, err := recall(k.folder, k.Settings)
+	if err != nil {
+		return err
+	}
+	k.Settings, k.ranBefore, k.countdown, k.handOver = s.Settings, s.Running, s.Countdown, s.HandOver
+	if k.EraseAfter == forever {
+		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
+	}
+	k.markCached(!s.MarksCached)
+	if isStale || !s.MarksCached {
+		s.MarksCached = true
+		_ = remember(k.folder, s) // If that fails, the first sweep saves the settings.
+	}
+	return nil
+}
+
+// save leaves the save due if it fails.
+func (k *Keeper) save() error {
+	k.savedAt = time.Time{}
+	k.mu.Lock()
+	text, err := json.Marshal(saved{k.Settings, k.now().Running, k.countdown, k.handOver, true})
+	k.mu.Unlock()
+	if err == nil {
+		err = writeSaved(k.folder, savedFiles[0], text)
+	}
+	if err != nil {
+		return fmt.Errorf("saving which values wait to be erased: %w", err)
+	}
+	k.savedAt = time.Now()
+	return nil
+}

@@ -1,0 +1,295 @@
+package values
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/vault"
+)
+
+// This file keeps track of what peers say that they keep.
+//
+// A value of the device's own is shared from when a peer says that it keeps the value, until that keeper says otherwise or is revoked.
+// Each new link begins with an audit, which asks the peer about the shared values. While a linked peer awaits a value that no linked
+// peer keeps, the value counts as unshared too, since its keeper may be gone for good.
+
+// A word is what a peer says about a value. The first three are also the bytes of a kindAudited.
+type word byte
+
+const (
+	declines word = iota // It is no lasting home for the value. Silence counts as this.
+	keeps
+	awaits   // It lacks the value, and would keep it.
+	needless // It says that no row names the value.
+)
+
+const (
+	// auditedAtOnce is how many handles fit one message, with a group's name.
+	auditedAtOnce = 160
+	auditPatience = answerTime / 2
+)
+
+// An audit asks a peer about the device's shared values, one message at a time. Only the session's answer uses it, but for the counts.
+type audit struct {
+	// due counts the times that the audit has had to start afresh, begun is that count when it last did, and done when it last ended.
+	due, done atomic.Uint64
+	begun     uint64
+	// isAnswered is false for a peer of an earlier build, which knows only offers.
+	isAnswered bool
+	// asked is the values of the kindAudit with this number, which has no answer yet. Unasked is the rest, by group.
+	number  uint64
+	group   string
+	asked   []value.Handle
+	unasked map[string][]value.Handle
+	// overdue fires when the question is to be repeated, since it may have found the peer's inbox full.
+	overdue <-chan time.Time
+}
+
+// isSaid reports whether a linked member has given a word. The caller holds k.mu.
+func (k *Keeper) isSaid(h value.Handle, w word) bool {
+	for _, s := range *k.sessions.Load() {
+		if s.words[h] == w && s.peer.Load().isMember() {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetWords has every peer asked again about a value. The caller holds k.mu.
+func (k *Keeper) forgetWords(h value.Handle) {
+	for _, s := range *k.sessions.Load() {
+		delete(s.words, h)
+	}
+}
+
+// hear takes in the peer's word about a value. The caller has checked that a peer which keeps the value may read it.
+func (s *session) hear(h value.Handle, w word) {
+	k, peer := s.keeper, s.peer.Load()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	e, _ := k.vault.Entry(h)
+	isOwn := e.Author == k.self
+	if !e.IsWhole || !isOwn && !k.offered[h] || !peer.isMember() {
+		return
+	}
+	delete(s.words, h)
+	if isOwn && w != keeps && e.Keeper == peer.Key {
+		k.setKeeper(h, op.Key{})
+	} else if isOwn && w == keeps && e.Keeper == (op.Key{}) {
+		k.setKeeper(h, peer.Key)
+	}
+	if isNews := k.offered[h] || !k.isSaid(h, keeps); w != declines && isNews {
+		s.words[h] = w
+	}
+}
+
+// hearRequest takes back the word of a peer that has said that it keeps a value, and now asks for it.
+func (s *session) hearRequest(h value.Handle) {
+	e, _ := s.keeper.vault.Entry(h)
+	s.keeper.mu.Lock()
+	hadKept := s.words[h] == keeps || e.Keeper == s.peer.Load().Key
+	s.keeper.mu.Unlock()
+	if hadKept {
+		s.hear(h, awaits)
+	}
+}
+
+// hearUnnamed takes in a kindUnnamed, unless the peer may only lack the row.
+func (s *session) hearUnnamed(m message) {
+	k, h := s.keeper, m.handle
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if mayLackRow := m.number != hasWrite && (k.written[h] || k.sweptAt.Load() == 0); !mayLackRow {
+		k.disowned[h], s.words[h] = true, needless
+	}
+}
+
+// setKeeper notes who keeps a value of the device's own. With the zero key, the value is offered again. The caller holds k.mu.
+func (k *Keeper) setKeeper(h value.Handle, keeper op.Key) {
+	e, _ := k.vault.Entry(h)
+	e.Keeper, e.IsShared = keeper, keeper != op.Key{}
+	_ = k.vault.Relabel(h, e.Label) // If that is lost, the next link's offers or audit make up for it.
+	if e.IsShared {
+		k.shared[h] = true
+		return
+	}
+	delete(k.shared, h)
+	delete(k.sent, h)
+	k.forgetWords(h)
+	k.remindPeers(false)
+}
+
+// checkKeepers takes back the words of the keepers that have been revoked.
+func (k *Keeper) checkKeepers() {
+	generation := k.host.Generation() + 1
+	if k.keepersCheckedAt.Load() == generation {
+		return
+	}
+	for keeper, kept := range k.listByKeeper() {
+		if keeper != (op.Key{}) && k.host.IsRevoked(keeper) {
+			k.mu.Lock()
+			for _, h := range kept {
+				k.setKeeper(h, op.Key{})
+			}
+			k.mu.Unlock()
+		}
+	}
+	k.keepersCheckedAt.Store(generation)
+}
+
+func (k *Keeper) listByKeeper() map[op.Key][]value.Handle {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	byKeeper := map[op.Key][]value.Handle{}
+	for h := range k.shared {
+		e, _ := k.vault.Entry(h)
+		byKeeper[e.Keeper] = append(byKeeper[e.Keeper], h)
+	}
+	return byKeeper
+}
+
+// listUnshared lists the device's own values that wait for a peer to keep them. Unless all are wanted, it leaves out those that no row names.
+func (k *Keeper) listUnshared(wantsAll bool) (unshared []value.Handle) {
+	waiting := k.vault.Unshared()
+	k.mu.Lock()
+	for _, s := range *k.sessions.Load() {
+		for h, w := range s.words {
+			if w == awaits && !k.isSaid(h, keeps) {
+				waiting[h], _ = k.vault.Entry(h)
+			}
+		}
+	}
+	k.mu.Unlock()
+	standingOf := k.standings()
+	for h, e := range waiting {
+		hasLeft := standingOf(e.Group) == Left
+		k.mu.Lock()
+		_, isNamed := k.named[h]
+		if e.Author == k.self && (wantsAll || isNamed || hasLeft && !k.disowned[h]) {
+			unshared = append(unshared, h)
+		}
+		k.mu.Unlock()
+	}
+	return unshared
+}
+
+// HasHeardPeers reports whether the count of unshared values rests on what the linked members say now.
+// A member that is not the keeper of any value is waited for only a short time, since the first release knows no values.
+func (k *Keeper) HasHeardPeers() bool {
+	byKeeper := k.listByKeeper()
+	if len(byKeeper) == 0 {
+		return true
+	}
+	sessions := *k.sessions.Load()
+	return !slices.ContainsFunc(k.host.Peers(), func(p Peer) bool {
+		s := sessions[p.Link]
+		if p.IsFormer || s == nil {
+			return !p.IsFormer
+		}
+		isHeard := s.audit.done.Load() == cmp.Or(s.audit.due.Load(), 1)
+		return !isHeard && (byKeeper[p.Key] != nil || time.Since(s.began) < answerTime)
+	})
+}
+
+// restartAudit is safe on any goroutine.
+func (s *session) restartAudit() {
+	s.audit.due.Add(1)
+	s.remind(false)
+}
+
+// resumeAudit starts the audit afresh if that is due. Otherwise it asks again what has no answer, and about the values that the peer awaits.
+func (s *session) resumeAudit() {
+	k, a, peer := s.keeper, &s.audit, s.currentPeer()
+	if !s.isOpen() || !peer.isMember() {
+		return
+	}
+	due := a.due.Load()
+	if a.begun == due && len(a.asked) > 0 {
+		return
+	}
+	k.mu.Lock()
+	a.unasked = map[string][]value.Handle{}
+	for h := range k.shared {
+		e, _ := k.vault.Entry(h)
+		isKeeper := e.Keeper == peer.Key
+		isInDoubt := s.words[h] == awaits || a.begun != due && s.words[h] == declines && (isKeeper || !k.isSaid(h, keeps))
+		switch {
+		case !isInDoubt:
+		case a.isAnswered && (isKeeper || peer.Reads.Has(e.Group)):
+			a.unasked[e.Group] = append(a.unasked[e.Group], h)
+		case isKeeper && peer.mayRead(e.Group):
+			s.words[h] = awaits // That has the value offered.
+		}
+	}
+	k.mu.Unlock()
+	a.begun = due
+	s.continueAudit()
+}
+
+// continueAudit asks about the next values, or ends the audit.
+func (s *session) continueAudit() {
+	a := &s.audit
+	for group, handles := range a.unasked {
+		count := min(len(handles), auditedAtOnce)
+		if a.unasked[group] = handles[count:]; count == len(handles) {
+			delete(a.unasked, group)
+		}
+		a.number++
+		a.group, a.asked = group, handles[:count]
+		s.sendAudit()
+		return
+	}
+	a.asked, a.overdue = nil, nil
+	a.done.Store(a.begun)
+}
+
+func (s *session) sendAudit() {
+	a := &s.audit
+	data := []byte(a.group)
+	for _, h := range a.asked {
+		data = h.Append(data)
+	}
+	s.send(message{kind: kindAudit, number: a.number, offset: len(a.group), data: data})
+	a.overdue = time.After(auditPatience)
+}
+
+func (s *session) hearAudit(m message) {
+	a := &s.audit
+	if len(a.asked) == 0 || m.number != a.number || len(m.data) != len(a.asked) {
+		return
+	}
+	for i, h := range a.asked {
+		s.hear(h, min(word(m.data[i]), awaits))
+	}
+	s.continueAudit()
+}
+
+// answerAudit tells the peer only of values that it may read, or has written.
+func (s *session) answerAudit(m message) {
+	k, peer := s.keeper, s.currentPeer()
+	if m.offset > len(m.data) {
+		return
+	}
+	group := string(m.data[:m.offset])
+	answer := message{kind: kindAudited, number: m.number}
+	for h, rest, ok := value.Cut(m.data[m.offset:]); ok; h, rest, ok = value.Cut(rest) {
+		e, _ := k.vault.Entry(h)
+		k.mu.Lock()
+		isOverQuota := k.overQuota[h]
+		k.mu.Unlock()
+		w := declines
+		switch mayKnow := h.IsOf(group) && (peer.mayRead(group) || peer.Key == e.Author); {
+		case !mayKnow || isOverQuota || !k.wouldKeep(h, vault.Label{Group: group, Author: e.Author}):
+		case e.IsWhole:
+			w = keeps
+		default:
+			w = awaits
+		}
+		answer.data = append(answer.data, byte(w))
+	}
+	s.send(answer)
+}

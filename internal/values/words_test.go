@@ -1,0 +1,148 @@
+package values
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+// restart ends a device's links, and starts it on a disk.
+func (n *network) restart(d *device, folder *disktest.FS, peers ...*device) *device {
+	d.stop()
+	n.mu.Lock()
+	for _, peer := range peers {
+		peer.peers = slices.DeleteFunc(peer.peers, func(p Peer) bool { return p.Key == d.self })
+	}
+	n.mu.Unlock()
+	return n.start(d.self, folder)
+}
+
+// share has a hub take a new photo of an author's.
+func (n *network) share() (author, hub *device, h value.Handle) {
+	author, hub = n.add(), n.add()
+	h = author.addPhoto()
+	n.connect(author, hub, nil)
+	time.Sleep(time.Minute)
+	author.expectUnshared(0)
+	return author, hub, h
+}
+
+func (d *device) expectUnshared(want int) {
+	d.net.t.Helper()
+	if s := d.Status(d.net.t.Context()); s.Unshared != want {
+		d.net.t.Errorf("the status is %+v, where %d values are unshared", s, want)
+	}
+}
+
+func TestAValueIsUnsharedOnceItsKeeperHasLostItsDisk(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, h := n.share()
+		hub = n.restart(hub, disktest.New(), author)
+		hub.isBehind.Store(true)
+		n.connect(author, hub, nil)
+		time.Sleep(2 * time.Second)
+		author.expectUnshared(1)
+		hub.isBehind.Store(false)
+		hub.expectWithin(time.Minute, h, photo)
+		time.Sleep(time.Second)
+		author.expectUnshared(0)
+	})
+}
+
+func TestAValueIsUnsharedWhileANewHubAwaitsIt(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, _ := n.share()
+		n.restart(hub, disktest.New(), author)
+		n.connect(author, n.add(), nil)
+		time.Sleep(2 * time.Second)
+		author.expectUnshared(1)
+		time.Sleep(time.Minute)
+		author.expectUnshared(0)
+	})
+}
+
+func TestAValueIsUnsharedOnceItsKeeperIsRevoked(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, _ := n.share()
+		n.restart(hub, hub.disk, author)
+		n.revoked.Store(hub.self, true)
+		author.generation.Add(1)
+		author.expectUnshared(1)
+	})
+}
+
+func TestAHubThatGetsACacheKeepsWhatItHadTakenAndSaysThatItMayNot(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, h := n.share()
+		n.cacheBytes = 1
+		hub = n.restart(hub, hub.disk, author)
+		n.connect(author, hub, nil)
+		time.Sleep(2 * time.Second)
+		author.expectUnshared(1)
+		if must(hub.Get(t.Context(), author.addPhoto())); !hub.vault.Has(h) {
+			t.Error("the hub has evicted what it had said that it keeps")
+		}
+		if time.Sleep(2 * hub.EraseAfter); hub.vault.Has(h) {
+			t.Error("the hub never gets its room back")
+		}
+	})
+}
+
+func TestOneMembersWordDoesNotDeleteALeaversCopy(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, leaver, h := n.share()
+		leaver = n.restart(leaver, leaver.disk, author)
+		leaver.hasLeft.Store(true)
+		liar := n.add()
+		toLiar := n.connect(leaver, liar, func(m *message) bool { return m.kind == kindOpen })
+		time.Sleep(5 * time.Second)
+		leaver.Receive(toLiar, message{kind: kindSpare, handle: h}.encode())
+		time.Sleep(leaver.EraseAfter / 2)
+		n.restart(liar, liar.disk, leaver)
+		time.Sleep(2 * leaver.EraseAfter)
+		hub := n.add()
+		n.connect(leaver, hub, nil)
+		hub.expectWithin(3*time.Minute, h, photo)
+		if time.Sleep(2 * time.Minute); leaver.vault.Has(h) {
+			t.Error("the leaver keeps its copy for good")
+		}
+	})
+}
+
+func TestAPeerThatBeginsANewSessionOnItsLinkGetsValues(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, _ := n.share()
+		for _, peers := range [][]Peer{nil, hub.Peers()} {
+			n.mu.Lock()
+			hub.peers = peers
+			n.mu.Unlock()
+			time.Sleep(2 * time.Second)
+		}
+		hub.expectWithin(time.Minute, author.addPhoto(), photo)
+	})
+}
+
+func TestWithNoUptimeAWrongClockAndALiarEraseNoOwnValueEarly(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	inNetwork(t, func(t *testing.T, n *network) {
+		n.hasNoUptime, n.cacheBytes = true, 64<<20
+		browser := n.add()
+		h := must(browser.Put("north", photo))
+		time.Sleep(time.Minute)
+		browser.mu.Lock()
+		browser.countdown.Cohorts[0].Began.CalendarMs -= year.Milliseconds()
+		browser.countdown.Hear(op.Key{9}, 0)
+		browser.countdown.Hear(op.Key{9}, year)
+		browser.mu.Unlock()
+		if time.Sleep(browser.EraseAfter / 2); !browser.vault.Has(h) {
+			t.Error("the value is erased early")
+		}
+		if time.Sleep(browser.EraseAfter); browser.vault.Has(h) {
+			t.Error("the value is not erased")
+		}
+	})
+}

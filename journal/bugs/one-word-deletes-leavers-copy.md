@@ -1,0 +1,17 @@
+# one-word-deletes-leavers-copy: a device that had left a group deleted a value at once on one member's word
+
+**Status:** fixed.
+
+**Found by** a reading of the code for the mistake behind other losses.
+
+**How it showed.** A member that had never fetched the value sent `Spare`, and the last copy went.
+
+**Cause.** The word was taken for a copy.
+
+**Fix.** [The rule](../custody-of-values.md): the word begins a wait, during which each follower that the device meets is offered the value. At the end a linked member must still say so.
+
+**Test.** `TestOneMembersWordDoesNotDeleteALeaversCopy`.
+
+**Cost.** A leaver has its room back after `--erase-after`, and no longer at once.
+
+**What failed, and wrong guesses.** A proof of possession would not help, since a liar can fetch a value and then delete it. A liar that stays unrevoked, and is the only follower met for the whole wait, still wins.

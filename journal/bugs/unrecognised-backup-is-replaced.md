@@ -1,0 +1,17 @@
+# unrecognised-backup-is-replaced: `export` replaced a backup that it did not recognise
+
+**Status:** fixed.
+
+**Found by** an independent check of backups.
+
+**How it showed.** A backup with one bad bit in its first 14 bytes, or in the text form of age, was replaced with exit 0 and no kept file.
+
+**Cause.** Whatever did not begin like an export was taken for a file that need not be looked at.
+
+**Fix.** Every old file that is not empty, and was not compared to its end, is kept. `import` and `--identity` read the text form of age. Other outputs refuse to replace that form, and a file that they cannot read.
+
+**Test.** internal/cli/testdata/backup_is_kept.txtar.
+
+**Cost.** An unrelated file of that name is kept too.
+
+**What failed, and wrong guesses.** `export --sqlite` and `value get` still replace a backup whose first bytes are damaged. They cannot tell it from their own earlier output.
