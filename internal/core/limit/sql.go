@@ -55,4 +55,8 @@ const (
 	ComputedBytes     = SQLValueBytes // one generated column, or one index
 	GeneratedRowBytes = 32 << 20      // all of a table's generated columns
 	IndexedRowBytes   = 112 << 20     // all of its indexes
+
+	FullTextRowBytes     = 256 << 20 // the terms of one row in one full-text index; less in a schema with over four such indexes
+	FullTextPendingBytes = 1 << 20   // an index writes out at once the terms of a row that could take more
+	FullTextHeapBytes    = 448 << 20 // added to the heap of a connection that keeps full-text indexes
 )

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // A StoredFullText is how a replica's own SQLite holds a full-text index.
@@ -14,6 +16,8 @@ import (
 type StoredFullText struct {
 	Definition
 	Fill string // copies every row into it
+	// Of has the ids of the indexed columns, since other columns can come to have their names.
+	Of string
 }
 
 // StoredFullTexts describes the table's full-text indexes.
@@ -21,7 +25,7 @@ func (t *Table) StoredFullTexts() (all []StoredFullText) {
 	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
 	for _, f := range t.catalog.FullTexts {
 		if f.Table == t.ID {
-			all = append(all, StoredFullText{Definition{f.Name, s.fullText(f)}, s.fill(f)})
+			all = append(all, StoredFullText{Definition{f.Name, s.fullText(f)}, s.fill(f, "1") + s.flush(f, "1"), fmt.Sprintf("%x", f.columns)})
 		}
 	}
 	return all
@@ -93,17 +97,41 @@ func (s speller) fullText(f *FullText) string {
 	return "CREATE VIRTUAL TABLE " + s.name(f.Name) + " USING fts5(" + strings.Join(arguments, ", ") + ")"
 }
 
-// fill copies every row into a full-text index.
-func (s speller) fill(f *FullText) string {
-	columns := strings.Join(s.indexed(f), ", ")
-	return fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %[2]s FROM %[4]s", s.name(f.Name), columns, s.rowID(), s.name(s.table.Name))
+// storing spells a full-text index as a replica's own SQLite holds it.
+func (c *Catalog) storing(f *FullText) speller {
+	return speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
+}
+
+// fill copies the rows that meet a condition into a full-text index, and lists those that do not fit.
+func (s speller) fill(f *FullText, condition string) string {
+	index, table, columns := s.name(f.Name), s.name(s.table.Name), strings.Join(s.indexed(f), ", ")
+	copying := fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %[2]s FROM %[4]s WHERE %s AND %s;", index, columns, s.rowID(), table, condition, s.fits(f))
+	isCopied := fmt.Sprintf("EXISTS (SELECT 1 FROM %s WHERE rowid = _tw_row.%s)", index, s.rowID())
+	return copying + fmt.Sprintf("INSERT INTO %s SELECT %s, NULL FROM %s AS _tw_row WHERE %s AND NOT (%s OR %s);",
+		s.leftOutList(f), s.rowID(), table, condition, s.isShort(f, "", s.catalog.fullTextBudget()), isCopied)
+}
+
+// flush has a full-text index write out the terms that it holds in memory, if a condition holds.
+func (s speller) flush(f *FullText, condition string) string {
+	return fmt.Sprintf("INSERT INTO %s (%[1]s) SELECT 'flush' WHERE %s;", s.name(f.Name), condition)
+}
+
+// FullTextMismatch is a query that gives a row if a stored full-text index holds other texts than its table.
+func (c *Catalog) FullTextMismatch(f *FullText) string {
+	s := c.storing(f)
+	valuesOf := func(row string) string { return "(" + row + "." + strings.Join(s.indexed(f), ", "+row+".") + ")" }
+	index, table := s.name(f.Name), s.name(s.table.Name)
+	alike := fmt.Sprintf("SELECT count(*) AS n FROM %s AS _tw_row CROSS JOIN %s AS _tw_copy ON _tw_copy.rowid = _tw_row.%s WHERE (%s IS %s) IS TRUE",
+		table, index, s.rowID(), valuesOf("_tw_copy"), valuesOf("_tw_row"))
+	return fmt.Sprintf("SELECT 1 FROM (%s) WHERE n <> (SELECT count(*) FROM %s) OR n + (SELECT count(*) FROM (%s)) <> (SELECT count(*) FROM %s)",
+		alike, index, c.leftOutOf(f), table)
 }
 
 // FullTextSweepers creates temporary triggers for a connection on which the rows that REPLACE
 // deletes fire no trigger. They take those rows out of a stored full-text index. Next is
 // an expression that gives the rowid of another deleted row each time, and then NULL.
 func (c *Catalog) FullTextSweepers(f *FullText, next string) (script string) {
-	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
+	s := c.storing(f)
 	gone := fmt.Sprintf("WITH RECURSIVE _tw_gone(_tw_id) AS (SELECT %s UNION ALL SELECT %[1]s FROM _tw_gone WHERE _tw_id IS NOT NULL) "+
 		"SELECT _tw_id FROM _tw_gone WHERE _tw_id IS NOT NULL AND NOT EXISTS (SELECT 1 FROM %s WHERE %s = _tw_id)",
 		next, s.name(s.table.Name), s.rowID())
@@ -117,7 +145,7 @@ func (c *Catalog) FullTextSweepers(f *FullText, next string) (script string) {
 // FullTextTriggers creates the temporary triggers that keep a stored full-text index up to
 // date. Each copies the row as it is at that moment, which is right in any order.
 func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
-	s := speller{catalog: c, table: c.TableByID(f.Table), dialect: storedDialect}
+	s := c.storing(f)
 	rowID := s.rowID()
 	changed := fmt.Sprintf("CASE WHEN old.%s <> new.%[1]s THEN 1", rowID) // A chain of ORs could be too deep for SQLite.
 	for _, column := range s.indexed(f) {
@@ -128,7 +156,9 @@ func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
 	refresh := func(row string) string {
 		// Outside a subquery, a table or an index that is called old or new would hide the trigger's row.
 		id := fmt.Sprintf("(SELECT %s.%s)", row, rowID)
-		return fmt.Sprintf("DELETE FROM %s WHERE rowid = %s; %s WHERE %s = %[2]s;", s.name(f.Name), id, s.fill(f), rowID)
+		forgetting := fmt.Sprintf("DELETE FROM %s WHERE rowid = %s; DELETE FROM %s WHERE k = %[2]s;", s.name(f.Name), id, s.leftOutList(f))
+		// The next index needs the memory that a long row has taken.
+		return forgetting + s.fill(f, rowID+" = "+id) + s.flush(f, "NOT "+s.isShort(f, row+".", limit.FullTextPendingBytes))
 	}
 	for _, t := range []struct{ event, condition, body string }{
 		{"INSERT", "1", refresh("new")}, {"DELETE", "1", refresh("old")}, {"UPDATE", changed, refresh("old") + refresh("new")},

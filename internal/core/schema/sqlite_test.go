@@ -51,7 +51,7 @@ func openSQLite(t *testing.T, statements []string) *sqlite3.Conn {
 		t.Cleanup(func() { db.Close() })
 		functions, failure := totalsql.Register(db)
 		t.Cleanup(functions.Close)
-		err = errors.Join(failure, fts5.Register(db))
+		err = errors.Join(failure, fts5.Register(db), db.CreateFunction(FitsFunction, -1, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultBool(true) }))
 	}
 	for i := 0; err == nil && i < len(statements); i++ {
 		if err = db.Exec(statements[i]); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/store/portable"
 	"tidewatch.example/tidewatch/internal/store/total"
+	"tidewatch.example/tidewatch/internal/store/wordroom"
 )
 
 // A Conn is a reusable connection, for one goroutine at a time. It reads the
@@ -44,6 +45,13 @@ var connections atomic.Uint64
 // NewConn opens a connection that is attached to nothing yet.
 func (s *Store) NewConn() (*Conn, error) { return s.connect(forkTuning) }
 
+// NewLargerConn is NewConn for a connection that may use so many more bytes of memory.
+func (s *Store) NewLargerConn(moreBytes int64) (*Conn, error) {
+	t := forkTuning
+	t.heapBytes += moreBytes
+	return s.connect(t)
+}
+
 func (s *Store) connect(t tuning) (*Conn, error) {
 	c := &Conn{file: &file{slots: s.slots, tuning: t, fault: new(error), halter: new(halter)}, vfs: fmt.Sprint("tidewatch-", connections.Add(1))}
 	vfs.Register(c.vfs, system{c.file})
@@ -54,7 +62,7 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 			PRAGMA cache_size=%d`, Size, t.cacheBytes/Size))
 	}
 	if err == nil {
-		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn), portable.Register(c.Conn))
+		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn), portable.Register(c.Conn), wordroom.Register(c.Conn))
 	}
 	if err == nil {
 		c.total, err = total.Register(c.Conn)

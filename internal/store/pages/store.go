@@ -240,7 +240,7 @@ func (s *Store) unlink(snap *Snapshot) {
 
 var (
 	writerTuning = tuning{
-		cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes, spillBytes: limit.WriterSpillBytes,
+		cacheBytes: limit.WriterCacheBytes, heapBytes: limit.WriterHeapBytes + limit.FullTextHeapBytes, spillBytes: limit.WriterSpillBytes,
 		guideBytes: limit.WriterGuideBytes, writer: true, caching: cacheInteriors,
 	}
 	forkTuning = tuning{cacheBytes: limit.ConnCacheBytes, heapBytes: limit.ConnHeapBytes, spillBytes: limit.ConnSpillBytes, guideBytes: limit.ConnCacheBytes}

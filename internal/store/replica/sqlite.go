@@ -55,12 +55,19 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, scratch disk.FS, lack string
 	}
 	omissions := append(catalog.Omissions(failing), unusable...)
 	for _, d := range rest { // Triggers come after the rows, which must not set them off.
+		isFullText := catalog.FullText(d.Name) != nil && strings.HasPrefix(d.SQL, "CREATE VIRTUAL")
+		if isFullText {
+			if _, _, err := s.Query(ctx, sandbox.Statement{SQL: "SELECT 1 FROM " + sandbox.Quote(d.Name) + " LIMIT 0"}); errors.Is(err, op.ErrTooLarge) {
+				omissions = append(omissions, schema.Omission{Definition: d, Reason: "it is left out: " + err.Error()})
+				continue
+			}
+		}
 		err := db.Exec(d.SQL)
 		if errors.Is(err, sqlite3.ERROR) || errors.Is(err, sqlite3.CONSTRAINT) {
 			omissions = append(omissions, schema.Omission{Definition: d, Reason: "it is left out, since SQLite refuses it: " + err.Error()})
 			continue
 		}
-		if err == nil && catalog.FullText(d.Name) != nil && strings.HasPrefix(d.SQL, "CREATE VIRTUAL") {
+		if err == nil && isFullText {
 			err = db.Exec(fmt.Sprintf("INSERT INTO %[1]s (%[1]s) VALUES ('rebuild')", sandbox.Quote(d.Name)))
 		}
 		if err != nil {

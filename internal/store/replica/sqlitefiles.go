@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -19,7 +21,8 @@ func createSQLite(scratch disk.FS) (db *sqlite3.Conn, release func(), err error)
 	name := "export-" + rand.Text()
 	vfs.Register(name, exportFiles{scratch})
 	release = func() { vfs.Unregister(name) }
-	if db, err = sqlite3.Open("file:main?vfs=" + name); err != nil {
+	roomy := sqlite3.WithMaxMemory(context.Background(), limit.WriterHeapBytes+limit.FullTextHeapBytes)
+	if db, err = sqlite3.OpenContext(roomy, "file:main?vfs="+name); err != nil {
 		release()
 	}
 	return db, release, err

@@ -184,12 +184,16 @@ func (p *pool) get(v Version) (c *conn, err error) {
 		c, p.idle[last], p.idle = p.idle[last], nil, p.idle[:last]
 	}
 	p.mu.Unlock()
-	if c != nil && !c.serves(v.Catalog) {
+	var moreHeap int64
+	if p.writes {
+		moreHeap = v.Catalog.FullTextHeapBytes()
+	}
+	if c != nil && (!c.serves(v.Catalog) || c.moreHeap != moreHeap) {
 		_ = c.db.Close()
 		c = nil
 	}
 	if c == nil {
-		if c, err = dial(p.store, p.writes); err != nil {
+		if c, err = dial(p.store, p.writes, moreHeap); err != nil {
 			return nil, err
 		}
 	}

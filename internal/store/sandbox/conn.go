@@ -28,6 +28,7 @@ type conn struct {
 	writes    bool // it is one of those that serve scratches
 	isOutline bool
 	feeds     *schema.Catalog // whose full-text indexes it has triggers for, if any
+	moreHeap  int64           // the bytes of memory that it may use for those
 
 	// These belong to its present user.
 	catalog *schema.Catalog
@@ -75,12 +76,12 @@ func (c *conn) fail(err error) {
 	}
 }
 
-func dial(store *pages.Store, writes bool) (*conn, error) {
-	db, err := store.NewConn()
+func dial(store *pages.Store, writes bool, moreHeap int64) (*conn, error) {
+	db, err := store.NewLargerConn(moreHeap)
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{db: db, writes: writes, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
+	c := &conn{db: db, writes: writes, moreHeap: moreHeap, plans: map[planKey]*plan{}, trusted: true, stop: stopper{Context: context.Background()}}
 	db.SetInterrupt(&c.stop)
 	db.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	db.Limit(sqlite3.LIMIT_LENGTH, limit.SQLValueBytes)
@@ -192,6 +193,11 @@ func (c *conn) runClients(p *plan, st Statement, result *Result) error {
 	if p.stmt == nil {
 		*result = emptyResult(st)
 		return nil
+	}
+	for _, f := range p.searches {
+		if err := c.refuseIfLeftOut(f); err != nil {
+			return err
+		}
 	}
 	c.resumeTally(st.Tally)
 	err := c.run(p, st, result)

@@ -70,6 +70,7 @@ func (c *conn) defineFunctions() (err error) {
 	define(stepFunction, 2, c.noteStep)
 	define(clauseFunction, 1, c.noteClause)
 	define(deletedFunction, 1, c.nextDeleted)
+	define(schema.FitsFunction, -1, requireFit)
 	define(totalFunction, 2, c.checkTotal)
 	define("author", 0, func(arguments) (op.Value, error) { return op.Text(c.device.Key().String()), nil })
 	define("tidewatch_spent", 1, func(args arguments) (op.Value, error) { return op.Int(c.device.Spent(args[0].Int())), nil })

@@ -24,7 +24,7 @@ type outline struct {
 }
 
 func newOutline(ctx context.Context, store *pages.Store, catalog *schema.Catalog) (*outline, error) {
-	c, err := dial(store, false)
+	c, err := dial(store, false, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -22,8 +22,9 @@ type plan struct {
 	cached bool
 	used   uint64
 
-	// A query or a write in a scratch has this.
-	catalog *schema.Catalog
+	// A client's query or write has these.
+	catalog  *schema.Catalog
+	searches []*schema.FullText
 
 	// A write has these.
 	inserts    bool
@@ -46,7 +47,7 @@ type planKey struct {
 func (c *conn) plan(sql string) (*plan, error) {
 	key := planKey{sql, c.trusted, c.scratch != nil && c.scratch.defersKeys}
 	p := c.plans[key]
-	if p != nil && p.catalog != nil && p.catalog != c.scratch.catalog {
+	if p != nil && p.catalog != nil && p.catalog != c.plannedCatalog() {
 		c.evict(key)
 		p = nil
 	}
@@ -64,6 +65,14 @@ func (c *conn) plan(sql string) (*plan, error) {
 	c.clock++
 	p.used = c.clock
 	return p, nil
+}
+
+// plannedCatalog is the catalog under which clients' statements are compiled now.
+func (c *conn) plannedCatalog() *schema.Catalog {
+	if c.scratch != nil {
+		return c.scratch.catalog
+	}
+	return c.catalog
 }
 
 // makeRoom evicts from a full cache the least recently used of a few plans, which the map picks at random.
@@ -114,8 +123,8 @@ func (c *conn) compile(sql string) (*plan, error) {
 	case p.kind == Read:
 		err = c.checkOpensNoTable(sql)
 	}
-	if c.scratch != nil && (p.kind == Read || p.kind == Write) {
-		p.catalog = c.scratch.catalog
+	if p.kind == Read || p.kind == Write {
+		p.catalog, p.searches = c.plannedCatalog(), c.searchedBy(sql)
 	}
 	if err == nil && p.kind == Write {
 		err = c.planWrite(p, parseWrite(sql))

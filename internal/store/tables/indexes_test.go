@@ -218,3 +218,19 @@ func TestAuditFindsAnIndexThatDiffersFromItsTable(t *testing.T) {
 		}
 	}
 }
+
+func TestAuditFindsAFullTextIndexThatDiffersFromItsTable(t *testing.T) {
+	for _, edit := range []string{"DELETE FROM search", "UPDATE search SET a = 'b'", "INSERT INTO search (rowid, a) VALUES (7, 'a')"} {
+		r := founded(t, `CREATE TABLE t (k TEXT PRIMARY KEY, a TEXT); CREATE VIRTUAL TABLE search USING fts5(a, content = 't');`)
+		r.write(founder, 1, op.Rows{{Verb: op.Insert, Key: []op.Value{op.Text("k")}, Sets: []op.Set{set(1, op.Text("a"))}}})
+		if err := r.state.Audit(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		d := r.tables.fold.db
+		r.tables.transact(func() { d.ok(d.conn.Exec(edit)) })
+		r.commit()
+		if err := r.state.Audit(t.Context()); !errors.Is(err, ErrDamaged) {
+			t.Errorf("after %s, the audit says: %v", edit, err)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 	if !s.flushed {
 		return ErrUnflushed
 	}
-	conn, err := s.Snapshot.Store().NewConn()
+	conn, err := s.Snapshot.Store().NewLargerConn(s.Catalog.FullTextHeapBytes())
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -71,7 +72,7 @@ func (s *State) Audit(ctx context.Context) error {
 	if s.Catalog == nil {
 		return nil
 	}
-	conn, err := s.Snapshot.Store().NewConn()
+	conn, err := s.Snapshot.Store().NewLargerConn(s.Catalog.FullTextHeapBytes())
 	if err != nil {
 		return err
 	}
@@ -85,6 +86,7 @@ func (s *State) Audit(ctx context.Context) error {
 			hash.noteTable(d, &table{Table: st, hashOrder: columnsByID(st)})
 		}
 		checkTrees(d)
+		checkFullTexts(d, s.Catalog)
 	})
 	if errors.Is(d.err, sqlite3.CORRUPT) {
 		return fmt.Errorf("%w: %w", ErrDamaged, d.err)
@@ -108,6 +110,21 @@ func checkTrees(d *db) {
 			d.ok(fmt.Errorf("%w: %.200s", ErrDamaged, finding))
 		}
 	})
+}
+
+// checkFullTexts compares each full-text index's own copy of the text with its table.
+func checkFullTexts(d *db, catalog *schema.Catalog) {
+	var stored []*schema.FullText
+	d.scan("SELECT name FROM sqlite_schema WHERE type = 'table'", func(row *sqlite3.Stmt) {
+		if f := catalog.FullText(row.ColumnText(0)); f != nil {
+			stored = append(stored, f)
+		}
+	})
+	for _, f := range stored {
+		d.scan(catalog.FullTextMismatch(f), func(*sqlite3.Stmt) {
+			d.ok(fmt.Errorf("%w: the full-text index %s differs from its table", ErrDamaged, f.Name))
+		})
+	}
 }
 
 // noteTable notes every row that SQLite has of a table.
