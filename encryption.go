@@ -2,6 +2,7 @@ package tidewatch
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -44,7 +45,7 @@ func Encrypt(dir string, secret []byte) error {
 	if IsEncrypted(dir) { // The lock's last holder has done it.
 		return wrap(crypt.Unlock(secret, true, plain, subfolders...))
 	}
-	if err := errors.Join(oplog.CheckVersion(plain), os.RemoveAll(filepath.Join(dir, scratchFolder))); err != nil {
+	if err := errors.Join(oplog.CheckVersion(plain), os.RemoveAll(filepath.Join(dir, scratchFolder)), refuseSubfolders(dir)); err != nil {
 		return wrap(err)
 	}
 	local.NoteRestore(dir) // The new files will not show a restore, and must not pass for one.
@@ -54,6 +55,22 @@ func Encrypt(dir string, secret []byte) error {
 		local.MarkOrigin(dir)
 	}
 	return wrap(err)
+}
+
+// refuseSubfolders fails if a replica's folder has a subfolder of the owner's, whose files would stay plain.
+func refuseSubfolders(dir string) error {
+	for _, within := range []string{"", valuesFolder} {
+		entries, err := os.ReadDir(filepath.Join(dir, within))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			if path := filepath.Join(within, entry.Name()); entry.IsDir() && path != valuesFolder && entry.Name() != "lost+found" {
+				return fmt.Errorf("%q %w", path, crypt.ErrForeignFile)
+			}
+		}
+	}
+	return nil
 }
 
 // Unlock lets this process use an encrypted folder, in [Open] and in every other call that takes a folder. Until then they fail
@@ -81,7 +98,8 @@ func ForgetSecret(dir string) {
 }
 
 // ChangeSecret gives an encrypted folder another passphrase or key. The folder must not be open. After a crash, exactly one of
-// the two secrets works. The files are not encrypted anew, so the old secret with an old copy of the folder still reads them.
+// the two secrets works. After an error the old one does, unless the error says to keep both.
+// The files are not encrypted anew, so the old secret with an old copy of the folder still reads them.
 func ChangeSecret(dir string, old, fresh []byte) error {
 	if len(fresh) == 0 {
 		return errEmptySecret
@@ -98,12 +116,13 @@ func ChangeSecret(dir string, old, fresh []byte) error {
 	return wrap(crypt.ChangeSecret(plain, old, fresh))
 }
 
-// IsEncrypted reports whether dir is an encrypted folder.
+// IsEncrypted reports whether dir is an encrypted folder. Like every call that takes
+// a folder, it first finishes or undoes an [Encrypt] that a crash has cut short.
 func IsEncrypted(dir string) bool {
 	if _, err := os.Stat(dir); err != nil {
 		return false
 	}
-	plain, err := disk.Dir(dir)
+	plain, err := tidyFolder(dir)
 	return err == nil && crypt.IsEncrypted(plain)
 }
 
@@ -119,9 +138,22 @@ func plainFolders(dir string) (top disk.FS, subfolders []disk.FS, err error) {
 	return top, []disk.FS{values}, err
 }
 
+// tidyFolder returns the folder at dir as it is on the disk, once it is wholly plain or wholly encrypted.
+func tidyFolder(dir string) (disk.FS, error) {
+	plain, subfolders, err := plainFolders(dir)
+	if err != nil || !crypt.HasDrafts(plain, subfolders...) {
+		return disk.Dir(dir)
+	}
+	if lock, err := disk.Lock(dir); err == nil {
+		defer lock.Close()
+		_ = crypt.Tidy(plain, subfolders...) // A plain folder works with stray drafts, and Unlock refuses an unfinished one.
+	}
+	return plain, nil
+}
+
 // openFolder returns the folder at dir as its replica sees it, making it if need be.
 func openFolder(dir string) (disk.FS, error) {
-	plain, err := disk.Dir(dir)
+	plain, err := tidyFolder(dir)
 	if err != nil {
 		return nil, err
 	}

@@ -2,55 +2,80 @@ package crypt
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
-	"strings"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-// A folder is encrypted in three stages. Each file is copied to an encrypted draft, the key file is
-// written, and the drafts replace their originals. A crash before the key file leaves a plain folder
-// with stray drafts, which the next try removes. After a later crash, Unlock finishes the last stage.
+// A folder is encrypted in three stages. Each file is copied to an encrypted draft, the key file is written, and the drafts
+// replace their originals. A draft's name has a tag, which is a hash of the key's id and of the original. After a crash, a draft
+// replaces a file only if the tag still fits. So a draft that a backup has kept from an earlier try never replaces anything.
 
 const draftSuffix = "~encrypted"
 
-var (
-	// ownFiles matches the files that a replica reads through its FS.
-	ownFiles = regexp.MustCompile(`^([0-9a-f]{64}|key|new-key|ops|draft\.ops|journal|tables|salvage|dropped|replacing|loans|requests|first-received|notices|` +
-		`database-id|api-token|sql-history|erasure|(invites|joined|peers|successions|catching-up|request-warnings)\.json)($|\.)`)
-	// plainFiles matches those that are never encrypted. They hold marks, and the addresses of a running process.
-	plainFiles = regexp.MustCompile(`^(encryption|lock|listen|origin(-stamp|-pulse|-tickets)?|api-(addr|run|spare)|\.DS_Store)($|\.)`)
-)
+// draftName matches a draft's original and its tag. The drafts of d1b82ab3 have no tag.
+var draftName = regexp.MustCompile(`^([^~]+)(?:~([0-9a-f]{32}))?` + draftSuffix + `$`)
 
-// ErrForeignFile means that a folder has a file that is not the replica's, and that would be of no use if it were encrypted.
-var ErrForeignFile = errors.New("is not one of the replica's files; move it out of the folder first")
-
-// IsOwnFile reports whether an encrypted folder's file of this name is encrypted.
-func IsOwnFile(name string) bool { return ownFiles.MatchString(name) }
+// A draft is the encrypted copy of a file.
+type draft struct {
+	folder              disk.FS
+	name, original, tag string
+}
 
 // Encrypt encrypts a plain folder and its subfolders, and unlocks it. The caller holds the folder's lock.
 func Encrypt(secret []byte, plain disk.FS, subfolders ...disk.FS) error {
 	var key Key
 	rand.Read(key[:])
-	folders := append(subfolders, plain)
-	removeDrafts := func() error { return eachDraft(folders, disk.FS.Remove) }
-	if err := removeDrafts(); err != nil {
-		return err
-	}
-	for _, folder := range folders {
-		if err := writeDrafts(folder, key); err != nil {
-			return errors.Join(err, removeDrafts())
+	sealed := seal(key, secret)
+	err := Tidy(plain, subfolders...)
+	var drafts []draft
+	for _, folder := range append(subfolders, plain) {
+		if err == nil {
+			drafts, err = appendDrafts(drafts, folder, sealed, key)
 		}
 	}
-	sealed := seal(key, secret)
-	if err := finish(sealed, plain, subfolders); err != nil {
-		return err
+	if err == nil {
+		err = sealed.write(plain)
+	}
+	if err == nil {
+		err = adopt(drafts, append(subfolders, plain))
+	}
+	if err != nil && IsEncrypted(plain) {
+		return fmt.Errorf("the folder needs its new passphrase or key from now on, and the next start finishes encrypting it: %w", err)
+	} else if err != nil {
+		return errors.Join(err, Tidy(plain, subfolders...))
 	}
 	unlocked.Store(sealed.id(), key)
 	return nil
+}
+
+// Tidy ends an Encrypt that a crash has cut short, as far as that needs no secret. The caller holds the folder's lock.
+func Tidy(plain disk.FS, subfolders ...disk.FS) error {
+	drafts, err := listDrafts(append(subfolders, plain))
+	if err != nil || len(drafts) == 0 {
+		return err
+	}
+	sealed, err := readSealed(plain)
+	if errors.Is(err, ErrPlain) {
+		return changeEach(drafts, func(d draft) error { return d.folder.Remove(d.name) })
+	} else if err != nil {
+		return err
+	}
+	if drafts, err = fitting(drafts, sealed); err != nil {
+		return err
+	}
+	return adopt(drafts, append(subfolders, plain))
+}
+
+// HasDrafts reports whether Tidy may have anything to do.
+func HasDrafts(plain disk.FS, subfolders ...disk.FS) bool {
+	drafts, _ := listDrafts(append(subfolders, plain))
+	return len(drafts) > 0
 }
 
 // Unlock lets this process Open an encrypted folder. If isHeld says that the caller has the folder's lock, Unlock first
@@ -64,73 +89,143 @@ func Unlock(secret []byte, isHeld bool, plain disk.FS, subfolders ...disk.FS) er
 	if err != nil {
 		return err
 	}
-	unfinished := disk.ErrLocked
-	if isHeld {
-		unfinished = finish(sealed, plain, subfolders)
+	drafts, err := listDrafts(append(subfolders, plain))
+	for i, d := range drafts {
+		if err == nil && d.tag == "" {
+			drafts[i].tag, err = tagOf(Wrap(d.folder, key), d.name, sealed)
+		}
 	}
-	// A failure to mend a key file, as on a full disk, is no reason to refuse.
-	if err := eachDraft([]disk.FS{plain}, func(disk.FS, string) error { return unfinished }); err != nil {
+	if err == nil {
+		drafts, err = fitting(drafts, sealed)
+	}
+	switch {
+	case err != nil:
 		return err
+	case isHeld:
+		_ = sealed.write(plain) // A failure to mend a key file, as on a full disk, is no reason to refuse.
+		if err := adopt(drafts, append(subfolders, plain)); err != nil {
+			return err
+		}
+	case len(drafts) > 0:
+		return disk.ErrLocked
 	}
 	unlocked.Store(sealed.id(), key)
 	return nil
 }
 
-// finish runs the last two stages. The top folder comes last, so it has a draft for as long as any folder does.
-func finish(sealed sealedKey, plain disk.FS, subfolders []disk.FS) error {
-	// A process that was killed may have written the key file, and not synced its name.
-	if err := errors.Join(sealed.write(plain), plain.Sync()); err != nil {
-		return err
-	}
-	return eachDraft(append(subfolders, plain), func(folder disk.FS, draft string) error {
-		return folder.Rename(draft, strings.TrimSuffix(draft, draftSuffix))
-	})
-}
-
-// eachDraft calls do with the drafts of one folder after another, and syncs each folder's names.
-func eachDraft(folders []disk.FS, do func(folder disk.FS, draft string) error) error {
+func listDrafts(folders []disk.FS) (drafts []draft, err error) {
 	for _, folder := range folders {
 		names, err := folder.List()
+		if err != nil {
+			return nil, err
+		}
 		for _, name := range names {
-			if err == nil && strings.HasSuffix(name, draftSuffix) {
-				err = do(folder, name)
+			if match := draftName.FindStringSubmatch(name); match != nil && IsOwnFile(match[1]) {
+				drafts = append(drafts, draft{folder, name, match[1], match[2]})
 			}
 		}
-		if err := errors.Join(err, folder.Sync()); err != nil {
+	}
+	return drafts, nil
+}
+
+// fitting picks the drafts whose tags fit the folder's key, and their originals as those are now.
+func fitting(drafts []draft, sealed sealedKey) (picked []draft, err error) {
+	var names []string
+	for i, d := range drafts {
+		if i == 0 || d.folder != drafts[i-1].folder {
+			if names, err = d.folder.List(); err != nil {
+				return nil, err
+			}
+		}
+		if _, exists := slices.BinarySearch(names, d.original); !exists {
+			continue
+		}
+		tag, err := tagOf(d.folder, d.original, sealed)
+		if err != nil {
+			return nil, err
+		}
+		if tag == d.tag {
+			picked = append(picked, d)
+		}
+	}
+	return picked, nil
+}
+
+// adopt puts drafts in the places of their originals.
+func adopt(drafts []draft, folders []disk.FS) error {
+	for _, folder := range folders { // A process that was killed may have written the key file or adopted drafts, and not synced the names.
+		if err := folder.Sync(); err != nil {
+			return err
+		}
+	}
+	return changeEach(drafts, func(d draft) error { return d.folder.Rename(d.name, d.original) })
+}
+
+// changeEach renames or removes each draft, and syncs each folder's names.
+func changeEach(drafts []draft, change func(draft) error) error {
+	for i, d := range drafts {
+		err := change(d)
+		if isFoldersLast := i == len(drafts)-1 || drafts[i+1].folder != d.folder; isFoldersLast || err != nil {
+			err = errors.Join(err, d.folder.Sync())
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func writeDrafts(plain disk.FS, key Key) error {
+// appendDrafts writes the drafts of one folder.
+func appendDrafts(drafts []draft, plain disk.FS, sealed sealedKey, key Key) ([]draft, error) {
 	names, err := plain.List()
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, plainFiles.MatchString)
 	for _, name := range names {
-		if !IsOwnFile(name) && !plainFiles.MatchString(name) {
-			return fmt.Errorf("%q %w", name, ErrForeignFile)
+		if !IsOwnFile(name) {
+			return nil, fmt.Errorf("%q %w", name, ErrForeignFile)
 		}
 	}
 	for _, name := range names {
-		if err == nil && IsOwnFile(name) {
-			err = writeDraft(plain, key, name)
+		tag, err := tagOf(plain, name, sealed)
+		d := draft{plain, name + "~" + tag + draftSuffix, name, tag}
+		if err == nil {
+			err = d.write(key)
 		}
+		if err != nil {
+			return nil, fmt.Errorf("encrypting %s: %w", name, err)
+		}
+		drafts = append(drafts, d)
 	}
-	return errors.Join(err, plain.Sync())
+	return drafts, plain.Sync()
 }
 
-func writeDraft(plain disk.FS, key Key, name string) error {
-	original, err := plain.Open(name)
+func (d draft) write(key Key) error {
+	file, err := Wrap(d.folder, key).Open(d.name)
 	if err != nil {
 		return err
 	}
-	defer original.Close()
-	draft, err := Wrap(plain, key).Open(name + draftSuffix)
+	defer file.Close()
+	if err := copyFile(io.NewOffsetWriter(file, 0), d.folder, d.original); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func tagOf(folder disk.FS, name string, sealed sealedKey) (string, error) {
+	hash := sha256.New()
+	hash.Write([]byte(sealed.id()))
+	err := copyFile(hash, folder, name)
+	return fmt.Sprintf("%.16x", hash.Sum(nil)), err
+}
+
+func copyFile(to io.Writer, folder disk.FS, name string) error {
+	file, err := folder.Open(name)
 	if err != nil {
 		return err
 	}
-	defer draft.Close()
-	if _, err := io.CopyBuffer(io.NewOffsetWriter(draft, 0), io.NewSectionReader(original, 0, 1<<62), make([]byte, pieceBytes)); err != nil {
-		return fmt.Errorf("encrypting %s: %w", name, err)
-	}
-	return draft.Sync()
+	defer file.Close()
+	_, err = io.CopyBuffer(to, io.NewSectionReader(file, 0, 1<<62), make([]byte, pieceBytes))
+	return err
 }

@@ -75,7 +75,7 @@ func TestAPowerCutKeepsWhatWasSynced(t *testing.T) {
 var (
 	secret   = []byte("correct horse")
 	contents = bytes.Repeat([]byte("Ana has diabetes. "), 100)
-	aValue   = strings.Repeat("5", 64) + ".1"
+	aValue   = strings.Repeat("5", 64) + "." + strings.Repeat("6", 16) + ".1"
 )
 
 // afterEachCrash calls check with what a kill and a power cut would leave at each call that act makes.
@@ -119,6 +119,10 @@ func TestACrashLeavesAFolderWhollyPlainOrWhollyEncrypted(t *testing.T) {
 	outcomes := map[bool]int{}
 	afterEachCrash(top, sub, func() error { return crypt.Encrypt(secret, top, sub) }, func(top, sub *disktest.FS) {
 		outcomes[crypt.IsEncrypted(top)]++
+		tidiedTop, tidiedSub := top.Kill(), sub.Kill()
+		if err := crypt.Tidy(tidiedTop, tidiedSub); err != nil || crypt.HasDrafts(tidiedTop, tidiedSub) {
+			t.Fatalf("tidying with no secret gives %v, and leaves %v", err, must(tidiedTop.List()))
+		}
 		if crypt.IsEncrypted(top) {
 			must(0, crypt.Unlock(secret, true, top, sub))
 		} else {
@@ -186,10 +190,65 @@ func TestDamageToAKeyFileIsNotTakenForAWrongSecret(t *testing.T) {
 }
 
 func TestAFolderWithAForeignFileIsLeftAlone(t *testing.T) {
+	for _, name := range []string{"thesis.txt", "key.txt", "key.bak", "tables.csv", "ops.backup", "journal.md", "encryption.txt", "origin.csv", aValue[:64] + ".jpg"} {
+		top, sub := usedFolder()
+		must(0, disk.WriteFile(top, name, contents))
+		if err := crypt.Encrypt(secret, top, sub); !errors.Is(err, crypt.ErrForeignFile) || len(must(top.List()))+len(must(sub.List())) != 4 {
+			t.Errorf("got %v, and the files %v and %v", err, must(top.List()), must(sub.List()))
+		}
+	}
+}
+
+// overlay copies one folder's files over another's, as a backup does that deletes nothing.
+func overlay(to, from disk.FS) {
+	for _, name := range must(from.List()) {
+		must(0, disk.WriteFile(to, name, must(disk.ReadFile(from, name))))
+	}
+}
+
+func TestDraftsThatABackupHasKeptReplaceNothing(t *testing.T) {
 	top, sub := usedFolder()
-	must(0, disk.WriteFile(top, "thesis.txt", contents))
-	if err := crypt.Encrypt(secret, top, sub); !errors.Is(err, crypt.ErrForeignFile) || len(must(top.List()))+len(must(sub.List())) != 4 {
-		t.Errorf("got %v, and the files %v and %v", err, must(top.List()), must(sub.List()))
+	afterEachCrash(top, sub, func() error { return crypt.Encrypt(secret, top, sub) }, func(top, sub *disktest.FS) {
+		backupTop, backupSub := top.Kill(), sub.Kill()
+		if !crypt.IsEncrypted(top) {
+			must(0, crypt.Encrypt(secret, top, sub))
+		}
+		must(0, crypt.Unlock(secret, true, top, sub))
+		const later = "what was written after the encryption"
+		must(0, disk.WriteFile(must(crypt.Open(top)), "ops.log", []byte(later)))
+		overlay(backupTop, top)
+		overlay(backupSub, sub)
+		must(0, crypt.Unlock(secret, true, backupTop, backupSub))
+		backup := must(crypt.Open(backupTop))
+		if string(must(disk.ReadFile(backup, "ops.log"))) != later || !bytes.Equal(must(disk.ReadFile(backup, "key")), contents) {
+			t.Fatal("unlocking the backup has changed its files")
+		}
+	})
+}
+
+func TestAnEncryptionThatD1b82ab3LeftUnfinishedIsFinished(t *testing.T) {
+	top, sub := usedFolder()
+	must(0, crypt.Encrypt(secret, top, sub))
+	must(0, errors.Join(top.Rename("ops.log", "ops.log~encrypted"), disk.WriteFile(top, "ops.log", contents)))
+	must(0, errors.Join(crypt.Tidy(top, sub), crypt.Unlock(secret, true, top, sub)))
+	expectEncrypted(t, top, sub)
+}
+
+func TestAFailedChangeOfSecretLeavesTheOldOne(t *testing.T) {
+	for call := 1; ; call++ {
+		top, sub := usedFolder()
+		must(0, crypt.Encrypt(secret, top, sub))
+		top.FailAt(call, disk.ErrFull)
+		before, working := top.Calls(), []byte("battery staple")
+		if crypt.ChangeSecret(top, secret, working) != nil {
+			working = secret
+		}
+		if top.Calls()-before < call {
+			return
+		}
+		if err := errors.Join(crypt.Unlock(working, true, top.Kill()), crypt.Unlock(working, true, top.Crash(nil))); err != nil {
+			t.Errorf("after a failure at call %d, %q gives %v", call, working, err)
+		}
 	}
 }
 

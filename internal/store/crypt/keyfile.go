@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ var (
 	ErrNeedsSecret = errors.New("the folder is encrypted, and needs its passphrase or key")
 	// ErrWrongSecret means that a secret is not the folder's. Nothing has been changed.
 	ErrWrongSecret = errors.New("that is not the folder's passphrase or key")
+	// ErrSecretInDoubt means that a change of the secret could be neither finished nor undone.
+	ErrSecretInDoubt = errors.New("the change could be neither finished nor undone, so keep both the old and the new passphrase or key")
 	// ErrPlain means that a folder is not encrypted.
 	ErrPlain = errors.New("the folder is not encrypted")
 )
@@ -90,16 +93,27 @@ func readSealed(plain disk.FS) (sealedKey, error) {
 	return nil, faults
 }
 
-// write replaces each key file that differs from s, in order.
+// write replaces each key file that differs from s, in order. It replaces none until it has found room for all.
 func (s sealedKey) write(plain disk.FS) error {
-	for _, name := range keyFiles {
-		if b, _ := disk.ReadFile(plain, name); !bytes.Equal(b, s) {
-			if err := disk.WriteFile(plain, name, s); err != nil {
-				return err
-			}
-		}
+	differing := slices.DeleteFunc(slices.Clone(keyFiles), func(name string) bool {
+		b, _ := disk.ReadFile(plain, name)
+		return bytes.Equal(b, s)
+	})
+	return s.replace(plain, differing)
+}
+
+// replace writes the last file's successor, replaces the earlier files, and only then the last.
+func (s sealedKey) replace(plain disk.FS, names []string) error {
+	last := len(names) - 1
+	if last < 0 {
+		return nil
 	}
-	return nil
+	return disk.Replace(plain, names[last], func(w io.Writer) error {
+		if _, err := w.Write(s); err != nil {
+			return err
+		}
+		return s.replace(plain, names[:last])
+	})
 }
 
 // IsEncrypted reports whether a folder has a key file, sound or not.
@@ -133,8 +147,8 @@ func Forget(plain disk.FS) {
 	}
 }
 
-// ChangeSecret puts the folder's key under another secret. After a crash,
-// exactly one of the two secrets works. The caller holds the folder's lock.
+// ChangeSecret puts the folder's key under another secret. After a crash, exactly one of the two secrets works.
+// After a failure that is the old one, unless the error says otherwise. The caller holds the folder's lock.
 func ChangeSecret(plain disk.FS, old, fresh []byte) error {
 	sealed, err := readSealed(plain)
 	if err != nil {
@@ -144,5 +158,11 @@ func ChangeSecret(plain disk.FS, old, fresh []byte) error {
 	if err != nil {
 		return err
 	}
-	return seal(key, fresh).write(plain)
+	if err = seal(key, fresh).write(plain); err == nil {
+		return nil
+	}
+	if sealed.write(plain) != nil {
+		return fmt.Errorf("%w: %w", ErrSecretInDoubt, err)
+	}
+	return err
 }

@@ -35,6 +35,16 @@ func checkAlone(t *testing.T, d released.Device, dir string) *replica {
 	return r
 }
 
+func TestAFolderCanBeEncryptedBeforeItIsOpened(t *testing.T) {
+	forEachDevice(t, func(t *testing.T, f *fixture, d released.Device) {
+		dir := stampAsOriginal(f.folders[d.Name].unpack(t))
+		if err := tidewatch.Encrypt(dir, []byte("correct horse")); err != nil {
+			t.Fatal(err)
+		}
+		checkAlone(t, d, dir)
+	})
+}
+
 func TestUnsentWritesArriveAndTheTicketCanBeSpent(t *testing.T) {
 	forEachFixture(t, func(t *testing.T, f *fixture) {
 		all := f.openAll(t, "")
