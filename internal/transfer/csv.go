@@ -40,15 +40,15 @@ type csvImport struct {
 	sheet   *sheet
 	report  apitype.CSVReport
 	// batches is how many rows go in each operation. The trial finds that.
-	batches    []int
-	lastBatch  replica.Footprint
-	linesByKey map[string]int // the first line that has each key, if a row may replace another
+	batches   []int
+	lastBatch replica.Footprint
+	twins     twins
 }
 
 // ImportCSV saves a file's rows in a table. It first tries every one, and saves
 // none unless all pass. A large file then takes several operations.
 func ImportCSV(ctx context.Context, r Replica, file []byte, o CSVOptions) (apitype.CSVReport, error) {
-	job := &csvImport{CSVOptions: o, replica: r, linesByKey: map[string]int{}}
+	job := &csvImport{CSVOptions: o, replica: r}
 	err := r.Trial(ctx, func(ctx context.Context, trial *replica.Trial) error {
 		if err := job.open(file, trial); err != nil {
 			return err
@@ -74,6 +74,7 @@ func (job *csvImport) open(file []byte, trial *replica.Trial) (err error) {
 			return badFile(job.sheet.header.line, "to update rows, the file needs the key's column %s", table.Columns[number].Name)
 		}
 	}
+	job.twins = twins{table, job.Update, map[claim]int{}}
 	job.report = apitype.CSVReport{Notes: job.sheet.notes}
 	return nil
 }
@@ -151,13 +152,8 @@ func (job *csvImport) tryTogether(ctx context.Context, trial *replica.Trial, row
 
 // count puts a row that has been tried in the report. The row also fails if it would silently take the place of an earlier one of the file.
 func (job *csvImport) count(r row, refusal error, isChanged bool) {
-	if mayReplace := job.Update || job.sheet.table.HasKeyConflictClause(); mayReplace && refusal == nil {
-		key := r.keyIn(job.sheet.table.Key)
-		if earlier, isSeen := job.linesByKey[key]; !isSeen {
-			job.linesByKey[key] = r.line
-		} else if isChanged && key != "" {
-			refusal = fmt.Errorf("line %d has the same key, and one of the two would be lost", earlier)
-		}
+	if refusal == nil {
+		refusal = job.twins.check(r, isChanged)
 	}
 	job.report.Rows++
 	switch {

@@ -16,9 +16,11 @@ type dump struct {
 	definitions []string            // of tables and indexes
 	tables      []string            // their names in capitals, in the order of their first rows
 	parents     map[string][]string // the tables that each table points at
+	created     map[string]string   // the definition of each table
 	rows        map[string][]string // the inserts into each table
 	finishing   []string            // views, triggers and full-text indexes
-	fullTexts   []string            // the names of the last
+	fullTexts   int                 // how many of those are full-text indexes
+	insides     []string            // the tables in which SQLite keeps those indexes
 }
 
 // IsDumpsOwn reports whether a statement is one by which a dump gets at SQLite's own tables.
@@ -32,7 +34,7 @@ func PlanDump(statements []string) (transactions [][]string, isDump bool) {
 	if len(statements) == 0 || !startsWith(sandbox.Words(statements[0]), "CREATE TABLE") {
 		return nil, false
 	}
-	d := &dump{parents: map[string][]string{}, rows: map[string][]string{}}
+	d := &dump{created: map[string]string{}, parents: map[string][]string{}, rows: map[string][]string{}}
 	for _, sql := range statements {
 		if !d.add(sql) {
 			return nil, false
@@ -65,7 +67,7 @@ func (d *dump) add(sql string) bool {
 		if d.isSQLites(table) {
 			return true
 		}
-		d.definitions, d.parents[table] = append(d.definitions, sql), nil
+		d.definitions, d.created[table], d.parents[table] = append(d.definitions, sql), sql, nil
 		for i, word := range words[:len(words)-1] {
 			if word == "REFERENCES" {
 				d.parents[table] = append(d.parents[table], nameOf(words[i+1]))
@@ -88,10 +90,9 @@ func (d *dump) addInsert(sql string, words []string) bool {
 	switch start := strings.Index(sql, definition); {
 	case (table == "SQLITE_SCHEMA" || table == "SQLITE_MASTER") && start > 0:
 		text := strings.ReplaceAll(sql[start+1:strings.LastIndex(sql, "'")], "''", "'")
-		head := sandbox.Words(text)
-		d.finishing, d.fullTexts = append(d.finishing, text), append(d.fullTexts, nameOf(head[max(slices.Index(head, "USING"), 1)-1]))
+		d.addFullText(text)
 	case d.isSQLites(table):
-	case !isMade || len(d.finishing) > len(d.fullTexts) || !hasOnlyLiterals(words[3:]):
+	case !isMade || len(d.finishing) > d.fullTexts || !hasOnlyLiterals(words[3:]):
 		return false
 	default:
 		if d.rows[table] == nil {
@@ -100,6 +101,29 @@ func (d *dump) addInsert(sql string, words []string) bool {
 		d.rows[table] = append(d.rows[table], sql)
 	}
 	return true
+}
+
+// addFullText notes an index, and just the tables that its options have SQLite make. Any other table is the user's.
+func (d *dump) addFullText(definition string) {
+	words := sandbox.Words(definition)
+	name := nameOf(words[max(slices.Index(words, "USING"), 1)-1])
+	d.finishing, d.fullTexts = append(d.finishing, definition), d.fullTexts+1
+	d.insides = append(d.insides, name+"_DATA", name+"_IDX", name+"_CONFIG")
+	if optionOf(words, "COLUMNSIZE") != "0" {
+		d.insides = append(d.insides, name+"_DOCSIZE")
+	}
+	if optionOf(words, "CONTENT") == "" {
+		d.insides = append(d.insides, name+"_CONTENT")
+	}
+}
+
+func optionOf(words []string, option string) string {
+	for i := range len(words) - 2 {
+		if words[i] == option && words[i+1] == "=" {
+			return nameOf(words[i+2])
+		}
+	}
+	return ""
 }
 
 // hasOnlyLiterals reports whether an insert's rows are the same in any order of the statements. Words follow the table's name.
@@ -116,12 +140,7 @@ func hasOnlyLiterals(words []string) bool {
 // isSQLites reports whether a table holds SQLite's counts of keys, its statistics, or the insides of a full-text index.
 // A replica needs none of those from a dump.
 func (d *dump) isSQLites(table string) bool {
-	index, part := table, ""
-	if at := strings.LastIndex(table, "_"); at > 0 {
-		index, part = table[:at], table[at+1:]
-	}
-	isInside := slices.Contains(d.fullTexts, index) && slices.Contains([]string{"DATA", "IDX", "CONTENT", "DOCSIZE", "CONFIG"}, part)
-	return isInside || table == "SQLITE_SEQUENCE" || strings.HasPrefix(table, "SQLITE_STAT")
+	return slices.Contains(d.insides, table) || table == "SQLITE_SEQUENCE" || strings.HasPrefix(table, "SQLITE_STAT")
 }
 
 func (d *dump) rowsParentsFirst() (inserts []string) {
@@ -135,7 +154,7 @@ func (d *dump) rowsParentsFirst() (inserts []string) {
 		for _, parent := range d.parents[table] {
 			visit(parent)
 		}
-		inserts = append(inserts, d.rows[table]...)
+		inserts = append(inserts, numbered(d.created[table], d.rows[table])...)
 	}
 	for _, table := range d.tables {
 		visit(table)

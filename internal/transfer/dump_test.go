@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -25,16 +26,49 @@ func TestADumpThatNoOperationHoldsLoadsParentsFirst(t *testing.T) {
 		t.Fatalf("the dump takes %d transactions", len(transactions))
 	}
 	db := Found(t, `CREATE ROLE member GRANTED BY founder`)
+	if err := save(t, db, transactions); err != nil {
+		t.Fatal(err)
+	}
+	Play(t, db, `SELECT count(*) FROM loans JOIN boats ON boats.id = boat => [[5500]]`)
+}
+
+func save(t *testing.T, db *tidewatch.DB, transactions [][]string) error {
 	for _, statements := range transactions {
 		var transaction tidewatch.Transaction
 		for _, sql := range statements {
 			transaction.Statements = append(transaction.Statements, tidewatch.Statement{SQL: sql})
 		}
 		if _, err := db.Write(t.Context(), transaction); err != nil {
-			t.Fatal(err)
+			return err
 		}
 	}
-	Play(t, db, `SELECT count(*) FROM loans JOIN boats ON boats.id = boat => [[5500]]`)
+	return nil
+}
+
+func TestRowsWithNoKeyKeepTheDumpsOrder(t *testing.T) {
+	t.Parallel()
+	db := Found(t, `CREATE ROLE member GRANTED BY founder`)
+	transactions, _ := transfer.PlanDump(tidewatch.SplitSQL(`CREATE TABLE IF NOT EXISTS "the people" (name TEXT, loud AS (upper(name)), age);
+		INSERT INTO "the people" VALUES('Ann',1); INSERT INTO "the people" VALUES(replace('B-b','-',char(111)),2); INSERT INTO "the people" VALUES('Cy',3);`))
+	if err := save(t, db, transactions); err != nil {
+		t.Fatal(err)
+	}
+	Play(t, db, `SELECT rowid, name FROM "the people" ORDER BY age => [[1 "Ann"] [2 "Bob"] [3 "Cy"]]`)
+}
+
+func TestAUsersTableIsNotTakenForTheInsideOfAnIndex(t *testing.T) {
+	t.Parallel()
+	for _, table := range []string{"docs_content", "docs_docsize"} {
+		transactions, _ := transfer.PlanDump(tidewatch.SplitSQL(`CREATE TABLE pages (id INTEGER PRIMARY KEY, body TEXT);
+			INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','docs','docs',0,
+				'CREATE VIRTUAL TABLE docs USING fts5(body, content=''pages'', columnsize=0)');
+			CREATE TABLE ` + table + ` (body TEXT); INSERT INTO ` + table + ` VALUES('mine');`))
+		if err := save(t, Found(t, `CREATE ROLE member GRANTED BY founder`), transactions); err == nil || !strings.Contains(err.Error(), "docs") {
+			t.Errorf("a dump with the table %s gives %v", table, err)
+		} else {
+			t.Log(err)
+		}
+	}
 }
 
 func TestAScriptWhoseOrderMattersIsNoDump(t *testing.T) {

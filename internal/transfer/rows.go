@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -40,7 +41,7 @@ func (s *sheet) rows(note func(line int, why string)) iter.Seq[row] {
 	}
 	keys := map[string]bool{}
 	for r := range inFileOrder(func(int, string) {}) {
-		keys[r.keyIn(s.table.Key)] = true
+		keys[r.keyIn(s.table, s.table.Key)] = true
 	}
 	delete(keys, "")
 	return s.parentsFirst(inFileOrder(note), keys)
@@ -48,7 +49,7 @@ func (s *sheet) rows(note func(line int, why string)) iter.Seq[row] {
 
 // valuesOf takes an empty field for NULL. Where NULL is not allowed, the field is empty text, or else sets nothing.
 func (s *sheet) valuesOf(r record) (values []op.Value, unset []int, _ error) {
-	if err := s.checkWidth(r); err != nil {
+	if err := cmp.Or(s.checkWidth(r), s.checkIsOneRow(r)); err != nil {
 		return nil, nil, err
 	}
 	if r.line == s.totalLine {
@@ -64,6 +65,8 @@ func (s *sheet) valuesOf(r record) (values []op.Value, unset []int, _ error) {
 			f.text = f.trimmed()
 		}
 		switch {
+		case f.text != "" && contentOf(column) == anything && s.isMeantAsText(f):
+			values[number] = column.Convert(op.Text(f.text))
 		case f.text != "":
 			value, err := valueOf(column, f.text, s.decimalMark)
 			if err != nil {
@@ -83,7 +86,13 @@ func (s *sheet) valuesOf(r record) (values []op.Value, unset []int, _ error) {
 
 // doubtAbout says why a record, which is saved as it stands, may not be what its author meant. It is "" for most.
 func (s *sheet) doubtAbout(r record) string {
+	if s.spansRows(r) {
+		return "a field in quotes runs over several lines, each of which could also be a row"
+	}
 	for i, f := range r.fields[:min(len(r.fields), len(s.columns))] {
+		if number := s.columns[i]; number >= 0 && contentOf(s.table.Columns[number]) == dates && millisecondsForm.MatchString(f.trimmed()) {
+			return fmt.Sprintf("%s is kept in milliseconds, which SQL's date functions read only once they are divided by 1000", s.table.Columns[number].Name)
+		}
 		hasStraySpace := !s.isPadded && !f.isQuoted && f.text != f.trimmed()
 		if number := s.columns[i]; hasStraySpace && number >= 0 && keepsSpaces(s.table.Columns[number]) {
 			return fmt.Sprintf("%s is %.80q, and keeps the spaces at its ends", s.table.Columns[number].Name, f.text)
@@ -94,14 +103,14 @@ func (s *sheet) doubtAbout(r record) string {
 
 func keepsSpaces(c *schema.Column) bool { return contentOf(c) == texts || contentOf(c) == anything }
 
-// keyIn encodes the row's values in some columns. It is "" if any of them is NULL, or is not set.
-func (r row) keyIn(columns []int) string {
+// keyIn encodes the row's values in some columns, as the table's primary key compares them. It is "" if any of them is NULL, or is not set.
+func (r row) keyIn(table *schema.Table, columns []int) string {
 	var key []byte
-	for _, number := range columns {
+	for i, number := range columns {
 		if r.values[number].Type() == op.TypeNull {
 			return ""
 		}
-		key = op.AppendValue(key, r.values[number])
+		key = op.AppendValue(key, table.Columns[table.Key[i]].Collated(r.values[number]))
 	}
 	return string(key)
 }
@@ -116,7 +125,7 @@ func (s *sheet) parentsFirst(rows iter.Seq[row], pending map[string]bool) iter.S
 	foreignKeys := s.keysToItself()
 	awaitedBy := func(r row) string {
 		for _, fk := range foreignKeys {
-			if parent := r.keyIn(fk.Columns); pending[parent] && parent != r.keyIn(s.table.Key) {
+			if parent := r.keyIn(s.table, fk.Columns); pending[parent] && parent != r.keyIn(s.table, s.table.Key) {
 				return parent
 			}
 		}
@@ -135,7 +144,7 @@ func (s *sheet) parentsFirst(rows iter.Seq[row], pending map[string]bool) iter.S
 				if !yield(r) {
 					return
 				}
-				key := r.keyIn(s.table.Key)
+				key := r.keyIn(s.table, s.table.Key)
 				due = append(due, waiting[key]...)
 				delete(waiting, key)
 				delete(pending, key)

@@ -25,7 +25,7 @@ type rowShape struct {
 
 // appendStatements appends the SQL that saves a row. To update, that sets the row if it exists and differs, and otherwise inserts it.
 func (s *sheet) appendStatements(statements []sandbox.Statement, r row, update bool) []sandbox.Statement {
-	shape := rowShape{mayExist: update && r.keyIn(s.table.Key) != ""}
+	shape := rowShape{mayExist: update && r.keyIn(s.table, s.table.Key) != ""}
 	for _, number := range r.unset {
 		shape.unset += strconv.Itoa(number) + " "
 	}
@@ -69,7 +69,11 @@ func (s *sheet) formsFor(unset []int, mayExist bool) (forms []form) {
 		}
 		return strings.Join(parts, between)
 	}
-	insert := fmt.Sprintf("INSERT INTO %s (%s)", table, each(given, "NAME", ", "))
+	onConflict := ""
+	if mayExist && s.table.HasConflictClause() { // The table's own clause would delete a row that the file updates, or pass over a line.
+		onConflict = " OR ABORT"
+	}
+	insert := fmt.Sprintf("INSERT%s INTO %s (%s)", onConflict, table, each(given, "NAME", ", "))
 	if !mayExist {
 		return []form{{fmt.Sprintf("%s VALUES (%s)", insert, each(given, "?", ", ")), given}}
 	}
@@ -87,7 +91,7 @@ func (s *sheet) formsFor(unset []int, mayExist bool) (forms []form) {
 	for _, set := range sets {
 		if len(set) > 0 {
 			differs := each(set, "NAME IS NOT ? COLLATE BINARY", " OR ")
-			sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s AND (%s)", table, each(set, "NAME = ?", ", "), hasKey, differs)
+			sql := fmt.Sprintf("UPDATE%s %s SET %s WHERE %s AND (%s)", onConflict, table, each(set, "NAME = ?", ", "), hasKey, differs)
 			forms = append(forms, form{sql, slices.Concat(set, s.table.Key, set)})
 		}
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -16,7 +17,9 @@ import (
 
 var separators = []string{",", ";", "\t", "|"}
 
-var totalLabels = []string{"total", "totals", "grand total"}
+func isTotalLabel(text string) bool {
+	return slices.Contains([]string{"total", "totals", "grand total"}, strings.ToLower(strings.Trim(text, ": \t")))
+}
 
 // titleLines is how far down a file its header may be.
 const titleLines = 20
@@ -144,10 +147,13 @@ func (s *sheet) readHeader() error {
 // survey finds what takes the whole body to tell: the records' width, the decimal mark, and a line of totals.
 func (s *sheet) survey() {
 	s.width = math.MaxInt
+	if s.body.separator == ";" { // Spreadsheets use that where a point sets off thousands.
+		s.decimalMark = unknownMark
+	}
 	above := 0
 	for r := range s.records(func(int, string) {}) {
 		s.totalLine = 0
-		if above > 1 && len(r.fields) > 1 && slices.Contains(totalLabels, strings.ToLower(r.fields[0].trimmed())) {
+		if above > 1 && len(r.fields) > 1 && isTotalLabel(r.fields[0].trimmed()) && !s.isMeantAsText(r.fields[0]) {
 			s.totalLine = r.line
 		}
 		above++
@@ -156,8 +162,11 @@ func (s *sheet) survey() {
 		}
 		for i, f := range r.fields[:min(len(r.fields), len(s.columns))] {
 			mayShowMark := s.body.separator != "," && s.columns[i] >= 0
-			if mayShowMark && hasDecimalComma(s.table.Columns[s.columns[i]], f.trimmed()) {
+			switch {
+			case mayShowMark && showsMark(s.table.Columns[s.columns[i]], f.trimmed(), ","):
 				s.decimalMark = ","
+			case mayShowMark && s.decimalMark == unknownMark && showsMark(s.table.Columns[s.columns[i]], f.trimmed(), "."):
+				s.decimalMark = "."
 			}
 		}
 	}
@@ -183,7 +192,38 @@ func (s *sheet) records(note func(line int, why string)) iter.Seq2[record, float
 // isEmptyRow reports whether a blank record stands for a row with no values. Such a row has
 // a field in quotes, in a file that does not quote every field.
 func (s *sheet) isEmptyRow(r record) bool {
-	return slices.ContainsFunc(r.fields, func(f field) bool { return f.isQuoted }) && !s.header.fields[0].isQuoted
+	return slices.ContainsFunc(r.fields, s.isMeantAsText)
+}
+
+// isMeantAsText reports whether a field is in quotes, in a file that does not quote every field.
+func (s *sheet) isMeantAsText(f field) bool { return f.isQuoted && !s.header.fields[0].isQuoted }
+
+// checkIsOneRow fails if a record looks like the header of a second file, or like several rows between two ditto marks.
+func (s *sheet) checkIsOneRow(r record) error {
+	if len(r.fields) > 1 && !slices.ContainsFunc(r.fields, func(f field) bool { return !s.table.HasColumn(f.text) }) && r.fields[0].text != r.fields[1].text {
+		return fmt.Errorf("this names the columns, but not as line %d does; import each part of the file by itself", s.header.line)
+	}
+	for _, f := range r.fields {
+		ends := s.body.fieldEnds + "\r"
+		hasLoneQuotes := f.isQuoted && strings.TrimLeft(f.text, ends) != f.text && strings.TrimRight(f.text, ends) != f.text
+		if hasLoneQuotes && s.spansRows(r) {
+			return errors.New(`a lone " makes one field of all up to the next, and those lines look like rows; write out what a ditto mark stands for`)
+		}
+	}
+	return nil
+}
+
+// spansRows reports whether a record has several lines, and each would be as wide as the header if quotes meant nothing.
+func (s *sheet) spansRows(r record) bool {
+	if len(r.fields) < 2 || !slices.ContainsFunc(r.fields, func(f field) bool { return f.isQuoted && strings.Contains(f.text, s.body.lineEnd) }) {
+		return false
+	}
+	texts := make([]string, len(r.fields))
+	for i, f := range r.fields {
+		texts[i] = f.text
+	}
+	lines := strings.Split(strings.Join(texts, s.body.separator), s.body.lineEnd)
+	return !slices.ContainsFunc(lines, func(line string) bool { return strings.Count(line, s.body.separator)+1 != len(s.header.fields) })
 }
 
 func (s *sheet) repeatsHeader(r record) bool {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -53,18 +54,19 @@ var truths = map[string]int64{"true": 1, "t": 1, "yes": 1, "y": 1, "false": 0, "
 var (
 	// thousandsForm is a number whose mark may be a decimal mark, or may set off thousands.
 	thousandsForm = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
-	// dateForm is what SQLite's date functions read.
-	dateForm = regexp.MustCompile(`^\d{4}-\d\d-\d\d([T ]\d\d:\d\d.*)?$`)
-	blobForm = regexp.MustCompile(`^[xX]'([[:xdigit:]]{2})*'$`)
+	blobForm      = regexp.MustCompile(`^[xX]'([[:xdigit:]]{2})*'$`)
 )
 
-// hasDecimalComma reports whether a field is a number whose comma can only be a decimal mark.
-func hasDecimalComma(c *schema.Column, text string) bool {
-	if !strings.Contains(text, ",") || thousandsForm.MatchString(withPoint(text, ",")) {
+// unknownMark is the decimal mark of a file with semicolons in which no number shows the mark.
+const unknownMark = ""
+
+// showsMark reports whether a field is a number in which a point or a comma can only be a decimal mark.
+func showsMark(c *schema.Column, text, mark string) bool {
+	if !strings.Contains(text, mark) || thousandsForm.MatchString(withPoint(text, mark)) {
 		return false
 	}
 	kind := contentOf(c)
-	_, isNumber := decimalOf(withPoint(text, ","))
+	_, isNumber := decimalOf(withPoint(text, mark))
 	return (kind == numbers || kind == integers) && isNumber
 }
 
@@ -90,7 +92,7 @@ func valueOf(c *schema.Column, text, decimalMark string) (op.Value, error) {
 		value, err = integerOf(word, decimalMark)
 	case kind == numbers:
 		value, err = numberOf(word, decimalMark)
-	case kind == dates && isDate(word):
+	case kind == dates && (isDate(word) || millisecondsForm.MatchString(word)):
 		value = op.Text(word)
 	case kind == dates:
 		err = errors.New("a date as 2027-01-31, or with a time as 2027-01-31 14:05")
@@ -101,17 +103,6 @@ func valueOf(c *schema.Column, text, decimalMark string) (op.Value, error) {
 		return value, fmt.Errorf("%s is %.80q, and must be %w", c.Name, text, err)
 	}
 	return c.Convert(value), nil
-}
-
-// isDate reports whether SQLite's date functions can read a field: as text, a Julian day or a Unix time.
-// That leaves out 31/01/2027, 20270131, and a spreadsheet's count of days.
-func isDate(word string) bool {
-	const firstJulianDay, lastJulianDay, firstUnixTime = 1_721_059, 5_373_485, 100_000_000
-	n, isNumber := decimalOf(word)
-	if !isNumber {
-		return dateForm.MatchString(word)
-	}
-	return n <= 0 || n >= firstJulianDay && n <= lastJulianDay || n >= firstUnixTime
 }
 
 // decimalOf reads a number in decimal digits, with any exponent. Go's other spellings, such as Inf and 0x1p4, are none.
@@ -155,11 +146,16 @@ func numberOf(word, decimalMark string) (op.Value, error) {
 	if !strings.Contains(word, ".") { // A failure would allocate its error.
 		if n, err := strconv.ParseInt(word, 10, 64); err == nil {
 			return op.Int(n), nil
+		} else if f, _ := decimalOf(word); errors.Is(err, strconv.ErrRange) && strconv.FormatFloat(f, 'f', -1, 64) != word {
+			return op.Value{}, errors.New("a number that can be stored without losing digits; keep so long a one in a TEXT column")
 		}
+	}
+	if decimalMark == unknownMark && thousandsForm.MatchString(word) {
+		return op.Value{}, errors.New("a number with no mark between thousands; if that is a decimal mark, add a 0 at the end")
 	}
 	f, isNumber := decimalOf(word)
 	if !isNumber {
-		return op.Value{}, fmt.Errorf("a number such as 1234%s5, with no unit and no mark between thousands", decimalMark)
+		return op.Value{}, fmt.Errorf("a number such as 1234%s5, with no unit and no mark between thousands", cmp.Or(decimalMark, "."))
 	}
 	return op.Real(f), nil
 }

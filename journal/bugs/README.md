@@ -823,12 +823,24 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
+- [csv-ditto-marks-swallow-rows](csv-ditto-marks-swallow-rows.md): two lone quotes in a CSV file swallow the rows between them
+- [csv-round-trip-changes-types](csv-round-trip-changes-types.md): importing what `sql --format csv` printed turns texts into numbers in columns with no type
+- [csv-takes-unreadable-dates](csv-takes-unreadable-dates.md): a CSV import saves dates that SQL reads as NULL or as another century
+- [csv-twin-keys-lose-a-row](csv-twin-keys-lose-a-row.md): a CSV import keeps one of two lines that clash by a `NOCASE` key or a replacing `UNIQUE`
+- [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
+- [dump-drops-content-table](dump-drops-content-table.md): loading a dump leaves out a user's table called like a full-text index's `_content`
+- [dump-shuffles-rowids](dump-shuffles-rowids.md): loading a dump gives random rowids to a table with no primary key
 - [early-erasure](early-erasure.md): a wrong clock and a lying peer together shortened the wait
+- [encrypt-passes-over-subfolders](encrypt-passes-over-subfolders.md): `encrypt` reports success, and leaves a subfolder with a readable backup and key
+- [encrypt-scrambles-users-files](encrypt-scrambles-users-files.md): `encrypt` turns the owner's `key.txt` or `ops.backup` into ciphertext
 - [except-never-brings-photos](except-never-brings-photos.md): once a row had come by file without its photo, no `export --except` brought the photo
+- [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
 - [first-run-forgets-value-flags](first-run-forgets-value-flags.md): a first run that fetched no database forgot the flags for values
+- [fulltext-row-stops-every-replica](fulltext-row-stops-every-replica.md): one row with millions of different words, under a full-text index, stops every replica that gets it
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
+- [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
@@ -836,11 +848,13 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
 - [plain-column-erases-value](plain-column-erases-value.md): a handle in a column that is not erasable named nothing, so its value was erased
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
+- [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
+- [stale-drafts-destroy-backup](stale-drafts-destroy-backup.md): unlocking a backup overwrites its key and log with the drafts of an earlier, killed `encrypt`
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [unreadable-erasure-resets-settings](unreadable-erasure-resets-settings.md): one failed read of `values/erasure` reset the settings

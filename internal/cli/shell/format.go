@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transfer"
 )
 
 // A Format is how answers are printed. It is a flag's value.
@@ -82,17 +82,23 @@ func (s *Shell) printRows(rows tidewatch.Rows) error {
 
 func (s *Shell) printCSV(rows tidewatch.Rows) error {
 	var text strings.Builder // so that no write splits a character
-	records := csv.NewWriter(&text)
-	records.Write(rows.Columns)
+	header := make([]string, len(rows.Columns))
+	for i, name := range rows.Columns {
+		header[i] = transfer.Field(name)
+	}
+	text.WriteString(strings.Join(header, ",") + "\n")
 	for _, row := range rows.Rows {
 		fields := cells(row, "")
 		if strings.Join(fields, "") == "" { // An import would skip a line with nothing but commas.
-			records.Flush()
 			text.WriteString(`""`)
 		}
-		records.Write(fields)
+		for i, v := range row {
+			if v.Type() == op.TypeText {
+				fields[i] = transfer.Field(v.Text())
+			}
+		}
+		text.WriteString(strings.Join(fields, ",") + "\n")
 	}
-	records.Flush() // No write to text can fail.
 	_, err := io.WriteString(s.Data, text.String())
 	return err
 }

@@ -93,6 +93,12 @@ func (u *Unique) Value(dst []byte, row []op.Value) ([]byte, bool) {
 	return value, has
 }
 
+// IsPartial reports whether the Unique has a WHERE.
+func (u *Unique) IsPartial() bool { return u.where.expr != nil }
+
+// Collated gives the same value for all the values that the column takes for equal.
+func (c *Column) Collated(v op.Value) op.Value { return c.collation.key(equalInt(v)) }
+
 func (u *Unique) evaluate(dst []byte, e *evaluator) (_ []byte, has bool) {
 	e.places = u.where.places
 	if u.where.expr != nil && !isTrue(e.eval(u.where.root)) {

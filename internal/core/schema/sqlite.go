@@ -276,3 +276,8 @@ func (t *Table) NullableKey() []int {
 
 // HasKeyConflictClause reports whether the primary key is declared with ON CONFLICT.
 func (t *Table) HasKeyConflictClause() bool { return t.keyOptions.onConflict != "" }
+
+// HasConflictClause reports whether the primary key or a UNIQUE says ON CONFLICT.
+func (t *Table) HasConflictClause() bool {
+	return t.HasKeyConflictClause() || slices.ContainsFunc(t.Indexes, func(ix Index) bool { return ix.onConflict != "" })
+}

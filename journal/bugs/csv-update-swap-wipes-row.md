@@ -1,0 +1,15 @@
+# csv-update-swap-wipes-row: a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
+
+**Status:** fixed.
+
+**Found by.** An independent check of the operator's tools.
+
+**How it showed.** With `REPLACE` a row lost its other columns and its count. With `IGNORE` both lines were called unchanged.
+
+**Cause.** The import's own `UPDATE` obeyed the table's clause, which deleted the row that the next line then inserted anew.
+
+**Fix.** In such a table an update says `OR ABORT`, so the line is refused with its cause. Other tables keep the bare statement, since the clause would also override those of triggers.
+
+**Cost.** A swap takes two imports.
+
+**Test.** `TestNoLineSilentlyTakesThePlaceOfARowOfTheFile` in internal/transfer.
