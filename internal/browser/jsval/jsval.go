@@ -5,6 +5,7 @@ package jsval
 
 import (
 	"io"
+	"runtime"
 	"syscall/js"
 )
 
@@ -56,6 +57,13 @@ func Await(promise js.Value) (result js.Value, err error) {
 	return result, err
 }
 
+// AwaitCall calls a method that returns a promise, and awaits the promise. The object is kept until then,
+// since Chromium never settles the promise of createSyncAccessHandle if the file's handle is collected first.
+func AwaitCall(object js.Value, method string, args ...any) (js.Value, error) {
+	defer runtime.KeepAlive(object)
+	return Await(object.Call(method, args...))
+}
+
 // Func makes a function of one argument that the script can call. It must not block.
 func Func(f func(js.Value)) js.Func {
 	return js.FuncOf(func(_ js.Value, args []js.Value) any {
@@ -82,7 +90,7 @@ type Reader struct {
 
 func (r *Reader) Read(b []byte) (int, error) {
 	for len(r.unread) == 0 {
-		chunk, err := Await(r.Source.Call("read"))
+		chunk, err := AwaitCall(r.Source, "read")
 		if err != nil {
 			return 0, err
 		}

@@ -20,9 +20,9 @@ type Folder struct{ Handle js.Value }
 
 // Open opens a file, creating it if need be. A file can be open only once at a time.
 func (f Folder) Open(name string) (disk.File, error) {
-	handle, err := jsval.Await(f.Handle.Call("getFileHandle", name, map[string]any{"create": true}))
+	handle, err := jsval.AwaitCall(f.Handle, "getFileHandle", name, map[string]any{"create": true})
 	if err == nil {
-		handle, err = jsval.Await(handle.Call("createSyncAccessHandle"))
+		handle, err = jsval.AwaitCall(handle, "createSyncAccessHandle")
 	}
 	if err != nil {
 		return nil, classify(err)
@@ -32,14 +32,14 @@ func (f Folder) Open(name string) (disk.File, error) {
 
 // Remove deletes a file that is closed.
 func (f Folder) Remove(name string) error {
-	_, err := jsval.Await(f.Handle.Call("removeEntry", name))
+	_, err := jsval.AwaitCall(f.Handle, "removeEntry", name)
 	return err
 }
 
 // List returns the files' names.
 func (f Folder) List() (names []string, _ error) {
 	for keys := f.Handle.Call("keys"); ; {
-		next, err := jsval.Await(keys.Call("next"))
+		next, err := jsval.AwaitCall(keys, "next")
 		if err != nil || next.Get("done").Bool() {
 			return names, err
 		}

@@ -37,14 +37,14 @@ type scripted struct {
 }
 
 func (s *scripted) Write(b []byte) (int, error) {
-	if _, err := jsval.Await(s.Source.Call("write", jsval.Bytes(b))); err != nil {
+	if _, err := jsval.AwaitCall(s.Source, "write", jsval.Bytes(b)); err != nil {
 		return 0, err
 	}
 	return len(b), nil
 }
 
 func (s *scripted) CloseWrite() error {
-	_, err := jsval.Await(s.Source.Call("closeWrite"))
+	_, err := jsval.AwaitCall(s.Source, "closeWrite")
 	return err
 }
 

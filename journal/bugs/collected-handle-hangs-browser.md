@@ -1,0 +1,30 @@
+# collected-handle-hangs-browser: a browser's replica could stop for good while it opened a file
+
+**Status:** fixed.
+
+**Found by.** `TestABrowserShowsWhatTheIndependentModelDoesAmongForgeries`, once in CI.
+
+**How it showed.** `db.status()` got no answer for a minute, and the test failed after 72 s. The Worker went on answering pings, so nothing restarted it.
+
+The unchanged test was looped on a busy machine, with a build that logged every message and could dump its goroutines. It failed once in 170 runs. One goroutine had waited a minute for the promise of `createSyncAccessHandle`, while it saved the list of peers. It held the volume's lock, so each user of a file queued behind it, and then whoever needed that user's locks.
+
+**Cause.** Chromium 156 never settles that promise if the `FileSystemFileHandle` is collected first. Go dropped its reference as soon as the call had been made. So a hang took one collection by Go, which releases the handle, and then one by V8, both within one opening. A busy machine makes an opening long enough.
+
+A Worker with no Go in it confirmed that:
+
+| while the promise is pending | openings | never settled |
+| --- | --- | --- |
+| nothing | 3,514 | 0 |
+| writes and flushes of another file | 1,973 | 0 |
+| `gc()` | 8 | 8 |
+| `gc()`, with the handle kept | 644 | 0 |
+
+Under `gc()` with nothing kept, `getDirectory`, `getDirectoryHandle`, an iterator's `next`, a Blob's `arrayBuffer` and a request for a lock each settled 168 times of 168.
+
+**Fix.** `jsval.AwaitCall` keeps an object until its method's promise has settled, and every such call goes through it.
+
+**Test.** `TestAFileOpensAlthoughBothCollectorsRunMeanwhile` in e2e/browser holds an opening up, has both collectors run, and looks whether the handle is still there.
+
+**Cost.** None.
+
+**What else was considered.** Three guesses were wrong. A lost message between the tabs and the Worker: the log showed each one arriving. A deadlock among Go's own locks: the dump had one root. A lost turn in `turn.Yield`, if the collector switched goroutines inside it: 160,000 turns over 36 collections lost none. A deadline on the opening would have hidden the cause, and cost a stall each time.
