@@ -33,7 +33,7 @@ type Volume struct {
 	mu      sync.Mutex
 	table   *table
 	last    int               // no file has a greater number
-	open    map[int]disk.File // each stays open until it is deleted, since a browser opens a file only once at a time
+	open    map[int]*openFile // the files that are in use
 	unnamed []int             // the files that only the stored table still names
 }
 
@@ -49,7 +49,7 @@ func Mount(store Store) (*Volume, error) {
 			stored[number] = true
 		}
 	}
-	v := &Volume{store: store, open: map[int]disk.File{}}
+	v := &Volume{store: store, open: map[int]*openFile{}}
 	if v.table, err = openTable(store, len(stored) == 0); err != nil {
 		return nil, err
 	}
@@ -146,16 +146,44 @@ func (f folder) Open(name string) (disk.File, error) {
 		if err != nil {
 			return nil, fmt.Errorf("open %s: %w", name, err)
 		}
-		f.open[number] = opened
+		f.open[number] = &openFile{File: opened}
 	}
 	f.table.numbers[path.Join(f.dir, name)] = number
-	return shared{f.open[number]}, nil
+	file := f.open[number]
+	file.users++
+	return handle{file.File, sync.OnceValue(func() error { return f.release(number) })}, nil
 }
 
-// shared is a file that the volume keeps open.
-type shared struct{ disk.File }
+// An openFile is shared by all who have opened it, since a browser opens a file only once at a time. It is closed
+// with its last user: each open file takes one of the tab's descriptors, and up to a megabyte of the site's quota.
+type openFile struct {
+	disk.File
+	users int
+}
 
-func (shared) Close() error { return nil }
+// A handle is one user's share of an openFile.
+type handle struct {
+	disk.File
+	release func() error
+}
+
+func (h handle) Close() error { return h.release() }
+
+// release ends one use of a file.
+func (v *Volume) release(number int) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	file := v.open[number]
+	if file == nil { // The file has been deleted, and no other gets its number.
+		return nil
+	}
+	file.users--
+	if file.users > 0 {
+		return nil
+	}
+	delete(v.open, number)
+	return file.Close()
+}
 
 func (f folder) Remove(name string) error {
 	f.mu.Lock()

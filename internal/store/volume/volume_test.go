@@ -103,3 +103,44 @@ func TestAFolderIsRemovedOnAFullDiskAndItsNeighbourStays(t *testing.T) {
 		t.Errorf("the store has %v", must(store.List()))
 	}
 }
+
+// An exclusiveStore opens a file only once at a time, as a browser does.
+type exclusiveStore struct {
+	volume.Store
+	open map[string]bool
+}
+
+type exclusiveFile struct {
+	disk.File
+	store exclusiveStore
+	name  string
+}
+
+func (s exclusiveStore) Open(name string) (disk.File, error) {
+	if s.open[name] {
+		return nil, disk.ErrLocked
+	}
+	s.open[name] = true
+	return exclusiveFile{must(s.Store.Open(name)), s, name}, nil
+}
+
+func (f exclusiveFile) Close() error {
+	delete(f.store.open, f.name)
+	return f.File.Close()
+}
+
+func TestAFileIsClosedWithItsLastUser(t *testing.T) {
+	store := exclusiveStore{disktest.New(), map[string]bool{}}
+	folder := must(volume.Mount(store)).Dir("/replica")
+	atRest := len(store.open)
+	first, second := must(folder.Open("value")), must(folder.Open("value"))
+	must(0, errors.Join(first.Close(), first.Close()))
+	if len(store.open) != atRest+1 {
+		t.Fatalf("with one user left, the open files are %v", store.open)
+	}
+	must(second.WriteAt([]byte("photo"), 0))
+	must(0, second.Close())
+	if got := contents(folder, "value"); got != "photo" || len(store.open) != atRest {
+		t.Errorf("with no user left, the file has %q, and the open files are %v", got, store.open)
+	}
+}
