@@ -73,8 +73,8 @@ func resultOf(r replica.Result) Result {
 }
 
 // A Statement is SQL and its arguments. An argument is whatever database/sql
-// takes, sql.Named included, or a Value, an ID or a Key. A time.Time becomes
-// RFC 3339 text, in UTC and with nine decimals, which sorts in order of time.
+// takes, sql.Named included, or a Value, an ID or a Key. A time.Time becomes text in UTC, spelt as
+// CURRENT_TIMESTAMP is and with any fraction of a second, so it sorts in order of time among SQLite's own times.
 type Statement struct {
 	SQL  string
 	Args []any
@@ -320,8 +320,18 @@ func bind(text string, args []any) (sandbox.Statement, error) {
 	return s, nil
 }
 
-// sortableTime keeps the trailing zeros that time.RFC3339Nano drops.
-const sortableTime = "2006-01-02T15:04:05.000000000Z"
+// timeValue spells a time as SQLite does: a whole second has no decimals, and any other time has three at least.
+func timeValue(t time.Time) (Value, error) {
+	t = t.UTC()
+	if t.Year() < 0 || t.Year() > 9999 {
+		return Value{}, fmt.Errorf("the year %d is outside SQLite's times, which are from 0 to 9999 in UTC", t.Year())
+	}
+	layout := time.DateTime + ".999999999"
+	if t.Nanosecond() != 0 && t.Nanosecond()%int(time.Millisecond) == 0 {
+		layout = time.DateTime + ".000"
+	}
+	return op.Text(t.Format(layout)), nil
+}
 
 func valueOf(arg any) (Value, error) {
 	switch arg := arg.(type) {
@@ -364,7 +374,7 @@ func valueOf(arg any) (Value, error) {
 		}
 		return op.Blob(plain), nil
 	case time.Time:
-		return op.Text(plain.UTC().Format(sortableTime)), nil
+		return timeValue(plain)
 	case bool:
 		if plain {
 			return op.Int(1), nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"tidewatch.example/tidewatch"
 )
@@ -17,12 +18,9 @@ type conn struct {
 	session *tidewatch.Session
 	// failed says that the last call failed, and so its caller knows that something is amiss.
 	failed bool
-	// abandoned says that a transaction was rolled back without anyone being told.
-	abandoned bool
+	// abandoned is shared by the pool.
+	abandoned *abandoned
 }
-
-var errAbandoned = badRequest("a transaction was left open on a pooled connection, and has been rolled back; " +
-	"this statement did not run; use Begin, or keep one Conn from BEGIN to COMMIT")
 
 var _ interface {
 	driver.ConnBeginTx
@@ -39,14 +37,11 @@ func (c *conn) ResetSession(context.Context) error { return nil }
 
 // IsValid is called when the connection goes back to the pool. A transaction must not go
 // with it, or the next caller's writes would join one that nobody commits.
-//
-// The next caller may be the one who sent BEGIN, and who means its statement to be part of
-// the transaction. That statement must not be saved by itself, so it fails.
 func (c *conn) IsValid() bool {
-	if c.session.InTransaction() {
-		c.session.Close()
-		c.abandoned = !c.failed
+	if c.session.InTransaction() && !c.failed {
+		c.abandoned.add()
 	}
+	c.session.Close()
 	return true
 }
 
@@ -61,10 +56,6 @@ func (c *conn) Close() error {
 // run runs a script, as SQLite's drivers do, and gives the last statement's result. Only
 // a single statement may have arguments.
 func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) (result tidewatch.StatementResult, err error) {
-	if c.abandoned {
-		c.abandoned = false
-		return result, errAbandoned
-	}
 	defer func() { c.failed = err != nil }()
 	statements := []string{text}
 	if len(named) == 0 && strings.Contains(text, ";") {
@@ -96,15 +87,37 @@ func (c *conn) ready(ctx context.Context) error {
 	return err
 }
 
+// These bound the rest between two tries of a statement. A replica that is ready may still be waiting for one group.
+const (
+	shortestRest = 5 * time.Millisecond
+	longestRest  = 500 * time.Millisecond
+)
+
 // runWhenReady repeats a statement that the replica was not ready for. Such a statement
 // has saved nothing.
 func (c *conn) runWhenReady(ctx context.Context, text string, args []any) (tidewatch.StatementResult, error) {
-	for repeatable := !c.session.InTransaction(); ; {
-		result, err := c.session.Run(ctx, text, args...)
-		if !repeatable || !errors.Is(err, tidewatch.ErrCatchingUp) {
-			return result, err
+	if c.session.InTransaction() {
+		return c.session.Run(ctx, text, args...)
+	}
+	if isClaimed, err := c.abandoned.claim(text); isClaimed {
+		return tidewatch.StatementResult{}, err
+	}
+	return whileCatchingUp(ctx, c.ready, func() (tidewatch.StatementResult, error) { return c.session.Run(ctx, text, args...) })
+}
+
+// whileCatchingUp tries again after each refusal, once it has rested and the replica is ready.
+func whileCatchingUp[T any](ctx context.Context, ready func(context.Context) error, try func() (T, error)) (T, error) {
+	for rest := shortestRest; ; rest = min(2*rest, longestRest) {
+		result, refusal := try()
+		if !errors.Is(refusal, tidewatch.ErrCatchingUp) {
+			return result, refusal
 		}
-		if err := c.ready(ctx); err != nil {
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return result, fmt.Errorf("%w: %w", ctx.Err(), &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: refusal.Error()})
+		}
+		if err := ready(ctx); err != nil {
 			return result, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/sqldriver"
@@ -49,6 +50,7 @@ func TestATransactionDoesNotSpanThePool(t *testing.T) {
 	if _, err := db.Exec(`INSERT INTO t VALUES ('second half')`); !errors.Is(err, tidewatch.ErrBadRequest) {
 		t.Fatalf("a statement of a transaction that was rolled back: %v", err)
 	}
+	must(db.Exec(`ROLLBACK`))
 	must(db.Exec(`INSERT INTO t VALUES ('later')`))
 
 	conn := must(db.Conn(t.Context()))
@@ -57,6 +59,42 @@ func TestATransactionDoesNotSpanThePool(t *testing.T) {
 		must(conn.ExecContext(t.Context(), statement))
 	}
 	wantSaved(t, replica, `[["later"] ["whole"]]`)
+}
+
+func TestNoPartOfAnAbandonedTransactionIsSavedOnAnyConnection(t *testing.T) {
+	db, replica := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`)
+	db.SetMaxIdleConns(0) // Each statement gets a new connection.
+	must(db.Exec(`BEGIN; INSERT INTO t VALUES ('debit')`))
+	for _, statement := range []string{`SELECT 'of another caller'`, `INSERT INTO t VALUES ('credit')`, `INSERT INTO t VALUES ('fee')`} {
+		if _, err := db.Exec(statement); !errors.Is(err, tidewatch.ErrBadRequest) {
+			t.Errorf("%s gave %v", statement, err)
+		}
+	}
+	must(db.Exec(`SELECT 1; BEGIN; INSERT INTO t VALUES ('whole'); COMMIT`))
+	if _, err := db.Exec(`COMMIT`); !errors.Is(err, tidewatch.ErrBadRequest) {
+		t.Errorf("COMMIT gave %v", err)
+	}
+	must(db.Exec(`INSERT INTO t VALUES ('later')`))
+	wantSaved(t, replica, `[["later"] ["whole"]]`)
+}
+
+func TestATimeComparesWithSQLitesOwn(t *testing.T) {
+	db, _ := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, at DATETIME DEFAULT CURRENT_TIMESTAMP)`)
+	must(db.Exec(`INSERT INTO t (id) VALUES ('now'); INSERT INTO t VALUES ('fraction', datetime('2027-01-09 06:40:30.5', 'subsec'))`))
+	for _, id := range []string{"now", "fraction"} {
+		var at time.Time
+		must(0, db.QueryRow(`SELECT at FROM t WHERE id = ?`, id).Scan(&at))
+		for _, shift := range []time.Duration{-time.Minute, -time.Millisecond, -1, 0, 1, time.Millisecond, time.Minute} {
+			other, order := at.Add(shift).In(time.FixedZone("", 7200)), 0
+			must(0, db.QueryRow(`SELECT (at > ?1) - (at < ?1) FROM t WHERE id = ?2`, other, id).Scan(&order))
+			if order != at.Compare(other) {
+				t.Errorf("%v compares with %v as %d", at, other, order)
+			}
+		}
+	}
+	if _, err := db.Exec(`SELECT ?`, time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)); !errors.Is(err, tidewatch.ErrBadRequest) {
+		t.Errorf("a time that would sort before all others gave %v", err)
+	}
 }
 
 func TestLastInsertIDIsNeverThatOfAnEarlierRow(t *testing.T) {

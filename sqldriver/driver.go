@@ -19,7 +19,8 @@
 //
 // A transaction that SQL begins must end before its connection goes back to the pool:
 // within one script, or on one [sql.Conn]. Otherwise it is rolled back and, unless its
-// last call had failed, the connection's next statement fails and says so.
+// last call had failed, the pool's next statement fails and says so. So does every write outside a transaction,
+// which could be the rest of the abandoned one, until the pool has been sent its COMMIT or ROLLBACK.
 //
 // One replica's transactions are serial, as SQLite's are: see [tidewatch.Tx].
 // Those of different devices merge, so a transaction cannot keep another device
@@ -28,7 +29,7 @@
 //
 // # Times
 //
-// A time.Time is stored as text, and is read back from a column that is declared
+// A time.Time is stored as text that sorts with CURRENT_TIMESTAMP, and is read back from a column that is declared
 // DATE, DATETIME or TIMESTAMP. For any other column, scan into a [Time].
 package sqldriver
 
@@ -49,12 +50,15 @@ const Name = "tidewatch"
 func init() { sql.Register(Name, folderDriver{}) }
 
 // Wrap returns a sql.DB that uses db. Closing it leaves db open.
-func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db}) }
+func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db, new(abandoned)}) }
 
-type connector struct{ db *tidewatch.DB }
+type connector struct {
+	db        *tidewatch.DB
+	abandoned *abandoned
+}
 
 func (c connector) Connect(context.Context) (driver.Conn, error) {
-	return &conn{db: c.db, session: c.db.Session()}, nil
+	return &conn{db: c.db, session: c.db.Session(), abandoned: c.abandoned}, nil
 }
 func (c connector) Driver() driver.Driver { return folderDriver{} }
 
@@ -79,7 +83,7 @@ func (folderDriver) OpenConnector(source string) (driver.Connector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return owner{connector{db}}, nil
+	return owner{connector{db, new(abandoned)}}, nil
 }
 
 func parseSource(source string) (dir string, o tidewatch.Options, err error) {

@@ -43,7 +43,7 @@ func TestArguments(t *testing.T) {
 	type grams uint16
 	rows := must(db.Query(t.Context(), `SELECT ?, ?, ?, ?, ?, ?, ?, :x`,
 		grams(7), float32(0.5), true, []byte{1}, (*int)(nil), time.Unix(0, 0), sql.NullString{}, sql.Named("x", "y")))
-	WantRows(t, `[[7 0.5 1 x'01' NULL "1970-01-01T00:00:00.000000000Z" NULL "y"]]`, rows)
+	WantRows(t, `[[7 0.5 1 x'01' NULL "1970-01-01 00:00:00" NULL "y"]]`, rows)
 	WantRows(t, `[[1 NULL]]`, must(db.Query(t.Context(), `SELECT ? < ?, ?`, time.Unix(1, 0), time.Unix(1, 5e8), []byte(nil))))
 	WantCode(t, tidewatch.ErrBadRequest, second(tidewatch.ParseKey("12")))
 	WantCode(t, tidewatch.ErrBadRequest, second(db.Query(t.Context(), `SELECT ?`, struct{}{})))
