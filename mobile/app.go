@@ -36,7 +36,7 @@ func (r *Replica) ServeApp(dir string) (string, error) {
 	}
 	var answer bytes.Buffer
 	var login api.Login
-	err := r.call(r.life, app.server.Handler, http.MethodPost, "/v1/logins", "", &answer)
+	err := r.call(r.life, app.server.Handler, http.MethodPost, "/v1/logins", "", newResponse(&answer))
 	if err == nil {
 		err = json.Unmarshal(answer.Bytes(), &login)
 	}

@@ -70,3 +70,50 @@ func TestAWritesWarningReachesTheApp(t *testing.T) {
 		t.Error("a count that was saved back has no warning")
 	}
 }
+
+func TestTheImportOfHalfABackupFails(t *testing.T) {
+	dir := t.TempDir()
+	id := must(mobile.Found(dir, "CREATE TABLE notes (id TEXT PRIMARY KEY);"))
+	source := must(mobile.Open(dir, &mobile.Options{Paused: true}))
+	defer source.Close()
+	for range 20 {
+		must(source.Execute("INSERT INTO notes VALUES (hex(randomblob(100)))", ""))
+	}
+	file := must(source.CallBytes("POST", "/v1/export", nil))
+	r := must(mobile.Open(t.TempDir(), &mobile.Options{Database: id, Paused: true}))
+	defer r.Close()
+	answer, err := r.CallBytes("POST", "/v1/import", file[:len(file)/2])
+	if err == nil || !strings.HasPrefix(err.Error(), "bad_request: ") || !strings.Contains(err.Error(), "is saved") {
+		t.Errorf("the import gave the error %v, and %s", err, answer)
+	}
+}
+
+func TestAStreamOfChangesLastsThroughARepair(t *testing.T) {
+	laptop, _ := newPair(t)
+	dir := t.TempDir()
+	must(laptop.Grant(must(mobile.DeviceKey(dir)), "cook", "home"))
+	const stockUp = "INSERT INTO items VALUES ('home', hex(randomblob(100)), 1)"
+	for range 40 {
+		must(laptop.Execute(stockUp, ""))
+	}
+	phone := must(mobile.Open(dir, &mobile.Options{Database: statusOf(laptop).DB, Peers: statusOf(laptop).Addrs[0], NoDiscovery: true}))
+	defer phone.Close()
+	must(0, phone.AwaitReady(60_000))
+	heard := make(lines, 1000)
+	defer must(phone.Stream("GET", "/v1/changes?after=0", "", heard)).Cancel()
+	hearsAWrite := func() {
+		op := must(laptop.Execute(stockUp, "")).Op
+		for line := <-heard; !strings.Contains(line, op); line = <-heard {
+			if strings.HasPrefix(line, "end") {
+				t.Fatalf("heard %q", line)
+			}
+		}
+	}
+	hearsAWrite()
+
+	log := must(os.OpenFile(dir+"/ops.log", os.O_WRONLY, 0))
+	must(log.WriteAt([]byte("damage"), 5000))
+	must(0, log.Close())
+	t.Log(phone.Call("POST", "/v1/verify", ""))
+	hearsAWrite()
+}

@@ -40,7 +40,7 @@ func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
 	case slices.Contains(s.Origins, origin):
 		h := w.Header()
 		h.Set("Access-Control-Allow-Origin", origin)
-		h.Set("Access-Control-Expose-Headers", RunHeader+", "+resumeHeader)
+		h.Set("Access-Control-Expose-Headers", RunHeader+", "+ResumeHeader)
 		h.Set("Vary", "Origin")
 		if r.Method == http.MethodOptions { // the browser asks before it sends a token
 			h.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")

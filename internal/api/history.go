@@ -91,7 +91,7 @@ func (s *server) exportSQLite(w http.ResponseWriter, r *http.Request) error {
 func (s *server) sendFile(w http.ResponseWriter, write func(io.Writer) error) error {
 	out := newStream(w, "application/octet-stream")
 	err := write(out)
-	if err != nil && out.begun {
+	if err != nil && out.begun.Load() {
 		s.Logger.Warn("an export broke off", "error", err)
 		panic(http.ErrAbortHandler) // so that the client cannot take the file for whole
 	}
@@ -108,14 +108,18 @@ type JobLine[Report any] struct {
 func runJob[Report any](out *stream, job func(func(tidewatch.Progress)) (Report, error)) error {
 	report, err := job(func(p tidewatch.Progress) { out.line(JobLine[Report]{Progress: &p}) })
 	last := JobLine[Report]{Result: &report}
-	// An error's own status would say that nothing was saved.
-	if err != nil && !out.begun && !hasSaved(report) {
-		return err
-	} else if err != nil {
-		last.Error = failure(err).Error
+	if err == nil {
+		out.line(last)
+		return nil
 	}
-	out.line(last)
-	return nil
+	last.Error = failure(err).Error
+	if out.begun.Load() || hasSaved(report) { // An error's own status would say that nothing was saved.
+		out.line(last)
+	}
+	if hasSaved(report) {
+		err = errorf(last.Error.Code, "%s; what came before the failure is saved", last.Error.Message)
+	}
+	return out.fail(err)
 }
 
 func hasSaved(report any) bool {

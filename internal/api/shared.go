@@ -19,8 +19,6 @@ type sharedStream struct {
 	ctx     context.Context // ends with the connection
 	end     context.CancelFunc
 	running sync.WaitGroup
-
-	sending sync.Mutex
 	out     *stream
 
 	mu   sync.Mutex
@@ -46,6 +44,7 @@ func (s *server) openShared(w http.ResponseWriter, r *http.Request) error {
 	s.shared.Store(id, shared)
 	defer s.shared.Delete(id)
 	shared.send(sharedLine{Stream: id})
+	defer shared.out.beat(r)()
 	<-shared.ctx.Done()
 
 	shared.mu.Lock()
@@ -56,8 +55,6 @@ func (s *server) openShared(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *sharedStream) send(line sharedLine) error {
-	s.sending.Lock()
-	defer s.sending.Unlock()
 	err := s.out.line(line)
 	if err != nil {
 		s.end()
@@ -65,7 +62,11 @@ func (s *sharedStream) send(line sharedLine) error {
 	return err
 }
 
-var errStreamGone = errorf(tidewatch.ErrNotFound, "that stream has ended; open another with POST /v1/streams")
+var (
+	errStreamGone = errorf(tidewatch.ErrNotFound, "that stream has ended; open another with POST /v1/streams")
+	// No retry cures this, since only the stream's own client can make room.
+	errStreamFull = errorf(tidewatch.ErrTooLarge, "one stream may have %d subscriptions; close some", limit.Streams)
+)
 
 // start runs a subscription until it is stopped, or fails with an error event.
 func (s *sharedStream) start(id int64, follow func(context.Context, emitter) error) error {
@@ -77,7 +78,7 @@ func (s *sharedStream) start(id int64, follow func(context.Context, emitter) err
 	case s.open[id] != nil:
 		return badRequest("this stream has a subscription %d already", id)
 	case len(s.open) >= limit.Streams:
-		return errorf(tidewatch.ErrOverloaded, "this stream has %d subscriptions; close some", len(s.open))
+		return errStreamFull
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.open[id] = cancel
@@ -89,6 +90,16 @@ func (s *sharedStream) start(id int64, follow func(context.Context, emitter) err
 			emit("error", failure(err))
 		}
 	})
+	return nil
+}
+
+// refuse ends a subscription that has not started. It waits for the client to read, so refusals do not pile up.
+func (s *sharedStream) refuse(id int64, reason error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil || s.send(sharedLine{ID: &id, Event: "error", Data: failure(reason)}) != nil {
+		return errStreamGone
+	}
 	return nil
 }
 
@@ -130,7 +141,11 @@ func (s *server) editShared(r *http.Request, in editRequest) (any, error) {
 	}
 	for _, sub := range in.Open {
 		follow := func(ctx context.Context, emit emitter) error { return s.followSubscription(ctx, sub, emit) }
-		if err := shared.start(sub.ID, follow); err != nil {
+		err := shared.start(sub.ID, follow)
+		if err == errStreamFull {
+			err = shared.refuse(sub.ID, err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -24,7 +26,8 @@ type stream struct {
 	w           http.ResponseWriter
 	control     *http.ResponseController
 	contentType string
-	begun       bool
+	begun       atomic.Bool
+	writing     sync.Mutex // keeps each piece whole
 }
 
 func newStream(w http.ResponseWriter, contentType string) *stream {
@@ -33,8 +36,9 @@ func newStream(w http.ResponseWriter, contentType string) *stream {
 
 // Write sends b at once. It fails if the client stops reading for long.
 func (s *stream) Write(b []byte) (int, error) {
-	if !s.begun {
-		s.begun = true
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.begun.Swap(true) {
 		s.w.Header().Set("Content-Type", s.contentType)
 		s.w.Header().Set("Cache-Control", "no-store")
 	}
@@ -60,15 +64,18 @@ func (s *stream) event(name string, v any) error {
 	return err
 }
 
-// fail ends the stream with err.
+// A LateFailer is an [http.ResponseWriter] within this process. Unlike a client's connection, it can be told
+// that a call has failed after the call's status was sent.
+type LateFailer interface{ FailLate(*tidewatch.Error) }
+
+// fail gives what a handler returns when its stream has failed. If the stream has begun, the
+// handler must first send the failure in the stream's own form, where there is one.
 func (s *stream) fail(err error) error {
-	switch {
-	case !s.begun:
+	if !s.begun.Load() {
 		return err
-	case s.contentType == jsonLines:
-		s.line(failure(err))
-	default:
-		s.event("error", failure(err))
+	}
+	if w, ok := s.w.(LateFailer); ok {
+		w.FailLate(failure(err).Error)
 	}
 	return nil
 }
@@ -102,10 +109,12 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	out := newStream(w, eventStream)
-	if err := s.followQuery(r.Context(), q, out.event); err != nil {
-		return out.fail(stopping(r, err))
+	defer out.beat(r)()
+	err = stopping(r, s.followQuery(r.Context(), q, out.event))
+	if out.begun.Load() {
+		out.event("error", failure(err))
 	}
-	return nil
+	return out.fail(err)
 }
 
 // An emitter sends one event to a client.
@@ -128,8 +137,8 @@ func (s *server) followQuery(ctx context.Context, q tidewatch.Query, emit emitte
 	return nil
 }
 
-// resumeHeader has the bookmark at which a stream of changes begins, for a client that gets no line before it breaks.
-const resumeHeader = "Tidewatch-Resume"
+// ResumeHeader has the bookmark at which a stream of changes begins, for a client that gets no line before it breaks.
+const ResumeHeader = "Tidewatch-Resume"
 
 // bookmark reads where a stream is to begin: a bookmark, a position, or nothing for now.
 func (s *server) bookmark(ctx context.Context, after string) (bookmark tidewatch.Bookmark, err error) {
@@ -151,14 +160,13 @@ func (s *server) changes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	start, _ := after.MarshalText()
-	w.Header().Set(resumeHeader, string(start))
+	w.Header().Set(ResumeHeader, string(start))
 	out := newStream(w, jsonLines)
+	defer out.beat(r)()
 	var buf []byte
 	for batch, err := range s.db.ChangesFrom(r.Context(), after) {
-		if err != nil && out.begun {
-			break // every line is a change; the client learns why when it reconnects
-		} else if err != nil {
-			return err
+		if err != nil {
+			return out.fail(err) // Every line is a change, so a client over HTTP learns why when it reconnects.
 		}
 		buf = buf[:0]
 		for i := range batch {
