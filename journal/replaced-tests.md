@@ -226,3 +226,11 @@ That assumes that a real device has other links which keep it busy. It makes the
 | 160b9594, `LONG_TESTS` | As strict in `.ci/run`, where each full count is the old default. A plain `go test` now plays fewer seeds, and no run of the outside check under load |
 | a52c7671 and 3e6f3213, split files and shared helpers; e3a19d86, states that are released sooner | As strict. Every line of the split files is still there, and no assertion changed |
 | 765d07eb, the model of erasure | Stricter. A fifth replica has both a wrong clock and a liar, and the old design must now fail |
+
+## Tests of the clients that changed with their fixes
+
+| test | change |
+| --- | --- |
+| `TestATransactionDoesNotSpanThePool` | It sends `ROLLBACK` before its later write, since the pool now refuses such writes until then |
+| The test of arguments in `acceptance/calls/db_test.go` | It expects a time as SQLite spells it |
+| "a live query carries on after SIGKILL" and "SIGTERM" | They also demand the update that says that the connection has broken |

@@ -13,12 +13,18 @@ import (
 	"tidewatch.example/tidewatch/internal/core/turn"
 )
 
-// Run gives the script a function that starts a call, and never returns.
+// Run gives the script the functions that start a call and close the replica, and never returns.
 func Run() {
 	tidewatch.TuneRuntime()
+	useLocalZone()
 	host := jsval.Host()
 	d := newDevice(host)
-	host.Call("started", jsval.Func(func(call js.Value) { go serve(d, call) }))
+	host.Call("started", jsval.Func(func(call js.Value) { go serve(d, call) }), jsval.Func(func(closed js.Value) {
+		go func() {
+			d.close()
+			closed.Invoke()
+		}()
+	}))
 	select {}
 }
 
@@ -46,6 +52,7 @@ func serve(handler http.Handler, call js.Value) {
 		return
 	}
 	request.ContentLength = int64(call.Get("size").Float())
+	request.Header.Set("Accept", call.Get("accept").String())
 	handler.ServeHTTP(w, request)
 	_ = w.send(true) // It fails only if the caller has gone.
 }

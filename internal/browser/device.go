@@ -74,8 +74,6 @@ func (d *device) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (d *device) route(w http.ResponseWriter, r *http.Request) error {
 	switch path := r.URL.Path; {
-	case path == "/close":
-		return d.close()
 	case path == "/erase":
 		return d.erase()
 	case path == "/v1/founders", strings.HasPrefix(path, "/v1/proposals"):
@@ -173,11 +171,13 @@ func (d *device) closeDB() (err error) {
 	return err
 }
 
-func (d *device) close() error {
+func (d *device) close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.isClosed = true
-	return d.closeDB()
+	if err := d.closeDB(); err != nil {
+		d.options.Logger.Warn("the replica did not close cleanly", "error", err)
+	}
 }
 
 // erase deletes the key and the database. The browser can then join again, as a new device.

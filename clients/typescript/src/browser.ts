@@ -23,8 +23,8 @@ const storageKey = "tidewatch.connection";
 async function redeem(url: string, code: string): Promise<string> {
   const response = await fetch(new URL("/login", url), { method: "POST", body: JSON.stringify({ code }) })
     .catch((cause) => Promise.reject(classify(cause)));
-  const answer = await response.json();
-  if (!response.ok) throw failure(answer);
+  const answer = await response.json().catch(() => undefined);
+  if (!answer?.token) throw failure(answer, `the status ${response.status}`);
   return answer.token;
 }
 

@@ -1,8 +1,8 @@
 import { TidewatchError } from "./errors.js";
-import { decode, encode, type Params, type Value } from "./json.js";
+import { decode, decodeColumns, encode, type Params, type Value } from "./json.js";
 import { FateQueue, LiveAnswer, shaped } from "./live.js";
 import { read, SharedStream } from "./shared.js";
-import { backOff, type Connection, failure, type Request, Transport } from "./transport.js";
+import { asBlob, backOff, type Connection, failure, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
 
 const maxValueBytes = 32 << 20;
@@ -51,7 +51,7 @@ export class Tidewatch {
   /** Makes a call that writes, under the caller's request id or a new one. */
   #write<A>({ signal, requestId: given }: T.WriteOptions, request: (request_id: string) => Request): Promise<A> {
     const requestId = given || newRequestId();
-    return this.#transport.call({ ...request(requestId), signal, requestId, mayRepeat: Boolean(given) });
+    return this.#transport.call({ ...request(requestId), signal, saves: true, requestId, mayRepeat: Boolean(given) });
   }
 
   /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
@@ -131,9 +131,9 @@ export class Tidewatch {
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
   async conflicts(options?: Omit<T.QueryOptions, "arrays">): Promise<T.Conflict[]> {
     const { rows } = await this.query<Record<keyof T.Conflict, Value>>("SELECT * FROM tidewatch_conflicts", [], options);
-    const columnsOfJSON = ["key", "written", "amounts", "recounts", "others"];
+    const decoders: Record<string, (json: string) => unknown> = { key: decode, written: decodeColumns, amounts: decodeColumns, recounts: decodeColumns, others: decode };
     return rows.map((row) => {
-      const fields = Object.entries(row).map(([column, value]) => [column, columnsOfJSON.includes(column) ? decode(value as string) : value]);
+      const fields = Object.entries(row).map(([column, value]) => [column, decoders[column]?.(value as string) ?? value]);
       return Object.fromEntries(fields) as T.Conflict;
     });
   }
@@ -159,7 +159,7 @@ export class Tidewatch {
 
   /** Lets this device use the grants that an operation has made for it. Let only a person ask for that. */
   async accept(op: T.Id, { signal }: T.CallOptions = {}): Promise<void> {
-    await this.#transport.call({ method: "POST", path: "/v1/acceptances", body: { op }, signal });
+    await this.#transport.call({ method: "POST", path: "/v1/acceptances", body: { op }, signal, saves: true });
   }
 
   /** Gives a device a name, or corrects it. */
@@ -194,7 +194,7 @@ export class Tidewatch {
 
   /** Makes a ticket with which new devices can join. A retry may leave another, unused, to expire. */
   invite(invitation: T.Invitation, { signal }: T.CallOptions = {}): Promise<T.Ticket> {
-    return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+    return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal, saves: true });
   }
 
   /** Lists the tickets that this device has issued, newest first. */
@@ -204,7 +204,7 @@ export class Tidewatch {
 
   /** Stops a ticket from letting in any more devices. */
   async voidTicket(id: T.Id, { signal }: T.CallOptions = {}): Promise<void> {
-    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
+    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal, saves: true });
   }
 
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
@@ -222,7 +222,7 @@ export class Tidewatch {
     }
     const file = new Blob([contents]);
     if (file.size > maxValueBytes) throw new TidewatchError("too_large", "a value may have 32 MiB");
-    return (await this.#transport.call<{ handle: T.Handle }>({ method: "POST", path: "/v1/values", query: { group }, signal }, file)).handle;
+    return (await this.#transport.call<{ handle: T.Handle }>({ method: "POST", path: "/v1/values", query: { group }, signal, saves: true }, file)).handle;
   }
 
   /**
@@ -233,7 +233,7 @@ export class Tidewatch {
     const report = (info: T.ValueInfo) => onProgress?.(info);
     const timer = onProgress && setInterval(() => this.valueInfo(handle, { signal }).then(report, () => {}), 300);
     try {
-      return await this.#transport.transfer({ method: "GET", path: `/v1/values/${segment(handle)}`, signal });
+      return await this.#transport.call({ method: "GET", path: `/v1/values/${segment(handle)}`, signal }, undefined, asBlob);
     } finally {
       clearInterval(timer);
       onProgress = undefined;
@@ -252,15 +252,19 @@ export class Tidewatch {
 
   /** Gives every operation here as a file, the cancelled ones too. */
   exportOps({ signal }: T.CallOptions = {}): Promise<Blob> {
-    return this.#transport.transfer({ method: "POST", path: "/v1/export", signal });
+    return this.#transport.call({ method: "POST", path: "/v1/export", signal }, undefined, asBlob);
   }
 
-  /** Takes in a file from `exportOps`. */
-  async importOps(file: Blob, { signal }: T.CallOptions = {}): Promise<T.Imported> {
-    const lines = await (await this.#transport.transfer({ method: "POST", path: "/v1/import", signal }, file)).text();
-    const last = decode<{ result: T.Imported; error?: Parameters<typeof failure>[0]["error"] }>(lines.trimEnd().split("\n").at(-1)!);
-    if (last.error) throw failure({ error: last.error });
-    return last.result;
+  /** Takes in a file from `exportOps`. If it fails with `maybeSaved`, some of the file may be in. It may be repeated. */
+  importOps(file: Blob, { signal }: T.CallOptions = {}): Promise<T.Imported> {
+    return this.#transport.call({ method: "POST", path: "/v1/import", signal, saves: true }, file, async (exchange, response) => {
+      for await (const line of exchange.lines(response)) {
+        const { result, error } = decode<{ result?: T.Imported; error?: object }>(line);
+        if (error) throw Object.assign(failure({ error }), { maybeSaved: true });
+        if (result) return result;
+      }
+      throw new Error("the answer broke off");
+    });
   }
 
   async schema(options?: T.CallOptions): Promise<string> {
@@ -312,7 +316,7 @@ export class Tidewatch {
 
   /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
   async dropGroup(group: string, { signal }: T.CallOptions = {}): Promise<void> {
-    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal });
+    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal, saves: true });
   }
 
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */

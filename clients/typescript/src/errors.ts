@@ -1,10 +1,14 @@
+const apiCodes = [
+  "syntax", "bad_request", "unauthorized", "forbidden", "not_found", "constraint", "too_large",
+  "allowance_spent", "cross_partition", "upgrade_needed",
+  "ticket_wrong", "ticket_used", "ticket_void", "ticket_expired",
+  "catching_up", "overloaded", "timeout", "disk_full", "internal",
+] as const;
+
 /** The API's codes, and two of the client's own: `unreachable` and `aborted`. */
-export type ErrorCode =
-  | "syntax" | "bad_request" | "unauthorized" | "forbidden" | "not_found" | "constraint" | "too_large"
-  | "allowance_spent" | "cross_partition" | "upgrade_needed"
-  | "ticket_wrong" | "ticket_used" | "ticket_void" | "ticket_expired"
-  | "catching_up" | "overloaded" | "timeout" | "disk_full" | "internal"
-  | "unreachable" | "aborted";
+export type ErrorCode = (typeof apiCodes)[number] | "unreachable" | "aborted";
+
+export const isApiCode = (code: unknown): code is ErrorCode => apiCodes.some((known) => known === code);
 
 /** What every call fails with. */
 export class TidewatchError extends Error {

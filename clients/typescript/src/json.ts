@@ -12,7 +12,7 @@ class Real {
 /** Sends a whole number as a REAL, where the difference matters, as in a division. */
 export const real = (n: number): Real => new Real(n);
 
-export type Param = Value | boolean | Real;
+export type Param = Value | boolean | Real | Date;
 
 /** A list for `?`, or an object for `:name`. */
 export type Params = readonly Param[] | Readonly<Record<string, Param>>;
@@ -31,6 +31,11 @@ function toBase64(bytes: Uint8Array): string {
   return btoa(binary);
 }
 
+/** Spells a time as SQLite's CURRENT_TIMESTAMP does, with any fraction of a second, so that the two compare rightly. */
+function encodeParam(param: unknown): string {
+  return param instanceof Date ? encode(param).replace("T", " ").replace(/(\.000)?Z/, "") : encode(param);
+}
+
 /** Like JSON.stringify, but it refuses whatever would arrive changed. */
 export function encode(v: unknown): string {
   if (v === null || typeof v === "boolean") return String(v);
@@ -47,33 +52,55 @@ export function encode(v: unknown): string {
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
   if (v instanceof Date) {
     if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
+    if (v.getUTCFullYear() < 0 || v.getUTCFullYear() > 9999) throw bad("SQLite's times are from the year 0 to 9999");
     return JSON.stringify(v);
   }
-  if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
+  return encodeEach(v, (field, name) => name === "params" && field instanceof Object ? encodeEach(field, encodeParam) : encode(field));
+}
+
+/** Encodes a list or an object. */
+function encodeEach(v: object, encodeOne: (field: unknown, name: string | number) => string): string {
+  if (Array.isArray(v)) return `[${Array.from(v, encodeOne)}]`;
   const given = Object.entries(v).filter(([, field]) => field !== undefined);
-  return `{${given.map(([name, field]) => `${encode(name)}:${encode(field)}`)}}`;
+  return `{${given.map(([name, field]) => `${encode(name)}:${encodeOne(field, name)}`)}}`;
 }
 
 // Escapes are tokens of their own. A pattern for a whole string would overflow the stack on a long one.
 const token = /\\.|"|-?\d[\d.e+-]*/gi;
+
+/** No column can have this name. */
+const integerMark = "\0";
 
 /** Wraps each unsafe integer in an object, as Node 20's JSON.parse does not show a reviver the digits. */
 function markIntegers(json: string): string {
   let quoted = false;
   return json.replace(token, (t) => {
     if (t === '"') quoted = !quoted;
-    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? `{"bigint":"${t}"}` : t;
+    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? JSON.stringify({ [integerMark]: t }) : t;
   });
 }
 
-function revive(_: string, v: { bigint?: string; blob?: string } | null): unknown {
-  if (v?.bigint !== undefined) return BigInt(v.bigint);
-  if (v?.blob !== undefined) return Uint8Array.from(atob(v.blob), (c) => c.charCodeAt(0));
-  return v;
+/** Turns the marked integers and the blobs in a parsed value into what they stand for. */
+function revive(v: unknown): unknown {
+  if (typeof v !== "object" || v === null) return v;
+  if (Array.isArray(v)) return v.map(revive);
+  if (integerMark in v) return BigInt(v[integerMark] as string);
+  if ("blob" in v) return Uint8Array.from(atob(v.blob as string), (c) => c.charCodeAt(0));
+  return Object.fromEntries(Object.entries(v).map(([name, field]) => [name, name === "amounts" ? reviveColumns(field) : revive(field)]));
 }
 
-/** Parses an answer. The API has no objects whose keys come from the data. */
+/** An object whose keys are the names of columns is no blob, even if a column is called so. */
+function reviveColumns(columns: object): object {
+  return Object.fromEntries(Object.entries(columns).map(([name, value]) => [name, revive(value)]));
+}
+
+/** Parses an answer. Of its objects, only a conflict's `amounts` has keys that come from the data. */
 export function decode<T>(json: string): T {
-  return /\d{16}|"blob"/.test(json) ? JSON.parse(markIntegers(json), revive) : JSON.parse(json);
+  return /\d{16}|"blob"/.test(json) ? revive(JSON.parse(markIntegers(json))) as T : JSON.parse(json);
+}
+
+/** Parses an object of values by column. */
+export function decodeColumns(json: string): object {
+  return reviveColumns(JSON.parse(markIntegers(json)));
 }

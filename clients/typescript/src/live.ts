@@ -3,7 +3,7 @@
 import { TidewatchError } from "./errors.js";
 import { encode, type Value } from "./json.js";
 import type { Inbox } from "./shared.js";
-import type { Answer, Bookmark, Coverage, Fates, Update } from "./types.js";
+import type { Bookmark, Coverage, Fates, Update } from "./types.js";
 
 type Values = Value[];
 
@@ -29,7 +29,7 @@ function without(rows: Values[], taken: Values[]): Values[] {
   });
 }
 
-type Table = Answer<Values>;
+type Table = Omit<Update<Values>, "added" | "removed">;
 
 interface Difference extends Coverage {
   added: Values[];
@@ -58,6 +58,12 @@ export class LiveAnswer<R> implements Inbox<Update<R>> {
     const { columns, rows } = this.#latest;
     const all = rows.concat(added);
     this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), ...standing };
+  }
+
+  /** Marks the latest answer as not current, until the next comes. */
+  interrupt(error: TidewatchError) {
+    const hasAnswered = this.#latest.columns.length > 0;
+    if (hasAnswered && !this.#latest.error) this.#latest = { ...this.#latest, synced: false, error };
   }
 
   take(): Update<R> | undefined {

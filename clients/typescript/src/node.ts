@@ -27,7 +27,7 @@ export async function fromFolder(dir: string, { fetch: send = fetch, ...options 
   async function sendToRun(target: string | URL | Request, init: RequestInit = {}): Promise<Response> {
     const [addr, token, secret] = (await readFile(join(dir, "api-run"), "utf8")).trim().split(" ");
     const { pathname, search } = new URL(String(target)), base = `http://${addr}`;
-    await proven(fetch, new URL("/readyz", base), { signal: init.signal, redirect: "error" }, secret!).then((probe) => probe.arrayBuffer());
+    await proven(fetch, new URL("/readyz", base), { signal: init.signal, redirect: "manual" }, secret!).then((probe) => probe.arrayBuffer());
     const headers = new Headers(init.headers);
     headers.set("Authorization", `Bearer ${token}`);
     return proven(send, new URL(pathname + search, base), { ...init, headers }, secret!);

@@ -49,10 +49,10 @@ export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<Q
         const began = performance.now();
         let hasAnswered = false;
         try {
-          for await (const { rows, synced, groups, unsynced_groups } of db.subscribe<R>(sql, params, { ...options, signal })) {
+          for await (const { rows, synced, groups, unsynced_groups, error } of db.subscribe<R>(sql, params, { ...options, signal })) {
             failures = 0;
             hasAnswered = true;
-            live = { rows, loading: false, synced, groups, unsynced_groups };
+            live = { rows, loading: false, synced, groups, unsynced_groups, error };
             setLatest({ db, query, live });
           }
         } catch (error) {

@@ -5,7 +5,7 @@ import { TidewatchError } from "./errors.js";
 import { Caller } from "./replica/caller.js";
 import { Keeper } from "./replica/keeper.js";
 import type { TunnelKind } from "./replica/messages.js";
-import { type Connection, Transport } from "./transport.js";
+import { asBlob, type Connection, Transport } from "./transport.js";
 import type { CallOptions, Conditions, Enrolment } from "./types.js";
 
 export * from "./index.js";
@@ -21,9 +21,6 @@ export interface ReplicaOptions extends Pick<Connection, "retryForMs" | "onRetry
   tunnels?: TunnelKind[];
 }
 
-/** How long a replica has to close its files. It loses nothing if it is stopped instead, and only starts more slowly. */
-const closeMs = 10_000;
-
 /** A client of the replica that this browser keeps for the site. Until {@link join}, other calls fail with `unauthorized`. */
 export class Replica extends Tidewatch {
   readonly #transport: Transport;
@@ -37,7 +34,7 @@ export class Replica extends Tidewatch {
     }
     const replica = `tidewatch-${encodeURIComponent(name)}`;
     const folder = new URL(String(engine).replace(/\/?$/, "/"), document.baseURI);
-    const keeper = new Keeper(new URL("worker.js", folder), { replica, wasm: new URL("tidewatch.wasm", folder).href, follow, tunnels, network: {} });
+    const keeper = new Keeper({ replica, wasm: new URL("tidewatch.wasm", folder).href, follow, tunnels, network: {} });
     const caller = new Caller(replica); // The keeper must be listening already, for the answer to its hello.
     const connection = { ...retries, url: "http://localhost", token: "", fetch: caller.fetch };
     super(connection);
@@ -76,8 +73,8 @@ export class Replica extends Tidewatch {
   }
 
   /**
-   * Asks the browser not to evict the site's storage, and says whether it has agreed. If it has not, tell
-   * the user: the key, and the writes that `status().unacknowledged` counts, could be lost.
+   * Asks the browser not to evict the site's storage, and says whether it has agreed. A join or a write asks too.
+   * If the browser has not agreed, tell the user: the key, and the writes that `status().unacknowledged` counts, could be lost.
    */
   persist(): Promise<boolean> {
     return navigator.storage.persist();
@@ -85,18 +82,13 @@ export class Replica extends Tidewatch {
 
   /** Deletes the key and the database, with any writes that no peer has. The browser can then join as a new device. */
   async erase(): Promise<void> {
-    await this.#command("/erase");
+    await this.#transport.call({ method: "POST", path: "/erase", saves: true }, undefined, asBlob);
     this.#keeper.remember({ paused: false });
   }
 
   /** Ends this tab's calls. If the Worker runs here, another tab that has the replica open takes it over. */
   async close(): Promise<void> {
-    if (this.#keeper.isRunning) await this.#command("/close", AbortSignal.timeout(closeMs)).catch((error) => console.warn("Tidewatch did not close cleanly:", error));
-    this.#keeper.close();
+    await this.#keeper.close();
     this.#caller.close();
-  }
-
-  async #command(path: string, signal?: AbortSignal): Promise<void> {
-    await this.#transport.transfer({ method: "POST", path, signal });
   }
 }

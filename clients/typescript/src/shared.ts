@@ -2,12 +2,14 @@
 
 import { TidewatchError } from "./errors.js";
 import { decode } from "./json.js";
-import { backOff, classify, type Failure, failure, passing, type Transport } from "./transport.js";
+import { backOff, classify, failure, passing, type Transport } from "./transport.js";
 
 export interface Subscriber {
   /** What to follow. It is asked for again after each break. */
   request(): object;
   hear(event: string, data: unknown): void;
+  /** Hears that events have stopped for now. The subscription is opened again as soon as it can be. */
+  interrupt?(error: TidewatchError): void;
   /** Ends the subscription with an error that no retry can cure. */
   fail(error: TidewatchError): void;
 }
@@ -61,8 +63,9 @@ export class SharedStream {
     let error = new TidewatchError("unreachable", "the replica ended the stream");
     try {
       for await (const text of this.#transport.once({ method: "POST", path: "/v1/streams", signal: link.abort.signal })) {
-        failures = 0;
-        this.#dispatch(link, decode(text));
+        const line = decode<Line>(text);
+        if ("event" in line) failures = 0;
+        this.#dispatch(link, line);
       }
     } catch (cause) {
       error = classify(cause);
@@ -70,9 +73,13 @@ export class SharedStream {
     link.stream = undefined;
     if (this.#link !== link) return;
     if (!passing.includes(error.code)) return this.#fail(this.#wanted.keys(), error);
+    for (const subscriber of this.#wanted.keys()) subscriber.interrupt?.(error);
+    // The old link may have been aborted, which must not cut the rest short.
+    const resting = this.#link = new Link();
+    link.abort.abort();
     this.#transport.retrying(error);
-    await backOff(failures, link.abort.signal);
-    if (this.#link === link) void this.#connect(failures + 1);
+    await backOff(failures, resting.abort.signal);
+    if (this.#link === resting) void this.#connect(failures + 1);
   }
 
   #dispatch(link: Link, line: Line) {
@@ -87,9 +94,10 @@ export class SharedStream {
       return subscriber.hear(line.event, line.data);
     }
     link.opened.delete(line.id);
-    const error = failure(line.data as Failure);
+    const error = failure(line.data);
     if (!passing.includes(error.code)) return this.#fail([subscriber], error);
     this.#transport.retrying(error);
+    subscriber.interrupt?.(error);
     state.resting = true;
     void backOff(state.failures++, link.abort.signal).then(() => {
       state.resting = false;
@@ -145,6 +153,10 @@ export async function* read<T>(stream: SharedStream, inbox: Inbox<T>, signal?: A
     request: () => inbox.request(),
     hear(event, data) {
       inbox.hear(event, data);
+      wake();
+    },
+    interrupt(error) {
+      inbox.interrupt?.(error);
       wake();
     },
     fail(error) {

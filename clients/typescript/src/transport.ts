@@ -1,6 +1,7 @@
 // Requests, streams and retries.
 
-import { type ErrorCode, TidewatchError } from "./errors.js";
+import { type ErrorCode, isApiCode, TidewatchError } from "./errors.js";
+import { Exchange } from "./exchange.js";
 import { decode, encode } from "./json.js";
 
 export interface Connection {
@@ -21,6 +22,8 @@ export interface Request {
   query?: Record<string, string | number | boolean | undefined>;
   body?: object;
   signal?: AbortSignal;
+  /** The call stores something, so a failure must say whether it may have. */
+  saves?: boolean;
   /** Set for a write, which must also carry it in its body or its query. */
   requestId?: string;
   /** The caller gave the id, so an earlier call may have saved the write. */
@@ -38,14 +41,40 @@ const inDoubt: ErrorCode[] = ["unreachable", "aborted", "internal", "disk_full"]
 /** A replica gives these only after it has looked the request id up, and found no write. */
 const verdicts: ErrorCode[] = ["syntax", "forbidden", "constraint", "allowance_spent", "cross_partition"];
 
-export interface Failure {
-  error: { code: ErrorCode; message: string };
+/** A replica sends a heartbeat every ten seconds on a stream. */
+const streamPatienceMs = 30_000;
+
+/** A call has no heartbeat, and a large migration or revocation can take minutes. Node's own `fetch` waits as long. */
+const callPatienceMs = 300_000;
+
+/** No runtime tells how an upload is going, so a file gets the time that it would take at this rate. */
+const slowestBytesPerMs = 10;
+
+/** Reads the body of a failure. Only the API's own codes are the replica's word: a gateway that has lost the answer may send JSON too. */
+export function failure(body: unknown, source = "a stream"): TidewatchError {
+  const error = (body as { error?: { code?: unknown; message: string } } | undefined)?.error;
+  if (isApiCode(error?.code)) return new TidewatchError(error.code, error.message);
+  return new TidewatchError("unreachable", `no answer from the replica: ${source} came with none of the API's errors`);
 }
 
-export const failure = ({ error }: Failure) => new TidewatchError(error.code, error.message);
+function parsedIfJSON(text: string): unknown {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Reads a successful answer to its end. */
+export type Reader<T> = (exchange: Exchange, response: Response) => Promise<T>;
+
+const asJSON = async <T>(exchange: Exchange, response: Response) => decode<T>(await exchange.text(response));
+
+export const asBlob: Reader<Blob> = (exchange, response) => exchange.blob(response);
 
 export function classify(cause: unknown, signal?: AbortSignal): TidewatchError {
-  if (cause instanceof TidewatchError) return cause;
+  // One error may end many calls, and each of them says for itself whether it may be saved.
+  if (cause instanceof TidewatchError) return Object.assign(new TidewatchError(cause.code, cause.message, { cause: cause.cause }), { maybeSaved: cause.maybeSaved });
   if (signal?.aborted) return new TidewatchError("aborted", "the call was aborted", { cause });
   return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
 }
@@ -65,23 +94,8 @@ export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
     };
     const timer = setTimeout(wake, ms);
     signal?.addEventListener("abort", wake);
+    if (signal?.aborted) wake();
   });
-}
-
-/** Yields whole lines. One that a broken connection cuts short is dropped. */
-async function* lines(response: Response): AsyncGenerator<string> {
-  const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-  try {
-    let begun = "";
-    for (let chunk: ReadableStreamReadResult<string>; !(chunk = await reader.read()).done;) {
-      const parts = chunk.value.split("\n");
-      parts[0] = begun + parts[0];
-      begun = parts.pop()!;
-      yield* parts;
-    }
-  } finally {
-    await reader.cancel().catch(() => {});
-  }
 }
 
 export class Transport {
@@ -93,32 +107,37 @@ export class Transport {
     this.#connection = connection;
   }
 
-  async #send({ method, path, query = {}, signal }: Request, body?: string | Blob): Promise<Response> {
+  async #send(exchange: Exchange, { method, path, query = {} }: Request, body?: string | Blob, accept = "*/*"): Promise<Response> {
     const { url: base, token, fetch: send = fetch } = this.#connection;
-    const url = new URL(path, typeof base === "string" ? base : await base());
+    const url = new URL(path, typeof base === "string" ? base : await exchange.wait(async () => base()));
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
-    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-    const response = await send(url, { method, headers, body, signal, redirect: "error" });
-    if (!response.ok) throw failure(decode(await response.text()));
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", Accept: accept };
+    const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
+    if (!response.ok) throw failure(parsedIfJSON(await exchange.text(response)), `the status ${response.status}`);
     return response;
   }
 
   /** Tries a request once, and yields the lines of its answer. */
   async *once(request: Request): AsyncGenerator<string> {
-    const response = await this.#send(request, request.body && encode(request.body));
-    request.onOpen?.(response.headers);
-    yield* lines(response);
+    const exchange = new Exchange(streamPatienceMs, request.signal);
+    try {
+      const response = await this.#send(exchange, request, request.body && encode(request.body), "*/*; heartbeat=true");
+      request.onOpen?.(response.headers);
+      yield* exchange.lines(response);
+    } finally {
+      exchange.end();
+    }
   }
 
-  /** Tries a request once that sends or fetches a file. */
-  async transfer(request: Request, file?: Blob): Promise<Blob> {
+  async #try<T>(request: Request, body: string | Blob | undefined, read: Reader<T>): Promise<T> {
+    const uploadMs = body instanceof Blob ? body.size / slowestBytesPerMs : 0;
+    const exchange = new Exchange(callPatienceMs + uploadMs, request.signal);
     try {
-      const body = request.method === "GET" ? undefined : file ?? encode(request.body ?? {});
-      return await (await this.#send(request, body)).blob();
-    } catch (cause) {
-      throw classify(cause, request.signal);
+      return await read(exchange, await this.#send(exchange, request, body));
+    } finally {
+      exchange.end();
     }
   }
 
@@ -128,18 +147,18 @@ export class Transport {
   }
 
   /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
-  async call<T>(request: Request, file?: Blob): Promise<T> {
+  async call<T>(request: Request, file?: Blob, read: Reader<T> = asJSON): Promise<T> {
     const { retryForMs = 30_000, onRetry } = this.#connection;
     const body = file ?? (request.body && encode(request.body));
     const deadline = performance.now() + retryForMs;
     let maybeSaved = false;
     for (let failures = 0; ; failures++) {
       try {
-        return decode<T>(await (await this.#send(request, body)).text());
+        return await this.#try(request, body, read);
       } catch (cause) {
         const error = classify(cause, request.signal);
         // A refusal of this try says nothing about an earlier one that got no answer.
-        maybeSaved ||= request.requestId !== undefined && inDoubt.includes(error.code);
+        maybeSaved ||= error.maybeSaved || (request.saves === true && inDoubt.includes(error.code));
         const mayBeSavedBefore = request.mayRepeat === true && !verdicts.includes(error.code);
         Object.assign(error, { maybeSaved: maybeSaved || mayBeSavedBefore, requestId: request.requestId });
         if (!passing.includes(error.code) || performance.now() >= deadline) throw error;

@@ -1,5 +1,6 @@
 // Requests and answers. Answers keep the API's own field names; see docs/api.md.
 
+import type { TidewatchError } from "./errors.js";
 import type { Params, Value } from "./json.js";
 
 /** An operation's id, a grant's id or a hash: 64 hex digits. A request may give a prefix. */
@@ -75,6 +76,8 @@ export interface Answer<R> extends Coverage {
 export interface Update<R> extends Answer<R> {
   added: R[];
   removed: R[];
+  /** Why `rows`, which is the last answer again, may no longer be current. The client is reconnecting, and `synced` is false. */
+  error?: TidewatchError;
 }
 
 export interface Written {

@@ -1,32 +1,12 @@
 import assert from "node:assert/strict";
 import { setMaxListeners } from "node:events";
 import { cpSync, renameSync, rmSync } from "node:fs";
-import { test as nodeTest, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
-import { type Change, real, Tidewatch, TidewatchError } from "../src/index.js";
+import { type Change, real, Tidewatch } from "../src/index.js";
+import { add, failureOf, next, restock, stock, test } from "./helpers.js";
 import { Replica, schema } from "./replica.js";
-
-// The limit only keeps a failing test from hanging.
-const test = (name: string, body: (t: TestContext) => Promise<void>) => nodeTest(name, { timeout: 120_000 }, body);
-
-const add = "INSERT INTO items (org, id, name) VALUES ('north', ?, ?)";
-const restock = "UPDATE items SET stock = stock + 1";
-
-const stock = async (db: Tidewatch) => (await db.query<{ stock: number }>("SELECT stock FROM items")).rows[0]?.stock;
-
-async function next<T>(stream: AsyncGenerator<T, void>): Promise<T> {
-  const { value } = await stream.next();
-  assert.ok(value, "the stream ended");
-  return value;
-}
-
-async function failureOf(call: Promise<unknown>): Promise<TidewatchError> {
-  const error = await call.then(() => "success", (error) => error);
-  assert.ok(error instanceof TidewatchError, String(error));
-  return error;
-}
 
 test("every kind of value reaches another replica unchanged", async (t) => {
   const a = await Replica.found(t), b = await a.enrol();
@@ -185,6 +165,8 @@ for (const signal of ["SIGKILL", "SIGTERM"] as const) {
     await expect({ rows: [rope, rope, tent], added: [tent], removed: [rope] });
 
     await b.kill(signal);
+    const { rows, synced, error } = await next(live);
+    assert.deepEqual({ rows, synced, hasError: error !== undefined }, { rows: [rope, rope, tent], synced: false, hasError: true });
     const resumed = expect({ rows: [rope, pump, tent], added: [pump], removed: [rope] });
     await a.db.execute("UPDATE items SET name = 'pump' WHERE id = 2");
     await b.start();
@@ -419,6 +401,25 @@ test("a stranded write is told to its writer, listed and applied", async (t) => 
   await a.db.settle({ conflict: conflict!.id, decision: "apply", row: ["north", 2] });
   assert.equal(await stock(a.db), 1);
   assert.deepEqual(await a.db.conflicts(), []);
+});
+
+test("a conflict may have written columns that are called blob and bigint", async (t) => {
+  const a = await Replica.found(t, schema.replace("photo BLOB", "blob BLOB, bigint INTEGER")), b = await a.enrol();
+  await b.db.query("SELECT 1", [], { after: (await a.db.execute(add, [1, "water"])).op! });
+  await b.db.setPaused(true);
+  const written = { blob: Uint8Array.of(1, 2), bigint: 2n ** 62n };
+  const { op } = await b.db.execute("UPDATE items SET blob = :blob, bigint = :bigint", written);
+  await a.db.execute("DELETE FROM items");
+  await b.db.setPaused(false);
+  assert.deepEqual((await a.db.conflicts({ after: op! }))[0]?.written, written);
+});
+
+test("a Date compares with SQLite's own times", async (t) => {
+  const { db } = await Replica.found(t), noon = Date.UTC(2027, 0, 9, 12);
+  for (const shiftMs of [-60_000, -1, 0, 1, 60_000]) {
+    const at = new Date(noon + shiftMs), sql = "SELECT (:at > noon) - (:at < noon) AS sign FROM (SELECT datetime('2027-01-09 12:00') AS noon)";
+    for (const params of [[at], { at }]) assert.deepEqual((await db.query(sql, params)).rows, [{ sign: Math.sign(shiftMs) }]);
+  }
 });
 
 test("a photo reaches another replica, and is never served as a page", async (t) => {

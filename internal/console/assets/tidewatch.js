@@ -1,6 +1,28 @@
 // Generated from clients/typescript by npm run bundle.
 
 // src/errors.ts
+var apiCodes = [
+  "syntax",
+  "bad_request",
+  "unauthorized",
+  "forbidden",
+  "not_found",
+  "constraint",
+  "too_large",
+  "allowance_spent",
+  "cross_partition",
+  "upgrade_needed",
+  "ticket_wrong",
+  "ticket_used",
+  "ticket_void",
+  "ticket_expired",
+  "catching_up",
+  "overloaded",
+  "timeout",
+  "disk_full",
+  "internal"
+];
+var isApiCode = (code) => apiCodes.some((known) => known === code);
 var TidewatchError = class extends Error {
   constructor(code, message, options) {
     super(message, options);
@@ -35,6 +57,9 @@ function toBase64(bytes) {
   for (let i = 0; i < bytes.length; i += 8192) binary += String.fromCharCode(...bytes.subarray(i, i + 8192));
   return btoa(binary);
 }
+function encodeParam(param) {
+  return param instanceof Date ? encode(param).replace("T", " ").replace(/(\.000)?Z/, "") : encode(param);
+}
 function encode(v) {
   if (v === null || typeof v === "boolean") return String(v);
   if (typeof v === "number") return Number.isSafeInteger(v) ? String(v) : encodeReal(v);
@@ -50,28 +75,41 @@ function encode(v) {
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
   if (v instanceof Date) {
     if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
+    if (v.getUTCFullYear() < 0 || v.getUTCFullYear() > 9999) throw bad("SQLite's times are from the year 0 to 9999");
     return JSON.stringify(v);
   }
-  if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
+  return encodeEach(v, (field, name) => name === "params" && field instanceof Object ? encodeEach(field, encodeParam) : encode(field));
+}
+function encodeEach(v, encodeOne) {
+  if (Array.isArray(v)) return `[${Array.from(v, encodeOne)}]`;
   const given = Object.entries(v).filter(([, field]) => field !== void 0);
-  return `{${given.map(([name, field]) => `${encode(name)}:${encode(field)}`)}}`;
+  return `{${given.map(([name, field]) => `${encode(name)}:${encodeOne(field, name)}`)}}`;
 }
 var token = /\\.|"|-?\d[\d.e+-]*/gi;
+var integerMark = "\0";
 function markIntegers(json) {
   let quoted = false;
   return json.replace(token, (t) => {
     if (t === '"') quoted = !quoted;
-    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? `{"bigint":"${t}"}` : t;
+    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? JSON.stringify({ [integerMark]: t }) : t;
   });
 }
-function revive(_, v) {
-  if (v?.bigint !== void 0) return BigInt(v.bigint);
-  if (v?.blob !== void 0) return Uint8Array.from(atob(v.blob), (c) => c.charCodeAt(0));
-  return v;
+function revive(v) {
+  if (typeof v !== "object" || v === null) return v;
+  if (Array.isArray(v)) return v.map(revive);
+  if (integerMark in v) return BigInt(v[integerMark]);
+  if ("blob" in v) return Uint8Array.from(atob(v.blob), (c) => c.charCodeAt(0));
+  return Object.fromEntries(Object.entries(v).map(([name, field]) => [name, name === "amounts" ? reviveColumns(field) : revive(field)]));
+}
+function reviveColumns(columns) {
+  return Object.fromEntries(Object.entries(columns).map(([name, value]) => [name, revive(value)]));
 }
 function decode(json) {
-  return /\d{16}|"blob"/.test(json) ? JSON.parse(markIntegers(json), revive) : JSON.parse(json);
+  return /\d{16}|"blob"/.test(json) ? revive(JSON.parse(markIntegers(json))) : JSON.parse(json);
+}
+function decodeColumns(json) {
+  return reviveColumns(JSON.parse(markIntegers(json)));
 }
 
 // src/live.ts
@@ -114,6 +152,11 @@ var LiveAnswer = class {
     const all = rows.concat(added);
     this.#latest = { columns, rows: order.flatMap(([start, length]) => all.slice(start, start + length)), ...standing };
   }
+  /** Marks the latest answer as not current, until the next comes. */
+  interrupt(error) {
+    const hasAnswered = this.#latest.columns.length > 0;
+    if (hasAnswered && !this.#latest.error) this.#latest = { ...this.#latest, synced: false, error };
+  }
   take() {
     const before = this.#taken;
     const { columns, rows, ...standing } = this.#latest;
@@ -150,13 +193,105 @@ var FateQueue = class {
   }
 };
 
+// src/exchange.ts
+var longestTimerMs = 2 ** 31 - 1;
+var Exchange = class {
+  #ended = new AbortController();
+  /** Aborts when the try is over, for whatever reason. */
+  signal;
+  #patienceMs;
+  constructor(patienceMs, caller) {
+    this.#patienceMs = Math.min(patienceMs, longestTimerMs);
+    this.signal = caller ? AbortSignal.any([caller, this.#ended.signal]) : this.#ended.signal;
+  }
+  /** Takes a step. It fails if the caller aborts, or if the step outlasts the patience. */
+  async wait(step) {
+    this.signal.throwIfAborted();
+    const timer = setTimeout(() => this.#ended.abort(new Error(`nothing has come for ${Math.round(this.#patienceMs / 1e3)} s`)), this.#patienceMs);
+    let fail = () => {
+    };
+    try {
+      return await new Promise((resolve, reject) => {
+        fail = () => reject(this.signal.reason);
+        this.signal.addEventListener("abort", fail);
+        step().then(resolve, reject);
+      });
+    } finally {
+      clearTimeout(timer);
+      this.signal.removeEventListener("abort", fail);
+    }
+  }
+  async *#chunks({ body }) {
+    if (!body) return;
+    const reader = body.getReader();
+    try {
+      for (; ; ) {
+        const { done, value } = await this.wait(() => reader.read());
+        if (done) return;
+        yield value;
+      }
+    } finally {
+      reader.cancel().catch(() => {
+      });
+    }
+  }
+  async text(response) {
+    const decoder = new TextDecoder();
+    let text = "";
+    for await (const chunk of this.#chunks(response)) text += decoder.decode(chunk, { stream: true });
+    return text;
+  }
+  /** The runtime gathers the parts, since a browser can keep a large file on its disk. */
+  blob(response) {
+    const chunks = this.#chunks(response);
+    const body = new ReadableStream({
+      async pull(parts) {
+        const { done, value } = await chunks.next();
+        if (done) parts.close();
+        else parts.enqueue(value);
+      }
+    });
+    return new Response(body, { headers: response.headers }).blob();
+  }
+  /** Yields whole lines, but for the empty ones of a heartbeat. A line that a broken connection cuts short is dropped. */
+  async *lines(response) {
+    const decoder = new TextDecoder();
+    let begun = "";
+    for await (const chunk of this.#chunks(response)) {
+      const parts = decoder.decode(chunk, { stream: true }).split("\n");
+      parts[0] = begun + parts[0];
+      begun = parts.pop();
+      yield* parts.filter(Boolean);
+    }
+  }
+  end() {
+    this.#ended.abort();
+  }
+};
+
 // src/transport.ts
 var passing = ["unreachable", "catching_up", "overloaded"];
 var inDoubt = ["unreachable", "aborted", "internal", "disk_full"];
 var verdicts = ["syntax", "forbidden", "constraint", "allowance_spent", "cross_partition"];
-var failure = ({ error }) => new TidewatchError(error.code, error.message);
+var streamPatienceMs = 3e4;
+var callPatienceMs = 3e5;
+var slowestBytesPerMs = 10;
+function failure(body, source = "a stream") {
+  const error = body?.error;
+  if (isApiCode(error?.code)) return new TidewatchError(error.code, error.message);
+  return new TidewatchError("unreachable", `no answer from the replica: ${source} came with none of the API's errors`);
+}
+function parsedIfJSON(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return void 0;
+  }
+}
+var asJSON = async (exchange, response) => decode(await exchange.text(response));
+var asBlob = (exchange, response) => exchange.blob(response);
 function classify(cause, signal) {
-  if (cause instanceof TidewatchError) return cause;
+  if (cause instanceof TidewatchError) return Object.assign(new TidewatchError(cause.code, cause.message, { cause: cause.cause }), { maybeSaved: cause.maybeSaved });
   if (signal?.aborted) return new TidewatchError("aborted", "the call was aborted", { cause });
   return new TidewatchError("unreachable", `no answer from the replica: ${cause}`, { cause });
 }
@@ -172,22 +307,8 @@ function sleep(ms, signal) {
     };
     const timer = setTimeout(wake, ms);
     signal?.addEventListener("abort", wake);
+    if (signal?.aborted) wake();
   });
-}
-async function* lines(response) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  try {
-    let begun = "";
-    for (let chunk; !(chunk = await reader.read()).done; ) {
-      const parts = chunk.value.split("\n");
-      parts[0] = begun + parts[0];
-      begun = parts.pop();
-      yield* parts;
-    }
-  } finally {
-    await reader.cancel().catch(() => {
-    });
-  }
 }
 var Transport = class {
   // Private, so that logging a client does not print the token.
@@ -196,30 +317,35 @@ var Transport = class {
     if (typeof connection.url === "string") new URL("/", connection.url);
     this.#connection = connection;
   }
-  async #send({ method, path, query = {}, signal }, body) {
+  async #send(exchange, { method, path, query = {} }, body, accept = "*/*") {
     const { url: base, token: token2, fetch: send = fetch } = this.#connection;
-    const url = new URL(path, typeof base === "string" ? base : await base());
+    const url = new URL(path, typeof base === "string" ? base : await exchange.wait(async () => base()));
     for (const [name, value] of Object.entries(query)) {
       if (value !== void 0) url.searchParams.set(name, String(value));
     }
-    const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json" };
-    const response = await send(url, { method, headers, body, signal, redirect: "error" });
-    if (!response.ok) throw failure(decode(await response.text()));
+    const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json", Accept: accept };
+    const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
+    if (!response.ok) throw failure(parsedIfJSON(await exchange.text(response)), `the status ${response.status}`);
     return response;
   }
   /** Tries a request once, and yields the lines of its answer. */
   async *once(request) {
-    const response = await this.#send(request, request.body && encode(request.body));
-    request.onOpen?.(response.headers);
-    yield* lines(response);
-  }
-  /** Tries a request once that sends or fetches a file. */
-  async transfer(request, file) {
+    const exchange = new Exchange(streamPatienceMs, request.signal);
     try {
-      const body = request.method === "GET" ? void 0 : file ?? encode(request.body ?? {});
-      return await (await this.#send(request, body)).blob();
-    } catch (cause) {
-      throw classify(cause, request.signal);
+      const response = await this.#send(exchange, request, request.body && encode(request.body), "*/*; heartbeat=true");
+      request.onOpen?.(response.headers);
+      yield* exchange.lines(response);
+    } finally {
+      exchange.end();
+    }
+  }
+  async #try(request, body, read2) {
+    const uploadMs = body instanceof Blob ? body.size / slowestBytesPerMs : 0;
+    const exchange = new Exchange(callPatienceMs + uploadMs, request.signal);
+    try {
+      return await read2(exchange, await this.#send(exchange, request, body));
+    } finally {
+      exchange.end();
     }
   }
   /** Tells the app of a failure that will be retried. */
@@ -227,17 +353,17 @@ var Transport = class {
     this.#connection.onRetry?.(error);
   }
   /** Makes a call that is safe to repeat, until it has an answer or its time is up. */
-  async call(request, file) {
+  async call(request, file, read2 = asJSON) {
     const { retryForMs = 3e4, onRetry } = this.#connection;
     const body = file ?? (request.body && encode(request.body));
     const deadline = performance.now() + retryForMs;
     let maybeSaved = false;
     for (let failures = 0; ; failures++) {
       try {
-        return decode(await (await this.#send(request, body)).text());
+        return await this.#try(request, body, read2);
       } catch (cause) {
         const error = classify(cause, request.signal);
-        maybeSaved ||= request.requestId !== void 0 && inDoubt.includes(error.code);
+        maybeSaved ||= error.maybeSaved || request.saves === true && inDoubt.includes(error.code);
         const mayBeSavedBefore = request.mayRepeat === true && !verdicts.includes(error.code);
         Object.assign(error, { maybeSaved: maybeSaved || mayBeSavedBefore, requestId: request.requestId });
         if (!passing.includes(error.code) || performance.now() >= deadline) throw error;
@@ -312,8 +438,9 @@ var SharedStream = class {
     let error = new TidewatchError("unreachable", "the replica ended the stream");
     try {
       for await (const text of this.#transport.once({ method: "POST", path: "/v1/streams", signal: link.abort.signal })) {
-        failures = 0;
-        this.#dispatch(link, decode(text));
+        const line = decode(text);
+        if ("event" in line) failures = 0;
+        this.#dispatch(link, line);
       }
     } catch (cause) {
       error = classify(cause);
@@ -321,9 +448,12 @@ var SharedStream = class {
     link.stream = void 0;
     if (this.#link !== link) return;
     if (!passing.includes(error.code)) return this.#fail(this.#wanted.keys(), error);
+    for (const subscriber of this.#wanted.keys()) subscriber.interrupt?.(error);
+    const resting = this.#link = new Link();
+    link.abort.abort();
     this.#transport.retrying(error);
-    await backOff(failures, link.abort.signal);
-    if (this.#link === link) void this.#connect(failures + 1);
+    await backOff(failures, resting.abort.signal);
+    if (this.#link === resting) void this.#connect(failures + 1);
   }
   #dispatch(link, line) {
     if ("stream" in line) {
@@ -340,6 +470,7 @@ var SharedStream = class {
     const error = failure(line.data);
     if (!passing.includes(error.code)) return this.#fail([subscriber], error);
     this.#transport.retrying(error);
+    subscriber.interrupt?.(error);
     state.resting = true;
     void backOff(state.failures++, link.abort.signal).then(() => {
       state.resting = false;
@@ -386,6 +517,10 @@ async function* read(stream, inbox, signal) {
     request: () => inbox.request(),
     hear(event, data) {
       inbox.hear(event, data);
+      wake();
+    },
+    interrupt(error) {
+      inbox.interrupt?.(error);
       wake();
     },
     fail(error) {
@@ -445,7 +580,7 @@ var Tidewatch = class {
   /** Makes a call that writes, under the caller's request id or a new one. */
   #write({ signal, requestId: given }, request) {
     const requestId = given || newRequestId();
-    return this.#transport.call({ ...request(requestId), signal, requestId, mayRepeat: Boolean(given) });
+    return this.#transport.call({ ...request(requestId), signal, saves: true, requestId, mayRepeat: Boolean(given) });
   }
   /** Runs one INSERT, UPDATE or DELETE. It resolves once the write is on the replica's disk. */
   execute(sql, params, options) {
@@ -500,8 +635,8 @@ var Tidewatch = class {
     let position = 0;
     const onOpen = (headers) => after = headers.get("Tidewatch-Resume") ?? after;
     const next = () => ({ method: "GET", path: "/v1/changes", query: { after }, signal, onOpen });
-    return this.#transport.follow(next, async function* (lines2) {
-      for await (const line of lines2) {
+    return this.#transport.follow(next, async function* (lines) {
+      for await (const line of lines) {
         const change = decode(line);
         if (change.position !== position) seen.clear();
         position = change.position;
@@ -515,9 +650,9 @@ var Tidewatch = class {
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
   async conflicts(options) {
     const { rows } = await this.query("SELECT * FROM tidewatch_conflicts", [], options);
-    const columnsOfJSON = ["key", "written", "amounts", "recounts", "others"];
+    const decoders = { key: decode, written: decodeColumns, amounts: decodeColumns, recounts: decodeColumns, others: decode };
     return rows.map((row) => {
-      const fields = Object.entries(row).map(([column, value]) => [column, columnsOfJSON.includes(column) ? decode(value) : value]);
+      const fields = Object.entries(row).map(([column, value]) => [column, decoders[column]?.(value) ?? value]);
       return Object.fromEntries(fields);
     });
   }
@@ -538,7 +673,7 @@ var Tidewatch = class {
   }
   /** Lets this device use the grants that an operation has made for it. Let only a person ask for that. */
   async accept(op, { signal } = {}) {
-    await this.#transport.call({ method: "POST", path: "/v1/acceptances", body: { op }, signal });
+    await this.#transport.call({ method: "POST", path: "/v1/acceptances", body: { op }, signal, saves: true });
   }
   /** Gives a device a name, or corrects it. */
   rename(key, name, { after, ...options } = {}) {
@@ -566,7 +701,7 @@ var Tidewatch = class {
   }
   /** Makes a ticket with which new devices can join. A retry may leave another, unused, to expire. */
   invite(invitation, { signal } = {}) {
-    return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal });
+    return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal, saves: true });
   }
   /** Lists the tickets that this device has issued, newest first. */
   async tickets(options) {
@@ -574,7 +709,7 @@ var Tidewatch = class {
   }
   /** Stops a ticket from letting in any more devices. */
   async voidTicket(id, { signal } = {}) {
-    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal });
+    await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal, saves: true });
   }
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement, { after, ...options } = {}) {
@@ -590,7 +725,7 @@ var Tidewatch = class {
     }
     const file = new Blob([contents]);
     if (file.size > maxValueBytes) throw new TidewatchError("too_large", "a value may have 32 MiB");
-    return (await this.#transport.call({ method: "POST", path: "/v1/values", query: { group }, signal }, file)).handle;
+    return (await this.#transport.call({ method: "POST", path: "/v1/values", query: { group }, signal, saves: true }, file)).handle;
   }
   /**
    * Gives the bytes that a handle names, and fetches them from a peer if need be. If no peer in reach has them, it
@@ -601,7 +736,7 @@ var Tidewatch = class {
     const timer = onProgress && setInterval(() => this.valueInfo(handle, { signal }).then(report, () => {
     }), 300);
     try {
-      return await this.#transport.transfer({ method: "GET", path: `/v1/values/${segment(handle)}`, signal });
+      return await this.#transport.call({ method: "GET", path: `/v1/values/${segment(handle)}`, signal }, void 0, asBlob);
     } finally {
       clearInterval(timer);
       onProgress = void 0;
@@ -617,14 +752,18 @@ var Tidewatch = class {
   }
   /** Gives every operation here as a file, the cancelled ones too. */
   exportOps({ signal } = {}) {
-    return this.#transport.transfer({ method: "POST", path: "/v1/export", signal });
+    return this.#transport.call({ method: "POST", path: "/v1/export", signal }, void 0, asBlob);
   }
-  /** Takes in a file from `exportOps`. */
-  async importOps(file, { signal } = {}) {
-    const lines2 = await (await this.#transport.transfer({ method: "POST", path: "/v1/import", signal }, file)).text();
-    const last = decode(lines2.trimEnd().split("\n").at(-1));
-    if (last.error) throw failure({ error: last.error });
-    return last.result;
+  /** Takes in a file from `exportOps`. If it fails with `maybeSaved`, some of the file may be in. It may be repeated. */
+  importOps(file, { signal } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/import", signal, saves: true }, file, async (exchange, response) => {
+      for await (const line of exchange.lines(response)) {
+        const { result, error } = decode(line);
+        if (error) throw Object.assign(failure({ error }), { maybeSaved: true });
+        if (result) return result;
+      }
+      throw new Error("the answer broke off");
+    });
   }
   async schema(options) {
     return (await this.#get("/v1/schema", options)).schema;
@@ -666,7 +805,7 @@ var Tidewatch = class {
   }
   /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
   async dropGroup(group, { signal } = {}) {
-    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal });
+    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal, saves: true });
   }
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
   async addPeer(addr, { signal } = {}) {
@@ -686,8 +825,8 @@ var Tidewatch = class {
 var storageKey = "tidewatch.connection";
 async function redeem(url, code) {
   const response = await fetch(new URL("/login", url), { method: "POST", body: JSON.stringify({ code }) }).catch((cause) => Promise.reject(classify(cause)));
-  const answer = await response.json();
-  if (!response.ok) throw failure(answer);
+  const answer = await response.json().catch(() => void 0);
+  if (!answer?.token) throw failure(answer, `the status ${response.status}`);
   return answer.token;
 }
 async function isReplica(origin) {

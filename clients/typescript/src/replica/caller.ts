@@ -11,10 +11,11 @@ interface Call {
   fail(error: unknown): void;
 }
 
+const onlyReads = ({ method, path }: Call["request"]) => method === "GET" || /^\/v1\/(query|subscribe|streams)/.test(path);
+
 /** Says why a call ends with a stuck Worker. It must not be retried, since it may be the cause, and a write may have been saved. */
-function stuck({ method, path }: Call["request"]): TidewatchError {
-  const onlyReads = method === "GET" || /^\/v1\/(query|subscribe|streams)/.test(path);
-  return new TidewatchError(onlyReads ? "timeout" : "internal", "the replica was restarted, since a statement ran for too long");
+function stuck(request: Call["request"]): TidewatchError {
+  return new TidewatchError(onlyReads(request) ? "timeout" : "internal", "the replica was restarted, since a statement ran for too long");
 }
 
 export class Caller {
@@ -24,6 +25,7 @@ export class Caller {
   readonly #channels: BroadcastChannel[];
   readonly #calls = new Map<number, Call>();
   #lastCall = 0;
+  #hasAskedToPersist = false;
   #run?: BroadcastChannel;
 
   constructor(replica: string) {
@@ -64,12 +66,20 @@ export class Caller {
     call.run?.postMessage(call.request);
   }
 
+  /** A browser may evict the storage of a site that has not asked to keep it. No call waits for the answer, which may be a person's. */
+  #askToPersist() {
+    if (this.#hasAskedToPersist) return;
+    this.#hasAskedToPersist = true;
+    navigator.storage.persist().catch(reportError);
+  }
+
   /** Makes a call of the HTTP API. Its body must be a string or a Blob. */
-  readonly fetch: typeof fetch = async (url, { method = "GET", body, signal } = {}) => {
+  readonly fetch: typeof fetch = async (url, { method = "GET", headers, body, signal } = {}) => {
     await this.#isNamed;
     this.#life.signal.throwIfAborted();
     signal?.throwIfAborted();
     const { pathname, search } = new URL(String(url));
+    const accept = new Headers(headers).get("Accept") ?? "";
     const name = { tab: this.#tab, call: ++this.#lastCall };
     return new Promise((resolve, reject) => {
       const tell = (kind: "more" | "cancel") => call.run?.postMessage({ ...name, kind } satisfies Request);
@@ -80,7 +90,7 @@ export class Caller {
       };
       let parts: ReadableStreamDefaultController<Uint8Array> | undefined;
       const call: Call = {
-        request: { ...name, kind: "begin", method, path: pathname + search, body: body as string | Blob | undefined },
+        request: { ...name, kind: "begin", method, path: pathname + search, accept, body: body as string | Blob | undefined },
         hear({ head, bytes, isLast }) {
           if (isLast) forget();
           if (head && isLast) return resolve(new Response(bytes.length > 0 ? bytes : null, head));
@@ -96,6 +106,7 @@ export class Caller {
       };
       signal?.addEventListener("abort", abort);
       this.#calls.set(name.call, call);
+      if (!onlyReads(call.request)) this.#askToPersist();
       this.#send(call);
     });
   };

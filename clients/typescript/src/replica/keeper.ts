@@ -1,75 +1,107 @@
 // Keeps one Worker running among all the tabs that have a replica open.
 
-import { backOff, sleep } from "../transport.js";
-import { listen, type Network, type News, type Start } from "./messages.js";
+import { type EngineFiles, listen, type Network, type News, type Order, type Start } from "./messages.js";
 
-const pingMs = 1000;
+/** A hidden tab's timers are woken once a second, so a wait of a whole second would take two. */
+const pingMs = 950;
 
 /** A replica ends a statement after ten seconds, unless that is within one call of an SQL function. This is a little longer. */
-const firstPatiencePings = 12;
+const firstPatiencePings = 13;
 
 /** The time that the news of a stuck Worker has to reach the tabs before they see it stop. */
 const newsMs = 200;
 
+/** How long a replica has to close its files. It loses nothing if it is stopped instead, and only starts more slowly. */
+const closeMs = 10_000;
+
+const restMs = (failures: number) => Math.min(2000, 50 * 2 ** failures);
+
+/** Waits for a time, or until the signal aborts. A chain of `setTimeout` would be woken only once a minute in a tab that has long been hidden. */
+function pause(ms: number, signal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const timeout = AbortSignal.timeout(ms);
+    timeout.addEventListener("abort", () => resolve());
+    signal.addEventListener("abort", () => resolve(), { signal: timeout });
+    if (signal.aborted) resolve();
+  });
+}
+
+/** A tab holds the replica's lock for the life of one Worker, and then queues again behind the other tabs. It gives orders only to that Worker. */
 export class Keeper {
-  /** Whether this tab runs the Worker now. */
-  isRunning = false;
   readonly #closed = new AbortController();
   readonly #news: BroadcastChannel;
   #duty?: AbortController;
+  /** This tab's Worker, while that runs. */
+  #running?: { worker: Worker; stopped: AbortSignal };
+  /** Whether this tab's latest Worker has come as far as to take calls. */
+  #hasStarted = false;
+  /** What the latest Worker of any tab started from. Every tab keeps these, for when the site is out of reach. */
+  #files?: EngineFiles;
   /** Doubles after each stop, so that a slow device still finishes work of its own that cannot be interrupted. */
   #patiencePings = firstPatiencePings;
 
-  constructor(readonly script: URL, readonly start: Start) {
+  constructor(readonly start: Start) {
     this.#news = listen<News>(start.replica, (news) => {
       if (news.kind === "network") Object.assign(start.network, news.change);
-      if (news.kind === "running") Object.assign(start.network, news.network);
+      if (news.kind !== "running") return;
+      Object.assign(start.network, news.network);
+      this.#hasStarted = true;
+      this.#files = news.files ?? this.#files;
     });
     // A frozen tab's Worker is frozen too, so the tab leaves the replica to the others meanwhile.
     const { signal } = this.#closed;
     for (const event of ["freeze", "pagehide"]) addEventListener(event, () => this.#duty?.abort(), { capture: true, signal });
-    for (const event of ["resume", "pageshow"]) addEventListener(event, () => this.#volunteer(), { capture: true, signal });
-    this.#volunteer();
+    for (const event of ["resume", "pageshow"]) addEventListener(event, () => void this.#volunteer(), { capture: true, signal });
+    void this.#volunteer();
   }
 
-  #volunteer() {
+  async #volunteer() {
     if (this.#duty?.signal.aborted === false) return;
     const { signal } = this.#duty = new AbortController();
-    navigator.locks.request(this.start.replica, { signal }, async () => {
-      for (let failures = 0; !signal.aborted; failures++) {
-        await this.#runOnce(signal);
-        if (!signal.aborted) await backOff(failures, signal);
-      }
-    }).catch((error) => signal.aborted || this.#announce({ kind: "failed", reason: String(error) }));
+    let files: EngineFiles | undefined;
+    for (let failures = 0; !signal.aborted; failures++) {
+      await navigator.locks.request(this.start.replica, { signal }, () => this.#runOnce(signal, files))
+        .catch((error) => signal.aborted || this.#announce({ kind: "failed", reason: String(error) }));
+      const hasSiteFailed = !files && !this.#hasStarted;
+      files = hasSiteFailed ? this.#files : undefined;
+      await pause(restMs(failures), signal);
+    }
   }
 
-  /** Runs a Worker until it fails, stops answering or is no longer wanted. */
-  async #runOnce(duty: AbortSignal) {
-    const worker = new Worker(this.script, { type: "module" }), run = new AbortController();
+  /** Runs a Worker until it fails, stops answering, closes or is no longer wanted. */
+  async #runOnce(duty: AbortSignal, files?: EngineFiles) {
+    if (duty.aborted) return;
+    this.#hasStarted = false;
+    const script = files ? URL.createObjectURL(files["worker.js"]!) : new URL("worker.js", this.start.wasm).href;
+    const worker = new Worker(script, { type: "module" }), run = new AbortController();
     const stop = () => {
       worker.terminate();
-      this.isRunning = false;
+      URL.revokeObjectURL(script);
+      this.#running = undefined;
       run.abort();
     };
     duty.addEventListener("abort", stop, { signal: run.signal });
     worker.onerror = (event) => {
       event.preventDefault();
-      this.#announce({ kind: "failed", reason: event.message ?? `cannot load ${this.script}` });
+      this.#announce({ kind: "failed", reason: event.message ?? `cannot load ${script}` });
       stop();
     };
     // Pings are counted, and not seconds, so that a device that has slept does not blame the Worker.
     let unanswered = 0;
-    worker.onmessage = () => unanswered = 0;
-    worker.postMessage(this.start);
-    this.isRunning = true;
+    worker.onmessage = ({ data }: MessageEvent<Order>) => {
+      unanswered = 0;
+      if (data === "close") stop();
+    };
+    worker.postMessage({ ...this.start, files } satisfies Start);
+    this.#running = { worker, stopped: run.signal };
     while (!run.signal.aborted && unanswered++ < this.#patiencePings) {
-      worker.postMessage("ping");
-      await sleep(pingMs, run.signal);
+      worker.postMessage("ping" satisfies Order);
+      await pause(pingMs, run.signal);
     }
     if (run.signal.aborted) return;
     this.#patiencePings *= 2;
     this.#announce({ kind: "stuck" });
-    await sleep(newsMs, run.signal);
+    await pause(newsMs, run.signal);
     stop();
   }
 
@@ -83,7 +115,11 @@ export class Keeper {
     if (!this.#closed.signal.aborted) this.#news.postMessage(news);
   }
 
-  close() {
+  async close() {
+    if (this.#running) {
+      this.#running.worker.postMessage("close" satisfies Order);
+      await pause(closeMs, this.#running.stopped);
+    }
     this.#closed.abort();
     this.#duty?.abort();
     this.#news.close();

@@ -5,15 +5,23 @@
 
 import type { Conditions } from "../types.js";
 
-/** What the tab that starts the Worker tells it. After that the tab sends pings, and the Worker returns them. */
+/** What the tab that starts the Worker tells it. After that the tab sends {@link Order}s. */
 export interface Start {
   /** The name of the replica's folder, of its channel for {@link News}, and of the lock of the tab that runs it. */
   replica: string;
   wasm: string;
+  /** If this is set, the Worker takes the engine from here, and not from the site. */
+  files?: EngineFiles;
   follow: string[];
   tunnels: TunnelKind[];
   network: Network;
 }
+
+/** The Worker returns each order once it has carried it out. */
+export type Order = "ping" | "close";
+
+/** The files that a Worker has started from, by their names. */
+export type EngineFiles = Record<string, Blob>;
 
 /** What the tabs have told the replica about its network. They tell each new Worker too, since a Worker stops whenever its tab is frozen. */
 export type Network = Conditions & { paused?: boolean };
@@ -22,13 +30,13 @@ export type TunnelKind = "websocket" | "webtransport";
 
 export type News =
   | { kind: "hello" } // from a new tab, to which the Worker answers that it is running
-  | { kind: "running"; run: string; network: Network }
+  | { kind: "running"; run: string; network: Network; files?: EngineFiles }
   | { kind: "network"; change: Network }
   | { kind: "stuck" } // the Worker is about to be stopped, since it does not answer
   | { kind: "failed"; reason: string };
 
 export type Request = { tab: string; call: number } & (
-  | { kind: "begin"; method: string; path: string; body?: string | Blob }
+  | { kind: "begin"; method: string; path: string; accept: string; body?: string | Blob }
   | { kind: "more" }
   | { kind: "cancel" }
 );

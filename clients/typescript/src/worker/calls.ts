@@ -1,11 +1,12 @@
 // Hands the tabs' calls to the engine, and its answers back.
 
-import { type Answer, gone, type Head, hold, listen, type Network, type News, type Request } from "../replica/messages.js";
+import { type Answer, type EngineFiles, gone, type Head, hold, listen, type Network, type News, type Request } from "../replica/messages.js";
 
 /** One call of the API, as the engine sees it. */
 export class Call {
   readonly method: string;
   readonly path: string;
+  readonly accept: string;
   /** The length of the body. */
   readonly size: number;
   /** Resolves when the call has been answered or cancelled. */
@@ -20,9 +21,10 @@ export class Call {
   #bytesRead = 0;
   #head?: Head;
 
-  constructor({ call, method, path, body = "" }: Request & { kind: "begin" }, tab: BroadcastChannel) {
+  constructor({ call, method, path, accept = "", body = "" }: Request & { kind: "begin" }, tab: BroadcastChannel) {
     this.method = method;
     this.path = path;
+    this.accept = accept;
     this.#number = call;
     this.#tab = tab;
     this.#body = typeof body === "string" ? new TextEncoder().encode(body) : body;
@@ -66,8 +68,8 @@ interface Tab {
   calls: Map<number, Call>;
 }
 
-/** Tells the tabs that this Worker is running, and with what network, and from then on serves their calls. */
-export async function takeCalls(replica: string, network: Network, serve: (call: Call) => void) {
+/** Tells the tabs that this Worker is running, with what network and from what files, and from then on serves their calls. */
+export async function takeCalls(replica: string, network: Network, copying: Promise<EngineFiles | undefined>, serve: (call: Call) => void) {
   const run = crypto.randomUUID(), tabs = new Map<string, Tab>();
 
   function meet(name: string): Tab {
@@ -90,11 +92,14 @@ export async function takeCalls(replica: string, network: Network, serve: (call:
     void call.ended.then(() => calls.delete(request.call));
     serve(call);
   });
-  const announce = () => news.postMessage({ kind: "running", run, network } satisfies News);
+  let files: EngineFiles | undefined;
+  const announce = () => news.postMessage({ kind: "running", run, network, files } satisfies News);
   const news: BroadcastChannel = listen<News>(replica, (heard) => {
     if (heard.kind === "network") Object.assign(network, heard.change);
     // A change is announced too, since the tab that made it may since have heard an older announcement.
     if (heard.kind === "hello" || heard.kind === "network") announce();
   });
+  announce();
+  files = await copying;
   announce();
 }

@@ -1,5 +1,7 @@
 // Loads the engine, whose code and data are in two files. Go's internal/browser/engine writes them.
 
+import type { Source } from "./source.js";
+
 /** The engine's memory begins with the bytes of a file, from one offset up to another, which is its end. */
 interface Data {
   file: string;
@@ -8,10 +10,9 @@ interface Data {
 }
 
 /** Makes an instance of the engine, with its data in place. */
-export async function instantiate(engine: WebAssembly.Module, url: string, imports: WebAssembly.Imports): Promise<WebAssembly.Instance> {
+export async function instantiate(engine: WebAssembly.Module, source: Source, imports: WebAssembly.Imports): Promise<WebAssembly.Instance> {
   const { file, from, to }: Data = JSON.parse(new TextDecoder().decode(WebAssembly.Module.customSections(engine, "data")[0]));
-  const [instance, response] = await Promise.all([WebAssembly.instantiate(engine, imports), fetch(new URL(file, url))]);
-  if (!response.ok) throw new Error(`cannot load ${file}: status ${response.status}`);
+  const [instance, response] = await Promise.all([WebAssembly.instantiate(engine, imports), source.fetch(file)]);
   const memory = new Uint8Array((instance.exports.mem as WebAssembly.Memory).buffer), reader = response.body!.getReader();
   let offset = 0;
   for (let part = await reader.read(); !part.done; part = await reader.read()) {

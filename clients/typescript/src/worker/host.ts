@@ -17,8 +17,8 @@ export interface Host {
   follow: string[];
   network: Network;
   dial(address: string, certificateHashes: BufferSource[]): Tunnel;
-  /** The engine calls this once, with the function that answers a call. */
-  started(serve: (call: Call) => void): void;
+  /** The engine calls this once, with the functions that answer a call and close the replica for good. */
+  started(serve: (call: Call) => void, close: (closed: () => void) => void): void;
 }
 
 declare global {

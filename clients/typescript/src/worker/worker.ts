@@ -1,16 +1,21 @@
 // The script of the Worker that runs the engine.
 
-import type { Start } from "../replica/messages.js";
+import type { Order, Start } from "../replica/messages.js";
 import { takeCalls } from "./calls.js";
 import { instantiate } from "./engine.js";
 import type { Host } from "./host.js";
+import { Source } from "./source.js";
 import { Tunnel } from "./tunnels.js";
 
-async function run({ replica, wasm, follow, tunnels, network }: Start): Promise<never> {
+/** Until the engine has started, there is nothing to close. */
+let closeEngine = (closed: () => void) => closed();
+
+async function run(start: Start): Promise<never> {
+  const { replica, follow, tunnels, network } = start, source = new Source(start);
   const [folder, engine] = await Promise.all([
     navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(replica, { create: true })),
-    WebAssembly.compileStreaming(fetch(wasm)), // Only this way does the browser keep the optimized code for the next start.
-    import(new URL("wasm_exec.js", wasm).href),
+    WebAssembly.compileStreaming(source.fetch("tidewatch.wasm")), // Only this way does the browser keep the optimized code for the next start.
+    import(source.url("wasm_exec.js")),
   ]);
   globalThis.tidewatchHost = {
     folder,
@@ -19,14 +24,18 @@ async function run({ replica, wasm, follow, tunnels, network }: Start): Promise<
     follow,
     network,
     dial: (address, certificateHashes) => new Tunnel(tunnels, address, certificateHashes),
-    started: (serve) => void takeCalls(replica, network, serve).catch(reportError),
+    started(serve, close) {
+      closeEngine = close;
+      takeCalls(replica, network, source.files(), serve).catch(reportError);
+    },
   } satisfies Host;
   const go = new Go();
-  await go.run(await instantiate(engine, wasm, go.importObject));
+  await go.run(await instantiate(engine, source, go.importObject));
   throw new Error("the engine has stopped");
 }
 
-self.onmessage = ({ data }: MessageEvent<Start | "ping">) => {
+self.onmessage = ({ data }: MessageEvent<Start | Order>) => {
   if (data === "ping") postMessage(data);
+  else if (data === "close") closeEngine(() => postMessage(data));
   else run(data).catch(reportError);
 };

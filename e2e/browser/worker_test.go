@@ -1,0 +1,109 @@
+//go:build linux
+
+package browser_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+)
+
+// intercept gives the laptop's volunteers a site that asks admit before it serves a request.
+func (l *laptop) intercept(admit func(*http.Request) bool) {
+	files := http.FileServer(http.Dir(must(project())))
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !admit(r) {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Cache-Control", "no-cache")
+		files.ServeHTTP(w, r)
+	}))
+	l.t.Cleanup(site.Close)
+	l.site = site.URL
+}
+
+func (p *phone) setLifecycle(state page.SetWebLifecycleStateState) {
+	must(chromedp.Call(p.Context(), page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: state}))
+}
+
+func TestAPageWorksOfflineAfterAFreezeAndAHandOver(t *testing.T) {
+	l := newLaptop(t)
+	var isOffline atomic.Bool
+	l.intercept(func(*http.Request) bool { return !isOffline.Load() })
+	first := l.enrol("websocket")
+	second := first.secondTab()
+	for _, p := range []*phone{first, second} { // A Worker makes its copies just after it has started.
+		p.Eval(`((window.news = new BroadcastChannel("tidewatch-default")).onmessage = ({ data }) => window.files ??= data.files, news.postMessage({ kind: "hello" }))`)
+		p.await("true", `window.files !== undefined`)
+	}
+	isOffline.Store(true)
+	first.Eval(`db.close()`)
+	second.Eval(`stock("handed over")`)
+	second.setLifecycle("frozen")
+	second.setLifecycle("active")
+	second.Eval(`stock("thawed")`)
+	second.expect("handed over thawed", items)
+	l.agreeWith(second)
+}
+
+func TestATabThatCannotStartTheWorkerLeavesTheReplicaToAnother(t *testing.T) {
+	failing := newLaptop(t).newPhone(map[string]any{"engine": "/withdrawn"})
+	failing.options = nil
+	failing.secondTab().expect("false", `db.hasJoined()`)
+	failing.expect("false", `db.hasJoined()`)
+}
+
+func TestATabClosesOnlyItsOwnWorker(t *testing.T) {
+	l := newLaptop(t)
+	var isStalled atomic.Bool
+	l.intercept(func(r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "tidewatch.wasm") && !isStalled.Swap(true) {
+			<-r.Context().Done()
+		}
+		return true
+	})
+	starting := l.newPhone(nil)
+	starting.Until("the Worker asks for the engine", isStalled.Load)
+	other := starting.secondTab()
+	starting.Eval(`(window.closing = db.close(), document.dispatchEvent(new Event("freeze")), closing)`)
+	other.Eval(`db.join(%s)`, l.ticket("north"))
+	l.agreeWith(other)
+}
+
+// Chromium all but stops a chain of setTimeout in a tab that has been hidden for five minutes. Here the page's setTimeout never fires.
+func TestAStuckWorkerIsStoppedByATabWhoseTimersSleep(t *testing.T) {
+	hidden := newLaptop(t).enrol("websocket")
+	hidden.Eval(`void (window.setTimeout = () => 0)`)
+	visible := hidden.secondTab()
+	visible.expect("timeout", `codeOf(one(%s))`, "SELECT instr(printf('%.*c', 3000000, 'a'), printf('%.*c', 1000000, 'a') || 'b')")
+	visible.await("no error", `codeOf(one("SELECT 1"))`)
+}
+
+func TestAJoinAndAWriteAskForLastingStorage(t *testing.T) {
+	const countAsking = `void (window.asked = 0, navigator.storage.persist = () => new Promise(() => asked++))` // as if a person never answered
+	l := newLaptop(t)
+	p := l.newPhone(nil)
+	p.Eval(countAsking)
+	p.expect("0", `db.hasJoined().then(() => asked)`)
+	p.expect("1", `db.join(%s).then(() => asked)`, l.ticket("north"))
+	l.agreeWith(p)
+	p.load()
+	p.Eval(countAsking)
+	p.expect("1", `stock("rope").then(() => asked)`)
+}
+
+func TestLocalTimeFollowsSummerTime(t *testing.T) {
+	l := newLaptop(t)
+	p := &phone{Tab: browser.Start(t, chromedp.Env("TZ=America/New_York")), t: t, site: l.site}
+	p.load()
+	p.Eval(`db.join(%s)`, l.ticket("north"))
+	p.expect("07:00:00 08:00:00 16:00:00", `one(%s)`,
+		"SELECT concat_ws(' ', time('2026-01-15 12:00', 'localtime'), time('2026-07-15 12:00', 'localtime'), time('2026-07-15 12:00', 'utc'))")
+}
