@@ -68,6 +68,15 @@ type Op struct {
 	Counter Counter // that pays Cost
 }
 
+// FirstUse is the first grant that the operation uses. It is zero, which is no grant, for a proof, the genesis,
+// and an operation that could not be read.
+func (o Op) FirstUse() GrantID {
+	if len(o.Uses) == 0 {
+		return 0
+	}
+	return o.Uses[0]
+}
+
 // A Counter is one of the sums that a grant's operations on one chain are charged to.
 type Counter uint8
 

@@ -240,7 +240,7 @@ func (s *State) Keepers(o Op) iter.Seq2[Pos, Pos] {
 	return func(yield func(revocation, marked Pos) bool) {
 		partition := s.log.Partition(o.Chain)
 		follows := func(tip Pos) bool { return tip >= o.Pos && s.log.Ancestor(tip, o.Seq) == o.Pos }
-		for e := range s.endings.get(o.Uses[0]).values {
+		for e := range s.endings.get(o.FirstUse()).values {
 			tips := s.sparedBy(e, partition).tips
 			at := slices.IndexFunc(tips[:], follows)
 			if at < 0 {

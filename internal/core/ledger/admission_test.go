@@ -50,6 +50,7 @@ func historyOfPuppets(seed uint64, size int) *history {
 	text := strings.NewReplacer("{root}", "", "{partition}", "").Replace(tinySchema)
 	genesis := ledgertest.GenesisUnder(1+uint32(seed%2), text, 1, signer(0))
 	h := historyFrom(genesis, rand.New(rand.NewPCG(seed, 1)))
+	h.signers = []*op.Signer{signer(0)}
 	write := func(a *ledgertest.Author, body op.Body, parents int) (made op.Verified, isValid bool) {
 		next, chosen := *a, []op.Verified{}
 		next.Time = h.rng.Int64N(1000)
@@ -65,7 +66,7 @@ func historyOfPuppets(seed uint64, size int) *history {
 		return made, isValid
 	}
 	enrol := func(by *ledgertest.Author, role string) *ledgertest.Author {
-		s := signer(1 + len(h.signers))
+		s := signer(len(h.signers))
 		h.signers = append(h.signers, s)
 		made, _ := write(by, op.Grants{{Key: s.Key(), Role: role, Scope: "a"}}, 0)
 		return &ledgertest.Author{Signer: s, DB: h.db, Uses: []op.GrantRef{ledgertest.Ref(made, 0)}}

@@ -59,7 +59,7 @@ func (r Roster) StrandedOps(k op.Key) (count int) {
 			if !l.now.Cancelled.Has(at) {
 				return false
 			}
-			if o := l.source.Op(at); l.now.verdicts.Cancelled.Has(at) && l.authority.Proof(o.Uses[0], l.log.PartitionOf(chain)) == 0 {
+			if o := l.source.Op(at); l.now.verdicts.Cancelled.Has(at) && l.authority.Proof(o.FirstUse(), l.log.PartitionOf(chain)) == 0 {
 				count++
 			}
 			return true

@@ -212,8 +212,11 @@ func (e *historyEdit) dropUnwanted() {
 	}
 	for partition, dropped := range unwanted {
 		last := len(heads) - 1
-		for s.partitionAt(heads[last]) != partition {
+		for last > 0 && s.partitionAt(heads[last]) != partition {
 			last--
+		}
+		if s.failure() != nil {
+			return
 		}
 		d := drop{historyEdit: e, partition: partition, hasChild: newDenseSet(heads[last]), doubtful: map[Pos]bool{}}
 		for _, p := range dropped {

@@ -345,11 +345,7 @@ func (l *Ledger) take(e *entrant, f flags) {
 	s := &l.source
 	s.length = e.Pos
 	if int(e.Chain) == len(s.usual) {
-		var first authority.GrantID
-		if len(e.Uses) > 0 {
-			first = e.Uses[0]
-		}
-		s.usual = append(s.usual, first)
+		s.usual = append(s.usual, e.FirstUse())
 	}
 	if f&flagSpells != 0 {
 		s.schemas.gapped = append(slices.Clip(s.schemas.gapped), e.spelt)

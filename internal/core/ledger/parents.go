@@ -132,7 +132,7 @@ func (q *query) noteKept(p Pos) {
 	}
 	for _, d := range q.doubts {
 		o := q.l.cachedOp(d.suspect)
-		if mayBeKept(o.Kind) && isEnded[o.Uses[0]] && q.l.keeps(revocation, o, q.parents) {
+		if mayBeKept(o.Kind) && isEnded[o.FirstUse()] && q.l.keeps(revocation, o, q.parents) {
 			q.kept[d.suspect] = true
 		}
 	}
@@ -204,7 +204,7 @@ func (q *query) hasTooManyBranches(chain oplog.Author) bool {
 	const firstReach, growth = 1024, 4
 	// A search that begins after the chain was flagged could never clear an operation.
 	from := min(q.end, q.l.provedAt(chain))
-	for reach := Pos(firstReach); q.budget > 0; reach *= growth {
+	for reach := Pos(firstReach); q.budget > 0 && q.l.failure() == nil; reach *= growth {
 		// Bases are round numbers, so that queries share their searches.
 		key := searchKey{chain: chain, base: (max(from/reach, 1) - 1) * reach}
 		recent, s := q.find(key)

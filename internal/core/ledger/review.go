@@ -55,7 +55,7 @@ func (r Reviewer) ReviewProposal(v op.Verified) (Review, error) {
 
 // checkUnsigned is CheckFully without the rules about co-signers.
 func (l *Ledger) checkUnsigned(v *Valid) (err error) {
-	for err = ErrUnfinished; errors.Is(err, ErrUnfinished); {
+	for err = ErrUnfinished; errors.Is(err, ErrUnfinished) && l.failure() == nil; {
 		err = l.check(v, nil)
 	}
 	return cmp.Or(l.failure(), err)

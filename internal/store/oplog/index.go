@@ -233,6 +233,9 @@ func (s *store) load(p Pos, written int) entry {
 		return noEntry
 	}
 	e := raw.entry(place)
+	if s.cacheLimit < 0 {
+		return e
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b := &s.blocks[number%cachedBlocks]
@@ -247,6 +250,9 @@ func (s *store) slot(p Pos) *cachedEntry { return s.entries.At(int(p) & (s.entri
 
 // cached looks in the caches, which it first grows to suit the index's size.
 func (s *store) cached(p Pos, written int) (entry, bool) {
+	if s.cacheLimit < 0 {
+		return noEntry, false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// The old entries that are read again and again are those of the authors' grants. A phone has many other grants.

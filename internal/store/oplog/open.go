@@ -41,7 +41,7 @@ type Options struct {
 
 	RecentOps     int   // how many of the newest index entries may stay in memory
 	RecentBytes   int   // how much of the end of the log does
-	CachedEntries int   // how many older entries may
+	CachedEntries int   // how many older entries may; if negative, none
 	CheckpointOps int   // the operations between checkpoints
 	CheckBytes    int64 // a log up to this size is scrubbed whole by Open
 

@@ -128,6 +128,9 @@ func (s *Snapshot) query(ctx context.Context, st sandbox.Statement, run queryRun
 		reads = sandbox.Reads{} // Those are in no page.
 	}
 	reads.Unsynced, reads.HasValues = d.foundElsewhere, d.readValues
+	if err == nil && (d.askedSpent || d.allowances != nil) {
+		err = s.log.Err() // Those look things up in the log.
+	}
 	return result, reads, err
 }
 

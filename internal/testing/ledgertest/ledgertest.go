@@ -247,3 +247,6 @@ func (r *Replica) Ops() []op.Verified {
 
 // Pos is v's position, or zero.
 func (r *Replica) Pos(v op.Verified) ledger.Pos { return r.Log().Find(v.Op().ID) }
+
+// Uncached opens a log in which nearly every look-up is a read of the disk, as any may be in a long log.
+var Uncached = oplog.Options{RecentOps: 16, RecentBytes: 1, CachedEntries: -1, CheckpointOps: 16, CheckBytes: 1}
