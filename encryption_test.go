@@ -1,6 +1,7 @@
 package tidewatch_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,5 +19,33 @@ func TestEncryptRefusesASubfolderOfTheOwners(t *testing.T) {
 		if err := tidewatch.Encrypt(dir, []byte("secret")); err == nil || !strings.Contains(err.Error(), filepath.Base(subfolder)) || tidewatch.IsEncrypted(dir) {
 			t.Errorf("encrypting a folder with %s gave %v", subfolder, err)
 		}
+	}
+}
+
+func TestAnEncryptedFolderWithoutItsKeysIsLeftAsItIs(t *testing.T) {
+	dir, safe := t.TempDir(), t.TempDir()
+	moveKeys := func(from, to string) (err error) {
+		for _, name := range []string{"key", "encryption", "encryption.copy"} {
+			err = errors.Join(err, os.Rename(filepath.Join(from, name), filepath.Join(to, name)))
+		}
+		return err
+	}
+	encrypting := tidewatch.Encrypt(dir, []byte("secret"))
+	id, err := tidewatch.Init(dir, "CREATE TABLE notes (body TEXT)")
+	if err := errors.Join(encrypting, err, moveKeys(dir, safe)); err != nil {
+		t.Fatal(err)
+	}
+	if db, err := tidewatch.Open(dir, tidewatch.Options{DB: id, Offline: true}); err == nil {
+		t.Error("the folder opened without its keys")
+		db.Close()
+	}
+	restoring := moveKeys(safe, dir)
+	db, err := tidewatch.Open(dir, tidewatch.Options{Offline: true})
+	if err := errors.Join(restoring, err); err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if _, err := db.Query(t.Context(), "SELECT * FROM notes"); err != nil {
+		t.Error(err)
 	}
 }

@@ -19,6 +19,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
+- [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 
 ## Stated limits
 
@@ -849,26 +850,32 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [failing-tab-keeps-replica](failing-tab-keeps-replica.md): a tab that could not start the Worker kept the replica from the tabs that could
 - [first-run-forgets-value-flags](first-run-forgets-value-flags.md): a first run that fetched no database forgot the flags for values
 - [frozen-page-stops-offline](frozen-page-stops-offline.md): a page that was working offline lost its replica when it was frozen
+- [full-disk-fails-sorted-reads](full-disk-fails-sorted-reads.md): on a full disk, a query that sorts a few megabytes fails
 - [fulltext-row-stops-every-replica](fulltext-row-stops-every-replica.md): one row with millions of different words, under a full-text index, stops every replica that gets it
 - [gateway-error-says-unsaved](gateway-error-says-unsaved.md): the TypeScript client took a gateway's JSON for the replica's refusal
+- [generated-json-is-quoted-twice](generated-json-is-quoted-twice.md): a generated column's JSON goes into `json_object` as a string
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [live-query-outlives-silent-link](live-query-outlives-silent-link.md): a live query showed old rows, with no sign, after its connection had died unclosed
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
+- [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
+- [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
 - [phone-import-hides-failure](phone-import-hides-failure.md): on a phone, the import of half a backup threw nothing
 - [phone-stream-ends-at-repair](phone-stream-ends-at-repair.md): a phone's stream of changes ended at a repair, with no error
 - [plain-column-erases-value](plain-column-erases-value.md): a handle in a column that is not erasable named nothing, so its value was erased
 - [pool-hides-abandoned-transaction](pool-hides-abandoned-transaction.md): half of a transaction that SQL left open on a pool was saved alone
+- [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
+- [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota

@@ -19,6 +19,7 @@ const (
 	ConnHeapBytes     = 64 << 20  // all of SQLite's memory there
 	ConfidentialBytes = 32 << 20  // a temporary file of a query that has read erasable values, which never reaches the disk
 	ConnSpillBytes    = 4 << 20   // pages of an overlay or a temporary file kept in memory
+	UnspilledBytes    = 128 << 20 // the same, while the disk is full
 	OverlayBytes      = 2 << 30   // all of such an overlay or file
 	ReadSetPages      = 4096      // a query that reads more depends on every page
 )

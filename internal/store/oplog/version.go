@@ -2,12 +2,14 @@ package oplog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 )
 
 // earlierMagics began the logs of the versions whose frames read as ours do, but whose
@@ -21,15 +23,21 @@ func header() []byte { return headerOf(logMagic) }
 
 func headerOf(magic string) []byte { return appendChecksum([]byte(magic), 0, 0) }
 
-// CheckVersion refuses a folder whose log is of another version, and changes nothing in it.
+// CheckVersion refuses a folder whose log is of another version, or seems to be under another key of encryption, and changes nothing in it.
 // A header that is missing or cannot be read passes, since Open mends that or reports it.
 func CheckVersion(folder disk.FS) error {
 	got, err := readHeader(folder)
 	if err != nil {
 		return err
 	}
+	if !bytes.HasPrefix(got, []byte("tidewatch")) && slices.Max(got) > 0 && local.IsGarbled(folder) {
+		return errGarbled
+	}
 	return refuseOtherVersion(got)
 }
+
+var errGarbled = errors.New(`neither the log nor the journal can be read, so the folder was left as it is. ` +
+	`If the folder was encrypted, restore its file "encryption". If a plain backup was copied over an encrypted folder, restore it into an empty one`)
 
 // readHeader gives zeros for what is missing or cannot be read.
 func readHeader(folder disk.FS) ([]byte, error) {

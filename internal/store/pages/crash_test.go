@@ -248,3 +248,15 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestAQuerySortsOnAFullDisk(t *testing.T) {
+	fs := disktest.New()
+	s := open(t, fs)
+	snap := commit(t, s, "%s", fill(200))
+	defer snap.Release()
+	fs.SetLimit(fs.Used() + 1)
+	const sorting = `SELECT count(DISTINCT randomblob(300)) FROM t AS a, t AS b`
+	if got := ask(t, connect(t, s), snap, sorting); got != "40000" {
+		t.Error(got)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // A large transaction moves its pages from memory to free slots. No root points
@@ -76,7 +77,7 @@ func (f *file) land() error {
 }
 
 // makeRoom keeps the layers within their bounds. The writer must go on even when
-// the disk is full, so it alone may outgrow them, and it need not wait to hear.
+// the disk is full, so it may outgrow them, and it need not wait to hear. Others may then outgrow them by limit.UnspilledBytes.
 func (f *file) makeRoom() error {
 	if !f.writer && len(f.pending.frames)+len(f.committed.frames) > limit.OverlayBytes/Size {
 		return ErrOverlayFull
@@ -102,5 +103,11 @@ func (f *file) makeRoom() error {
 		f.unspilled = f.committed.buffered
 		return nil
 	}
-	return errors.Join(err, f.land())
+	err = errors.Join(err, f.land())
+	f.unspilled = f.pending.buffered + f.committed.buffered
+	if disk.IsFull(err) && f.unspilled <= limit.UnspilledBytes/Size {
+		return nil
+	}
+	f.unspilled = 0
+	return err
 }

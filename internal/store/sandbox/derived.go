@@ -139,6 +139,11 @@ func execOne(db *sqlite3.Conn, sql string) error {
 	return err
 }
 
+// withoutFeeds lists a trigger's statements, but for those that feed a full-text index, which do nothing.
+func withoutFeeds(catalog *schema.Catalog, t *schema.Trigger) []string {
+	return slices.DeleteFunc(slices.Clone(t.Body), func(sql string) bool { return IsWrite(sql) && catalog.InFullText(parseWrite(sql).table) })
+}
+
 // createTrigger has a trigger announce its writes. It leaves out the statements that feed a
 // full-text index, which keeps itself.
 func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {

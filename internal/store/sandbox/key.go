@@ -54,36 +54,67 @@ func (w *write) wrapColumns(t *schema.Table, wrapped []int, format string) strin
 		}
 		return t.Column(name)
 	}
-	var targets, given, values []string
+	var targets, given []string
 	columns := w.insertedColumns(t)
 	for i, name := range columns {
-		value := fmt.Sprint("_tw_c", i)
-		targets, given = append(targets, Quote(name)), append(given, value)
-		if slices.Contains(wrapped, numberOf(name)) {
-			value = fmt.Sprintf(format, value)
-		}
-		values = append(values, value)
+		targets, given = append(targets, Quote(name)), append(given, fmt.Sprint("_tw_c", i))
 	}
 	for _, n := range wrapped {
 		isGiven := slices.ContainsFunc(columns, func(name string) bool { return numberOf(name) == n })
 		if c := t.Columns[n]; !isGiven && (t.GeneratesKey || !c.HasDefault()) {
-			targets, values = append(targets, Quote(c.Name)), append(values, fmt.Sprintf(format, "NULL"))
+			targets = append(targets, Quote(c.Name))
 		}
 	}
-	before, after := w.sql[:w.afterTarget], w.sql[w.source[len(w.source)-1].end():]
-	switch {
-	case len(targets) == 0:
+	if len(targets) == 0 {
 		return w.sql
-	case len(given) == 0:
-		return fmt.Sprintf("%s (%s) VALUES (%s) %s", before, strings.Join(targets, ", "), strings.Join(values, ", "), after)
+	}
+	wrap := func(row []string) string {
+		values := slices.Repeat([]string{"NULL"}, len(targets))
+		copy(values, row)
+		for i := range values {
+			if i >= len(columns) || slices.Contains(wrapped, numberOf(columns[i])) {
+				values[i] = fmt.Sprintf(format, values[i])
+			}
+		}
+		return strings.Join(values, ", ")
+	}
+	before, after := w.sql[:w.afterTarget], w.sql[w.source[len(w.source)-1].end():]
+	var rows []string // They are wrapped where they stand, since a value that passes through a subquery is no longer known to be JSON.
+	for _, row := range w.listedRows() {
+		rows = append(rows, "("+wrap(row)+")")
+	}
+	if rows != nil {
+		return fmt.Sprintf("%s (%s) VALUES %s %s", before, strings.Join(targets, ", "), strings.Join(rows, ", "), after)
 	}
 	// Without a WHERE, the ON of an upsert would be read as a join's.
 	source, isNamed := w.sourceWithoutAffinity(given)
-	query := fmt.Sprintf("WITH _tw_given(%s) AS (%s) SELECT %s FROM _tw_given", strings.Join(given, ", "), source, strings.Join(values, ", "))
+	query := fmt.Sprintf("WITH _tw_given(%s) AS (%s) SELECT %s FROM _tw_given", strings.Join(given, ", "), source, wrap(given))
 	if isNamed { // In a WITH, SQLite would also use the collation of an ORDER BY to tell a UNION's duplicates.
-		query = fmt.Sprintf("SELECT %s FROM (%s)", strings.Join(values, ", "), source)
+		query = fmt.Sprintf("SELECT %s FROM (%s)", wrap(given), source)
 	}
 	return fmt.Sprintf("%s (%s) %s WHERE 1 %s", before, strings.Join(targets, ", "), query, after)
+}
+
+// listedRows spells the values of an insert whose source is just a VALUES, and is nil for any other.
+func (w *write) listedRows() (rows [][]string) {
+	if w.source[0].is("DEFAULT") {
+		return [][]string{nil}
+	}
+	depth := w.source[0].depth
+	isOther := func(t token) bool { return t.depth == depth && !t.is("(", ")", ",") }
+	if !w.source[0].is("VALUES") || slices.ContainsFunc(w.source[1:], isOther) {
+		return nil
+	}
+	from := 0
+	for _, t := range w.source {
+		switch last := len(rows) - 1; {
+		case t.depth == depth && t.is("("):
+			rows, from = append(rows, nil), t.end()
+		case t.depth == depth && t.is(")"), t.depth == depth+1 && t.is(","):
+			rows[last], from = append(rows[last], w.sql[from:t.start]), t.end()
+		}
+	}
+	return rows
 }
 
 // sourceWithoutAffinity is the text of an insert's source, for use as a subquery. SQLite converts the values of a compound subquery to

@@ -37,8 +37,7 @@ func (c *conn) searchedBy(sql string) (indexes []*schema.FullText) {
 			texts = append(texts, v.Rest)
 		}
 		if t := c.catalog.Trigger(name); t != nil {
-			isFeed := func(sql string) bool { return IsWrite(sql) && c.catalog.InFullText(parseWrite(sql).table) }
-			texts = append(append(texts, t.When), slices.DeleteFunc(slices.Clone(t.Body), isFeed)...)
+			texts = append(append(texts, t.When), withoutFeeds(c.catalog, t)...)
 		}
 	}
 	for _, text := range texts {

@@ -404,7 +404,8 @@ func (s *Scratch) edits(sparesDeletes bool) (edits []merge.Edit, err error) {
 		if err := s.catalog.Validate(&edits[i].Change); err != nil {
 			return nil, err
 		}
-		if err := value.CheckWrite(s.catalog.TableByNumber(edits[i].Table), &edits[i].Change); err != nil {
+		t := s.catalog.TableByNumber(edits[i].Table)
+		if err := cmp.Or(value.CheckWrite(t, &edits[i].Change), refuseFiltered(t, &edits[i].Change)); err != nil {
 			return nil, err
 		}
 		edits[i].RemovedEarlier = edits[i].Verb == op.Insert && s.wasRemovedEarlier(&edits[i].Change)

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -9,7 +10,7 @@ import (
 // A device that lacks some groups cannot run foreign keys on their rows. The fold carries out ON DELETE
 // CASCADE and SET NULL there, and nothing else. So a write to the root that may need more is refused.
 
-// refuseUnseenChildren refuses to remove a row of the root where SQLite would have kept its children in other groups.
+// refuseUnseenChildren refuses to remove a row of the root where SQLite would have kept its children in other groups, or run their triggers.
 func (s *Scratch) refuseUnseenChildren() error {
 	if s.version.Device.FollowsAll() {
 		return nil
@@ -49,7 +50,7 @@ func (s *Scratch) harmedByNewKey(parent *schema.Table) *schema.Table {
 	return nil
 }
 
-// restrictingDelete finds a partitioned table whose rows could refuse the cascade of a delete in parent.
+// restrictingDelete finds a partitioned table whose rows could refuse the cascade of a delete in parent, or would fire a trigger.
 func (s *Scratch) restrictingDelete(parent *schema.Table, visited map[*schema.Table]bool) *schema.Table {
 	if visited[parent] {
 		return nil
@@ -58,9 +59,10 @@ func (s *Scratch) restrictingDelete(parent *schema.Table, visited map[*schema.Ta
 	for _, child := range s.catalog.Tables {
 		for _, fk := range child.ForeignKeys {
 			switch {
-			case fk.Parent != parent.ID || child.PartitionColumn() < 0 || fk.Nulls():
-			case fk.Plain():
+			case fk.Parent != parent.ID || child.PartitionColumn() < 0:
+			case fk.Plain() || s.firesTrigger(child, &fk):
 				return child
+			case fk.Nulls():
 			default:
 				if found := s.restrictingDelete(child, visited); found != nil {
 					return found
@@ -69,4 +71,20 @@ func (s *Scratch) restrictingDelete(parent *schema.Table, visited map[*schema.Ta
 		}
 	}
 	return nil
+}
+
+// firesTrigger reports whether a foreign key's action on a delete would fire a trigger of its table, and one that does something.
+func (s *Scratch) firesTrigger(child *schema.Table, fk *schema.ForeignKey) bool {
+	return slices.ContainsFunc(s.catalog.Triggers, func(t *schema.Trigger) bool {
+		if s.catalog.Target(t) != child.Name || len(withoutFeeds(s.catalog, t)) == 0 {
+			return false
+		}
+		if !fk.Nulls() {
+			return hasWord(t.Event, "DELETE")
+		}
+		words := slices.Collect(tokens(t.Event))
+		of := slices.IndexFunc(words, func(word token) bool { return word.is("OF") })
+		isNulled := func(word token) bool { return slices.Contains(fk.Columns, child.Column(word.name())) }
+		return hasWord(t.Event, "UPDATE") && (of < 0 || slices.ContainsFunc(words[of+1:], isNulled))
+	})
 }

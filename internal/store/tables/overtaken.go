@@ -26,22 +26,21 @@ var ErrOvertaken = errors.New("database is locked")
 // replace a value, for then neither writer would be told, or if it would name another
 // row under a parent's key than the one that it read, or rest on a row that no longer shows.
 // Nor does it if it removes a row with a write below that has arrived, which would not be listed as stranded,
-// or if it writes to a row that was held but hidden, in a group that has been regained since.
+// or if a group that it read as empty has been regained since, for a statement that matched nothing has left no edit to check.
 func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, following ledger.Following) error {
-	mayHaveRegained := following.Limited && !following.HasSameGroups(t.fold.following)
-	if len(steps) == 0 || steps[0].Basis == t.Position() && !mayHaveRegained {
+	if len(steps) > 0 && hasGained(following, t.fold.following) {
+		return fmt.Errorf("%w: this device has come to follow another group during the transaction; run it again", ErrOvertaken)
+	}
+	if len(steps) == 0 || steps[0].Basis == t.Position() {
 		return nil
 	}
 	basis := steps[0].Basis
-	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, following: following, from: basis, own: insertedOrDeletedBy(steps), below: map[string]bool{}}
+	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, from: basis, own: insertedOrDeletedBy(steps), below: map[string]bool{}}
 	if !bitmap.Same(cancelled, t.fold.cancelled) {
 		added, removed := bitmap.Diff(cancelled, t.fold.cancelled)
 		for _, p := range slices.Concat(added, removed) {
 			m.from = min(m.from, p-1)
 		}
-	}
-	if mayHaveRegained {
-		m.from = 0
 	}
 	var overtaken error
 	for _, tx := range steps {
@@ -53,6 +52,11 @@ func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, follo
 		return fmt.Errorf("read the tables: %w", err)
 	}
 	return overtaken
+}
+
+// hasGained reports whether a group shows now that did not.
+func hasGained(was, now ledger.Following) bool {
+	return was.Limited && (!now.Limited || slices.ContainsFunc(now.Groups, func(group string) bool { return !was.Has(group) }))
 }
 
 func insertedOrDeletedBy(steps []Transaction) map[merge.RowKey]bool {
@@ -71,9 +75,8 @@ func insertedOrDeletedBy(steps []Transaction) map[merge.RowKey]bool {
 type meanwhile struct {
 	fold      *fold
 	basis     Pos
-	cancelled bitmap.Set       // as of basis
-	following ledger.Following // as of basis
-	from      Pos              // no operation up to here has another verdict now, or is in a group that has been regained
+	cancelled bitmap.Set // as of basis
+	from      Pos        // no operation up to here has another verdict now
 
 	own   map[merge.RowKey]bool // the rows that the transaction inserts or deletes, and so may not have read
 	below map[string]bool       // the rows that checkBelow has met
@@ -163,17 +166,9 @@ func (m *meanwhile) touched(key string, matters func(merge.Item) bool) (found bo
 	err := row.Since(&own.archive, m.from, func(write merge.Stamp, it merge.Item) {
 		wasLive := write.Pos <= m.basis && !m.cancelled.Has(write.Pos)
 		found = found || wasLive != own.IsJudgedLive(write.Pos) && matters(it)
-		found = found || wasLive && m.isRegained(write.Pos)
 	})
 	m.fold.db.ok(asDamage(err))
 	return found
-}
-
-// isRegained reports whether an operation is in a group that the transaction could not read, and that shows now.
-// Any such write counts, since Stamp takes all that is before the basis to have been seen.
-func (m *meanwhile) isRegained(p Pos) bool {
-	partition := m.fold.partitionOfOp(p)
-	return !m.following.Has(partition) && m.fold.following.Has(partition)
 }
 
 // clashes reports whether an edit and another write's item to the same row can replace one another.

@@ -33,6 +33,7 @@ type Functions struct {
 	aside      *sqlite3.Conn // nil until it is needed
 	statements map[signature]*sqlite3.Stmt
 	result     op.Value // of the last call
+	subtype    uint     // of that result, by which SQLite knows it for JSON
 }
 
 type signature struct {
@@ -55,7 +56,7 @@ func Register(db *sqlite3.Conn) (*Functions, error) {
 	f := new(Functions)
 	tooLarge := func(ctx sqlite3.Context, args ...sqlite3.Value) { ctx.ResultError(errors.New(args[0].Text())) }
 	return f, errors.Join(
-		db.CreateFunction("tidewatch_try", -1, pure, f.try),
+		db.CreateFunction("tidewatch_try", -1, pure|sqlite3.RESULT_SUBTYPE, f.try),
 		db.CreateFunction("tidewatch_must", -1, pure, f.must),
 		db.CreateFunction("tidewatch_plain", -1, pure, f.plain),
 		db.CreateFunction("tidewatch_too_large", 1, pure, tooLarge))
@@ -75,11 +76,13 @@ func (f *Functions) Close() {
 }
 
 func (f *Functions) try(ctx sqlite3.Context, args ...sqlite3.Value) {
+	f.subtype = 0
 	v, err := f.call(args)
 	if _, failed := err.(failure); failed {
-		err = nil
+		err, f.subtype = nil, 0
 	}
 	finish(ctx, v, err)
+	ctx.ResultSubtype(f.subtype)
 }
 
 func (f *Functions) must(ctx sqlite3.Context, args ...sqlite3.Value) {
@@ -184,8 +187,8 @@ func (f *Functions) open() error {
 	}
 	f.aside, f.statements = db, map[signature]*sqlite3.Stmt{}
 	db.Limit(sqlite3.LIMIT_LENGTH, 2*limit.ValueBytes)
-	err = db.CreateFunction("keep", 1, pure, func(ctx sqlite3.Context, args ...sqlite3.Value) {
-		f.result = sqlvalue.Of(args[0])
+	err = db.CreateFunction("keep", 1, pure|sqlite3.SUBTYPE, func(ctx sqlite3.Context, args ...sqlite3.Value) {
+		f.result, f.subtype = sqlvalue.Of(args[0]), args[0].Subtype()
 		ctx.ResultBool(false)
 	})
 	if err != nil {

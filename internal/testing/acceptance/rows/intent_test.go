@@ -294,11 +294,12 @@ func TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained(t *testin
 		WantRows(t, `[]`, must(tx.Query(ctx, `SELECT * FROM t`)))
 		grant("south")
 		must(tx.Exec(ctx, `INSERT INTO t VALUES ('south', ?, 'default') ON CONFLICT DO NOTHING`, id))
+		must(tx.Exec(ctx, `UPDATE t SET note = 'replaced' WHERE id <> ?`, id))
 		return second(tx.Commit())
 	}
 	WantCode(t, tidewatch.ErrOverloaded, insertWhileRegaining("old"))
-	must(0, insertWhileRegaining("new"))
-	Play(t, device, `SELECT id, note FROM t ORDER BY id => [["new" "default"] ["old" "precious"]]`)
+	WantCode(t, tidewatch.ErrOverloaded, insertWhileRegaining("new")) // Its update has missed the old row.
+	Play(t, device, `SELECT id, note FROM t ORDER BY id => [["old" "precious"]]`)
 }
 
 func TestASlowWriteRunsAgainOnWhatArrivedMeanwhile(t *testing.T) {

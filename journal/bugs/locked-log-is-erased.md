@@ -1,0 +1,15 @@
+# locked-log-is-erased: one start of an encrypted folder whose key files are not yet back cuts its log to nothing
+
+**Status:** fixed.
+
+**Found by.** An independent check of the operator's tools.
+
+**How it showed.** `key` and `encryption*` had been backed up apart. After `serve --db` without them, `ops.log` had 54 bytes.
+
+**Cause.** The folder passed for plain. With no readable header, frame or journal, the whole log passed for a torn save.
+
+**Fix.** `oplog.CheckVersion`, which runs before a key is made, refuses a folder in which neither the log's header nor either copy of the journal's facts can be read. Damage to the log alone is repaired as before.
+
+**Cost.** If all three files are damaged at their starts, the owner has to begin with an empty folder.
+
+**Test.** `TestAnEncryptedFolderWithoutItsKeysIsLeftAsItIs` in the root package.
