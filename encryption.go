@@ -11,10 +11,11 @@ import (
 	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/vault"
 )
 
 // valuesFolder has the erasable values, within the replica's folder.
-const valuesFolder = "values"
+const valuesFolder = vault.Folder
 
 var errEmptySecret = errorf(ErrBadRequest, "the passphrase or key is empty")
 

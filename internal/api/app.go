@@ -15,6 +15,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/console"
+	"tidewatch.example/tidewatch/internal/store/vault"
 )
 
 // home leads to the app if there is one, and otherwise to the console.
@@ -81,7 +82,15 @@ func AppFiles(dir, replicaDir string) (fs.FS, error) {
 	if encloses(info, replicaDir) {
 		return nil, fmt.Errorf("anyone may fetch the files in %s, and the replica's key is among them; put the app in a folder of its own", dir)
 	}
+	if hasValues(info, replicaDir) {
+		return nil, fmt.Errorf("anyone may fetch the files in %s, and they are the replica's erasable values; put the app in a folder of its own", dir)
+	}
 	return publicDir{dir, replicaDir}, nil
+}
+
+// hasValues reports whether a folder has a replica's erasable values, which may be behind a symbolic link.
+func hasValues(folder fs.FileInfo, replicaDir string) bool {
+	return encloses(folder, filepath.Join(replicaDir, vault.Folder))
 }
 
 // encloses reports whether a path is in a folder, or would be once it is made.
@@ -114,7 +123,7 @@ func (d publicDir) Open(name string) (fs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if encloses(info, d.replicaDir) {
+	if encloses(info, d.replicaDir) || hasValues(info, d.replicaDir) {
 		return nil, fs.ErrPermission
 	}
 	return root.Open(name)

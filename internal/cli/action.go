@@ -323,6 +323,8 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	}
 	if e.Cut != nil {
 		printCut(w, *e.Cut, e.Cancelled)
+	}
+	if e.Cut != nil && e.Warning == "" { // The replica warns of the values that this key has written.
 		warnOfMissingValues(ctx, w, c)
 	}
 	printWarning(w, e.Warning)

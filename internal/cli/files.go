@@ -54,13 +54,20 @@ func replaceOutput(path string, fill func(io.Writer) error) error {
 
 // isExportFile is also true for any file that age has encrypted, or that cannot be read.
 func isExportFile(path string) bool {
+	head, err := readHead(path)
+	return err != nil || opfile.IsExport(head) || isEncrypted(head)
+}
+
+// readHead returns the first bytes of an ordinary file, and none if there is no file.
+func readHead(path string) ([]byte, error) {
 	file, err := os.Open(path)
-	if err != nil {
-		return !errors.Is(err, os.ErrNotExist)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer file.Close()
-	head, err := io.ReadAll(io.LimitReader(file, 64))
-	return err != nil || opfile.IsExport(head) || isEncrypted(head)
+	return io.ReadAll(io.LimitReader(file, 64))
 }
 
 // replaceOutside is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -47,6 +48,9 @@ func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file strin
 	defer body.Close()
 	var size int64
 	err = replaceOutput(file, func(w io.Writer) (err error) {
+		if head, _ := readHead(file); len(head) > 0 && !bytes.HasPrefix(head, []byte("SQLite format 3")) {
+			return fmt.Errorf("%s is no SQLite database, and may be a damaged backup, so it was left alone; name another file", file)
+		}
 		size, err = io.Copy(w, body)
 		return err
 	})

@@ -112,10 +112,10 @@ func describeValues(v tidewatch.ValueStatus) string {
 	return text
 }
 
-// warnOfMissingValues is for a revocation, since values travel after their rows, and a revoked device can hand none over.
+// warnOfMissingValues is for a revocation, since values travel after their rows, and a revoked device may not stay linked.
 func warnOfMissingValues(ctx context.Context, w io.Writer, c *client.Client) {
 	if s, err := c.Status(ctx); err == nil && s.Values != nil && s.Values.Missing > 0 {
-		printWarning(w, "this device has yet to fetch "+terminal.Count(s.Values.Missing, "value")+", and a revoked device can hand values over only by export")
+		printWarning(w, "this device has yet to fetch "+terminal.Count(s.Values.Missing, "value")+", and a revoked device hands values over only while it stays linked, or by export")
 	}
 }
 

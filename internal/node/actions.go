@@ -116,6 +116,9 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, er
 			effect, err = n.speculator.previewAside(ctx, postponed.Forecast)
 			effect.Cut, effect.Warning = planned.Cut, planned.Warning
 		}
+		if err == nil && effect.Cut != nil {
+			err = n.values.noteMissing(ctx, a.Revoke.Key, &effect)
+		}
 		return effect, err
 	})
 }

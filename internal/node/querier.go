@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -12,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
+	"tidewatch.example/tidewatch/internal/values"
 )
 
 // A querier runs each query on the version of the tables that it asks for. Only a past view
@@ -24,6 +26,8 @@ type querier struct {
 	coverage  func() Coverage
 	past      *pastViews
 	lanes     liveLanes
+	// keeper is nil until the node keeps erasable values.
+	keeper atomic.Pointer[values.Keeper]
 }
 
 // run answers q, and says which later snapshots might answer otherwise.
@@ -57,6 +61,12 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 	}
 	defer snapshot.Release()
 	result, reads, err := q.timedOn(ctx, snapshot)
+	if mayLackValues := err == nil && reads.HasValues && reads.Unsynced; mayLackValues && !q.isLive {
+		keeper := r.keeper.Load()
+		if keeper != nil && keeper.AwaitSmall(ctx) || r.shown.valueChanges.Load() != valueChanges {
+			result, reads, err = q.timedOn(ctx, snapshot)
+		}
+	}
 	if err != nil {
 		return apitype.Rows{}, nil, err
 	}

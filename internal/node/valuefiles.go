@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"strings"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -108,8 +106,7 @@ func (v *valueHost) warnOfMissing(ctx context.Context, report *apitype.ImportRep
 	return v.use(func(keeper *values.Keeper) error {
 		missing, err := keeper.Missing(ctx)
 		if len(missing) > 0 {
-			const format = "%s; this device still lacks %d of the values that its rows name; sync, or import a file from a device that has them"
-			report.Warning = strings.TrimPrefix(fmt.Sprintf(format, report.Warning, len(missing)), "; ")
+			warnOfLack(&report.Warning, len(missing), "its rows name; sync, or import a file from a device that has them")
 		}
 		return err
 	})

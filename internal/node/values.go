@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -108,6 +110,7 @@ func (v *valueHost) openFor(hasValue bool) (*values.Keeper, error) {
 		keeper.RestartWaits()
 	}
 	v.keeper.Store(keeper)
+	n.querier.keeper.Store(keeper)
 	n.busy.Go(func() { keeper.Run(n.life) })
 	return keeper, nil
 }
@@ -135,6 +138,23 @@ func (v *valueHost) saveSettings() error {
 		return nil
 	}
 	return err
+}
+
+// noteMissing tells the preview of a key's revocation of the values that the key's live rows name, and that are not here. The caller holds no lock.
+func (v *valueHost) noteMissing(ctx context.Context, key op.Key, effect *apitype.Effect) error {
+	return v.use(func(keeper *values.Keeper) error {
+		count, err := keeper.MissingOf(ctx, key)
+		if count > 0 {
+			effect.Cut.Linked = false
+			warnOfLack(&effect.Warning, count, "the device has written, and a revoked device hands them over only while it stays linked, or by export")
+		}
+		return err
+	})
+}
+
+// warnOfLack adds to a warning, which may be empty.
+func warnOfLack(warning *string, count int, which string) {
+	*warning = strings.TrimPrefix(fmt.Sprintf("%s; this replica still lacks %d of the values that %s", *warning, count, which), "; ")
 }
 
 // use calls f with the keeper, unless the node keeps no values.

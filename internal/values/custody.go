@@ -69,7 +69,7 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.offered = map[value.Handle]bool{}
-	unnamed, released := map[value.Handle]bool{}, map[value.Handle]bool{}
+	unnamed, released, disowned := map[value.Handle]bool{}, map[value.Handle]bool{}, map[value.Handle]bool{}
 	for h, e := range held {
 		if n, isNamed := k.named[h]; isNamed && e.IsWhole && !isSound(h, e.Label) {
 			label := k.labelOf(h, n)
@@ -82,7 +82,8 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 			k.offered[h] = true
 		case handedOver:
 			k.offered[h] = true
-			released[h] = k.isSaid(h, keeps) || k.isSaid(h, needless) || !e.IsWhole // Nobody can be handed a part.
+			released[h] = k.isSaid(h, keeps) || !e.IsWhole // Nobody can be handed a part.
+			disowned[h] = k.takeNeedless(h)
 		case erased:
 			unnamed[h] = standings[e.Group] >= Whole
 		}
@@ -90,12 +91,13 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 	now := k.now()
 	hasChanged = k.countdown.Update(now, k.EraseAfter, unnamed) || k.hasEndedWait
 	hasChanged = k.handOver.Update(now, k.EraseAfter, released) || hasChanged
+	hasChanged = k.disowning.Update(now, k.EraseAfter, disowned) || hasChanged
 	k.hasEndedWait = false
 
 	// With no uptime to bound it, a peer's time could be a lie that a wrong clock bears out.
 	takesPeersTime := func(h value.Handle) bool { return now.Uptime > 0 || k.CacheBytes > 0 && held[h].Author != k.self }
 	d.erased = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool { return standings[held[h].Group] == Synced && takesPeersTime(h) })
-	d.handedOver = k.handOver.Due(now, k.EraseAfter, released, takesPeersTime)
+	d.handedOver = slices.Concat(k.handOver.Due(now, k.EraseAfter, released, takesPeersTime), k.disowning.Due(now, k.EraseAfter, disowned, takesPeersTime))
 	return d, hasChanged, len(k.countdown.Cohorts)+len(released) > 0
 }
 
@@ -157,7 +159,8 @@ func (k *Keeper) standings() func(group string) Standing {
 func (k *Keeper) RestartWaits() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.countdown, k.handOver, k.hasEndedWait = erasure.Countdown{}, erasure.Countdown{}, true
+	k.countdown, k.handOver, k.disowning = erasure.Countdown{}, erasure.Countdown{}, erasure.Countdown{}
+	k.hasEndedWait = true
 }
 
 // markCached takes the mark of a cached copy off what the device now keeps, since it will tell its peers so.

@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,8 @@ const (
 	fileBytes = 8 << 10
 	// getPatience is how long Get waits while nothing of its value arrives.
 	getPatience = 20 * time.Second
+	// queryPatience is how long a query waits for the small values that it lacks.
+	queryPatience = 3 * time.Second
 	// linkPatience is how long Get waits with no peer to ask, since a link that has just been made has no session yet.
 	linkPatience = time.Second
 )
@@ -178,9 +182,9 @@ type Keeper struct {
 	// that a follower has called unnamed, and that therefore wait for no peer to take them.
 	offered  map[value.Handle]bool
 	disowned map[value.Handle]bool
-	// countdown has the waits that end in an erasure, and handOver those after which a copy is left to a peer.
-	countdown, handOver erasure.Countdown
-	erased              *vault.Erased
+	// countdown has the waits that end in an erasure. The others have those that began on a peer's word: that it keeps a value, or that no row names one.
+	countdown, handOver, disowning erasure.Countdown
+	erased                         *vault.Erased
 	// hasEndedWait is set if a review has changed the countdown since the last sweep.
 	hasEndedWait bool
 }
@@ -373,6 +377,30 @@ func (k *Keeper) Contents(h value.Handle) []byte {
 	return contents
 }
 
+// AwaitSmall waits for the small values that the rows name now, while peers are being asked for them and for a bounded time. It reports whether any has come.
+func (k *Keeper) AwaitSmall(ctx context.Context) (hasCome bool) {
+	ctx, cancel := context.WithTimeout(ctx, queryPatience)
+	defer cancel()
+	_, _ = k.review(ctx) // If that fails, the values that are known are still worth the wait.
+	for k.awaitsSession() && sleep(ctx, leastRest) {
+	}
+	k.mu.Lock()
+	wants := slices.Collect(maps.Values(k.wants))
+	k.mu.Unlock()
+	for _, w := range wants {
+		if w.handle.IsSmall() && ctx.Err() == nil && k.isSought(w) && k.await(ctx, w, 0) == nil {
+			hasCome = true
+		}
+	}
+	return hasCome
+}
+
+// awaitsSession reports whether a link is so new that it has no session yet.
+func (k *Keeper) awaitsSession() bool {
+	sessions := *k.sessions.Load()
+	return slices.ContainsFunc(k.host.Peers(), func(p Peer) bool { return sessions[p.Link] == nil })
+}
+
 // Info fails with ErrUnnamed for a value that is neither here nor named.
 func (k *Keeper) Info(ctx context.Context, h value.Handle) (apitype.ValueInfo, error) {
 	size := int64(h.Size)
@@ -408,7 +436,7 @@ func (k *Keeper) Status(ctx context.Context) (s apitype.ValueStatus) {
 	return s
 }
 
-// MissingOf counts the values that rows name by a key's writes, and that the device should have and lacks. A device with a cache counts large values too,
+// MissingOf counts the values that rows name by a key's writes, and that are not here. A device with a cache counts large values too,
 // since it cannot tell whether anyone else has them.
 func (k *Keeper) MissingOf(ctx context.Context, author op.Key) (count int, err error) {
 	err = k.ReviewAll(ctx)

@@ -103,3 +103,45 @@ func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
 	}
 	p.rate, p.changedAt, p.bytes = min(max(rate, leastRate), mostRate), cameAt, 0
 }
+
+const (
+	// A window lets so many bytes and a slice wait for their answers, which is all that they can put ahead of an operation.
+	mostWindowBytes = 16 << 10
+	// windowDelay is the delay, above the least that the path has shown, beyond which a window shrinks.
+	windowDelay = 400 * time.Millisecond
+)
+
+// A window bounds the requests for small values. Those are as urgent as their rows, so they do not yield to operations as a pace does,
+// which takes the jitter of a busy link for a queue. The zero window is that of a new link.
+type window struct {
+	// grown is how far the window is above one slice, and inFlight the bytes that have been asked for, and not answered.
+	grown, inFlight int
+	// baseDelay is the least time that an answer has taken, or zero before the first.
+	baseDelay time.Duration
+}
+
+func (w *window) sliceBytes() int { return min(leastSliceBytes+w.grown/2, mostSliceBytes) }
+
+func (w *window) hasRoom() bool { return w.inFlight < leastSliceBytes+w.grown }
+
+func (w *window) asked(_ time.Time, length int) { w.inFlight += length + overheadBytes }
+
+func (w *window) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
+	change, delay := length+overheadBytes, max(cameAt.Sub(sentAt), time.Microsecond)
+	w.inFlight -= change
+	w.baseDelay = min(cmp.Or(w.baseDelay, delay), delay)
+	if !isGiven {
+		change = overheadBytes
+	}
+	if delay > w.baseDelay+windowDelay {
+		change = -change
+	}
+	w.grown = min(max(w.grown+change, 0), mostWindowBytes-leastSliceBytes)
+}
+
+// A limiter is a pace or a window.
+type limiter interface {
+	sliceBytes() int
+	asked(now time.Time, length int)
+	answered(sentAt, cameAt time.Time, length int, isGiven bool)
+}

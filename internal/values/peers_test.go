@@ -38,9 +38,10 @@ type network struct {
 	deleted []value.Handle
 	keys    byte
 	revoked sync.Map // by key
+	origins sync.Map // the first Naming of each handle
 	// These hold for the devices that start from now on.
-	cacheBytes  int64
-	hasNoUptime bool
+	cacheBytes            int64
+	hasNoUptime, haveLeft bool
 }
 
 func inNetwork(t *testing.T, test func(*testing.T, *network)) {
@@ -78,8 +79,9 @@ func (d *device) IsRevoked(key op.Key) bool {
 
 func (d *device) GroupOf(value.Handle) (string, bool) { return "north", true }
 
-func (d *device) Origin(context.Context, value.Handle) (Naming, error) {
-	return Naming{Group: "north"}, nil
+func (d *device) Origin(_ context.Context, h value.Handle) (Naming, error) {
+	first, _ := d.net.origins.LoadOrStore(h, Naming{Group: "north"})
+	return first.(Naming), nil
 }
 
 func (d *device) Peers() []Peer {
@@ -116,6 +118,7 @@ func (n *network) add() *device {
 
 func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d := &device{net: n, disk: folder}
+	d.hasLeft.Store(n.haveLeft)
 	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
 	d.uptime = func() time.Duration { return time.Since(time.Unix(0, 0)) }
 	if n.hasNoUptime {
@@ -138,6 +141,7 @@ func (d *device) name(h value.Handle, group string) value.Handle {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
 	d.net.named[h] = Naming{group, d.self, d.self, uint32(len(d.net.named) + 1)}
+	d.net.origins.LoadOrStore(h, d.net.named[h])
 	return h
 }
 

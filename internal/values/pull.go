@@ -94,7 +94,9 @@ func (q *queue) next(class int) *want {
 // for it again, since it announces each value that it gets.
 type puller struct {
 	*session
-	pace pace
+	// window bounds the requests for the class of small values, and pace the others.
+	window window
+	pace   pace
 	// asking has the transfer of each class that has slices left to ask for, or nil.
 	asking [classes]*transfer
 	// lastClass is the class of the latest request.
@@ -123,6 +125,7 @@ type transfer struct {
 
 type request struct {
 	*transfer
+	by     limiter
 	number uint64
 	length int
 	sentAt time.Time
@@ -162,7 +165,7 @@ func (p *puller) run(ctx context.Context) {
 		if err != nil {
 			p.keeper.logger.Info("cannot fetch a value; will try again", "peer", p.peer.Load().Key, "error", err)
 			p.endAll()
-			p.pace, p.pause = pace{}, min(max(2*p.pause, leastPause), mostPause)
+			p.pace, p.window, p.pause = pace{}, window{}, min(max(2*p.pause, leastPause), mostPause)
 			sleep(ctx, p.pause)
 		}
 	}
@@ -170,34 +173,52 @@ func (p *puller) run(ctx context.Context) {
 
 // askWhatIsDue sends as many requests as the pace allows, and says how long to wait if nothing happens.
 func (p *puller) askWhatIsDue() (wait time.Duration, err error) {
-	for len(p.requests) < mostRequests && p.pace.hasRoom() {
+	for {
 		now := time.Now()
-		if wait := p.pace.nextAt.Sub(now); wait > 0 {
-			return wait, nil
-		}
-		t, err := p.nextTransfer()
+		t, err := p.nextTransfer(now)
 		if err != nil {
 			return 0, err
 		} else if t == nil {
-			break
+			return p.idleTime(now), nil
 		}
 		p.sent++
-		length := min(p.pace.sliceBytes(), t.handle.BodyBytes()-t.asked)
+		var by limiter = &p.pace
+		if p.lastClass == classSmall {
+			by = &p.window
+		}
+		length := min(by.sliceBytes(), t.handle.BodyBytes()-t.asked)
 		p.send(message{kind: kindGet, number: p.sent, handle: t.handle, offset: t.asked, length: length})
-		p.requests = append(p.requests, request{t, p.sent, length, time.Now()})
-		p.pace.asked(now, length)
+		p.requests = append(p.requests, request{t, by, p.sent, length, time.Now()})
+		by.asked(now, length)
 		t.asked += length
 	}
-	if len(p.requests) == 0 {
-		return time.Hour, nil
-	}
-	return answerTime / 8, nil
 }
 
-// nextTransfer takes the classes in turn. It returns nil if there is nothing to ask for.
-func (p *puller) nextTransfer() (*transfer, error) {
+func (p *puller) idleTime(now time.Time) time.Duration {
+	if p.pace.nextAt.After(now) {
+		return p.pace.nextAt.Sub(now)
+	} else if len(p.requests) == 0 {
+		return time.Hour
+	}
+	return answerTime / 8
+}
+
+func (p *puller) mayAsk(class int, now time.Time) bool {
+	if len(p.requests) == mostRequests {
+		return false
+	} else if class == classSmall {
+		return p.window.hasRoom()
+	}
+	return p.pace.hasRoom() && !p.pace.nextAt.After(now)
+}
+
+// nextTransfer takes the classes in turn. It returns nil if there is nothing to ask for now.
+func (p *puller) nextTransfer(now time.Time) (*transfer, error) {
 	for range classes {
 		p.lastClass = (p.lastClass + 1) % classes
+		if !p.mayAsk(p.lastClass, now) {
+			continue
+		}
 		t := p.asking[p.lastClass]
 		for t == nil || t.hasEnded || t.asked == t.handle.BodyBytes() {
 			t = p.claim(p.lastClass)
@@ -244,7 +265,7 @@ func (p *puller) take(r reply) error {
 		return nil
 	}
 	asked := p.requests[0]
-	p.pace.answered(asked.sentAt, r.cameAt, asked.length, len(r.data) == asked.length)
+	asked.by.answered(asked.sentAt, r.cameAt, asked.length, len(r.data) == asked.length)
 	p.link.Earn(min(len(r.data), asked.length) + overheadBytes)
 	switch t := asked.transfer; {
 	case t.hasEnded:

@@ -23,9 +23,9 @@ const forever = 100 * 365 * 24 * time.Hour
 
 // saved is what a folder remembers besides its values.
 type saved struct {
-	Settings            Settings
-	Running             time.Duration
-	Countdown, HandOver erasure.Countdown
+	Settings                       Settings
+	Running                        time.Duration
+	Countdown, HandOver, Disowning erasure.Countdown
 	// MarksCached is false in a file of the builds whose labels did not say which values were fetched on demand.
 	MarksCached bool
 }
@@ -114,7 +114,7 @@ func (k *Keeper) load() error {
 	if err != nil {
 		return err
 	}
-	k.Settings, k.ranBefore, k.countdown, k.handOver = s.Settings, s.Running, s.Countdown, s.HandOver
+	k.Settings, k.ranBefore, k.countdown, k.handOver, k.disowning = s.Settings, s.Running, s.Countdown, s.HandOver, s.Disowning
 	if k.EraseAfter == forever {
 		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
 	}
@@ -130,7 +130,7 @@ func (k *Keeper) load() error {
 func (k *Keeper) save() error {
 	k.savedAt = time.Time{}
 	k.mu.Lock()
-	text, err := json.Marshal(saved{k.Settings, k.now().Running, k.countdown, k.handOver, true})
+	text, err := json.Marshal(saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true})
 	k.mu.Unlock()
 	if err == nil {
 		err = writeSaved(k.folder, savedFiles[0], text)

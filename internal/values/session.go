@@ -110,6 +110,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		}
 		s.peer.Store(&p)
 		if isNew {
+			s.askForAll() // So whoever sees the session sees what is sought from it.
 			running.Go(func() { s.answer(s.life) })
 			running.Go(func() { (&puller{session: s}).run(s.life) })
 		}
@@ -254,7 +255,8 @@ func (s *session) listOffers() []value.Handle {
 	offers = slices.AppendSeq(offers, maps.Keys(k.offered))
 	return slices.DeleteFunc(offers, func(h value.Handle) bool {
 		e, _ := k.vault.Entry(h)
-		return s.words[h] == keeps || s.words[h] == needless || !s.peer.Load().mayRead(e.Group)
+		isAnswered := s.words[h] == keeps || s.words[h] == needless || !k.offered[h] && s.isAudited(e.Group)
+		return isAnswered || !s.peer.Load().mayRead(e.Group)
 	})
 }
 

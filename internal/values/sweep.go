@@ -121,5 +121,6 @@ func (k *Keeper) hearTime(peer op.Key, running time.Duration) {
 	defer k.mu.Unlock()
 	k.countdown.Hear(peer, running)
 	k.handOver.Hear(peer, running)
+	k.disowning.Hear(peer, running)
 	k.timesHeard.Add(1)
 }

@@ -33,7 +33,7 @@ const (
 	auditPatience = answerTime / 2
 )
 
-// An audit asks a peer about the device's shared values, one message at a time. Only the session's answer uses it, but for the counts.
+// An audit asks a peer about the device's own values, one message at a time. Only the session's answer uses it, but for the counts.
 type audit struct {
 	// due counts the times that the audit has had to start afresh, begun is that count when it last did, and done when it last ended.
 	due, done atomic.Uint64
@@ -57,6 +57,18 @@ func (k *Keeper) isSaid(h value.Handle, w word) bool {
 		}
 	}
 	return false
+}
+
+// takeNeedless reports whether a linked member has called a value unnamed since the last call. It has them asked again, since the row may come back.
+// The caller holds k.mu.
+func (k *Keeper) takeNeedless(h value.Handle) bool {
+	isSaid := k.isSaid(h, needless)
+	for _, s := range *k.sessions.Load() {
+		if s.words[h] == needless {
+			delete(s.words, h)
+		}
+	}
+	return isSaid
 }
 
 // forgetWords has every peer asked again about a value. The caller holds k.mu.
@@ -195,13 +207,18 @@ func (k *Keeper) HasHeardPeers() bool {
 	})
 }
 
+// isAudited reports whether the peer fetches a group's values by its own rows, and answers audits. Then it needs no offers, which cost three times as much.
+func (s *session) isAudited(group string) bool {
+	return s.audit.isAnswered && s.peer.Load().Reads.Has(group)
+}
+
 // restartAudit is safe on any goroutine.
 func (s *session) restartAudit() {
 	s.audit.due.Add(1)
 	s.remind(false)
 }
 
-// resumeAudit starts the audit afresh if that is due. Otherwise it asks again what has no answer, and about the values that the peer awaits.
+// resumeAudit starts the audit afresh if that is due. Otherwise it asks about the values that are unshared, or that the peer awaits.
 func (s *session) resumeAudit() {
 	k, a, peer := s.keeper, &s.audit, s.currentPeer()
 	if !s.isOpen() || !peer.isMember() {
@@ -211,15 +228,21 @@ func (s *session) resumeAudit() {
 	if a.begun == due && len(a.asked) > 0 {
 		return
 	}
+	unshared := k.listUnshared(false)
 	k.mu.Lock()
 	a.unasked = map[string][]value.Handle{}
+	for _, h := range unshared {
+		if e, _ := k.vault.Entry(h); !k.shared[h] && s.isAudited(e.Group) {
+			a.unasked[e.Group] = append(a.unasked[e.Group], h)
+		}
+	}
 	for h := range k.shared {
 		e, _ := k.vault.Entry(h)
 		isKeeper := e.Keeper == peer.Key
 		isInDoubt := s.words[h] == awaits || a.begun != due && s.words[h] == declines && (isKeeper || !k.isSaid(h, keeps))
 		switch {
 		case !isInDoubt:
-		case a.isAnswered && (isKeeper || peer.Reads.Has(e.Group)):
+		case s.isAudited(e.Group) || a.isAnswered && isKeeper:
 			a.unasked[e.Group] = append(a.unasked[e.Group], h)
 		case isKeeper && peer.mayRead(e.Group):
 			s.words[h] = awaits // That has the value offered.

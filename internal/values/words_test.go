@@ -21,6 +21,15 @@ func (n *network) restart(d *device, folder *disktest.FS, peers ...*device) *dev
 	return n.start(d.self, folder)
 }
 
+func (d *device) beginSessionsAgain() {
+	for _, peers := range [][]Peer{nil, d.Peers()} {
+		d.net.mu.Lock()
+		d.peers = peers
+		d.net.mu.Unlock()
+		time.Sleep(2 * time.Second)
+	}
+}
+
 // share has a hub take a new photo of an author's.
 func (n *network) share() (author, hub *device, h value.Handle) {
 	author, hub = n.add(), n.add()
@@ -116,12 +125,7 @@ func TestOneMembersWordDoesNotDeleteALeaversCopy(t *testing.T) {
 func TestAPeerThatBeginsANewSessionOnItsLinkGetsValues(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		author, hub, _ := n.share()
-		for _, peers := range [][]Peer{nil, hub.Peers()} {
-			n.mu.Lock()
-			hub.peers = peers
-			n.mu.Unlock()
-			time.Sleep(2 * time.Second)
-		}
+		hub.beginSessionsAgain()
 		hub.expectWithin(time.Minute, author.addPhoto(), photo)
 	})
 }
@@ -143,6 +147,27 @@ func TestWithNoUptimeAWrongClockAndALiarEraseNoOwnValueEarly(t *testing.T) {
 		}
 		if time.Sleep(browser.EraseAfter); browser.vault.Has(h) {
 			t.Error("the value is not erased")
+		}
+	})
+}
+
+func TestALeaverDoesNotGoByAnOldWordThatAValueIsUnnamed(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, leaver, h := n.share()
+		n.cacheBytes = 1
+		phone := n.add()
+		n.haveLeft = true
+		leaver = n.restart(leaver, leaver.disk, author)
+		n.deleteRow(h)
+		n.connect(leaver, phone, nil)
+		time.Sleep(leaver.EraseAfter / 2)
+		author.name(h, "north")
+		if time.Sleep(leaver.EraseAfter); !leaver.vault.Has(h) {
+			t.Fatal("the leaver has deleted the value of a row that came back in time")
+		}
+		n.deleteRow(h)
+		if time.Sleep(2 * leaver.EraseAfter); leaver.vault.Has(h) {
+			t.Error("the leaver keeps the value of a deleted row")
 		}
 	})
 }

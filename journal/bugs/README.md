@@ -822,6 +822,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 
 - [abort-leaves-stream-open](abort-leaves-stream-open.md): in Node 20 the client could not close a stream once the collector had run
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
+- [app-folder-serves-values](app-folder-serves-values.md): an app's folder could be the replica's own `values/`
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [browser-localtime-ignores-summer-time](browser-localtime-ignores-summer-time.md): in a browser, `'localtime'` was an hour off across a change to summer time
 - [browser-loses-saved-writes](browser-loses-saved-writes.md): unless the app asked for lasting storage, a browser could evict the key and unsent writes
@@ -829,6 +830,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [close-shuts-other-tabs-replica](close-shuts-other-tabs-replica.md): one tab's `close()` could shut another tab's replica for good
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
+- [contents-null-until-it-comes](contents-null-until-it-comes.md): `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [csv-ditto-marks-swallow-rows](csv-ditto-marks-swallow-rows.md): two lone quotes in a CSV file swallow the rows between them
 - [csv-round-trip-changes-types](csv-round-trip-changes-types.md): importing what `sql --format csv` printed turns texts into numbers in columns with no type
@@ -856,11 +858,13 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [generated-json-is-quoted-twice](generated-json-is-quoted-twice.md): a generated column's JSON goes into `json_object` as a string
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
+- [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [live-query-outlives-silent-link](live-query-outlives-silent-link.md): a live query showed old rows, with no sign, after its connection had died unclosed
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
+- [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
@@ -885,3 +889,4 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
 - [unreadable-erasure-resets-settings](unreadable-erasure-resets-settings.md): one failed read of `values/erasure` reset the settings
 - [unrecognised-backup-is-replaced](unrecognised-backup-is-replaced.md): `export` replaced a backup that it did not recognise
+- [values-lag-on-lossy-links](values-lag-on-lossy-links.md): thousands of small values spread slowly on busy links that lose packets

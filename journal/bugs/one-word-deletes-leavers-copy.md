@@ -15,3 +15,5 @@
 **Cost.** A leaver has its room back after `--erase-after`, and no longer at once.
 
 **What failed, and wrong guesses.** A proof of possession would not help, since a liar can fetch a value and then delete it. A liar that stays unrevoked, and is the only follower met for the whole wait, still wins.
+
+The first fix let a member's word that a value is unnamed stand for as long as the link did, so a leaver deleted the value of a row that had come back. That word now has a wait of its own, and is asked for at each sweep: `TestALeaverDoesNotGoByAnOldWordThatAValueIsUnnamed`.

@@ -14,4 +14,4 @@
 
 **Cost.** An unrelated file of that name is kept too.
 
-**What failed, and wrong guesses.** `export --sqlite` and `value get` still replace a backup whose first bytes are damaged. They cannot tell it from their own earlier output.
+**What failed, and wrong guesses.** The first fix let `export --sqlite` replace a backup whose first bytes were damaged, which the search of backups found at seed 29. It now replaces only a SQLite database. `value get` and `propose` still replace such a file if they are given its name.

@@ -21,12 +21,16 @@ func CheckDraft(current *Catalog, text string) (err error) {
 }
 
 // refuseNearTypes refuses a type that almost says COUNTER or ERASABLE. That would make an ordinary column.
+// It also refuses to take the word from an erasable column.
 func (p *parser) refuseNearTypes(current *Catalog) {
 	for _, d := range p.columns {
 		words := strings.FieldsFunc(fold(d.typeName), func(r rune) bool { return r < utf8.RuneSelf && (r < 'a' || r > 'z') })
 		isErasable := d.generated == nil && (slices.Equal(words, []string{"erasable"}) || slices.Equal(words, []string{"erasable", "text"}))
 		switch {
 		case current.declares(d):
+		case current.hasErasable(d) && !IsErasableType(d.typeName):
+			refuse(d.name.at, "keep the type ERASABLE TEXT, or drop the column to have its values erased",
+				"%s is ERASABLE, and cannot become %.80q: its rows name values by it", d.name.text, d.typeName)
 		case slices.ContainsFunc(words, resemblesCounter) && !sameName(d.typeName, "COUNTER"):
 			refuse(d.name.at, "write COUNTER by itself, or INTEGER for an ordinary number, and check that no comma is missing",
 				"the type of %s is %.80q, which is not COUNTER, so concurrent additions to it would be lost", d.name.text, d.typeName)
@@ -37,13 +41,35 @@ func (p *parser) refuseNearTypes(current *Catalog) {
 	}
 }
 
-// declares reports whether the catalog, which may be nil, already has a column with that name and type.
-func (c *Catalog) declares(d columnDecl) bool {
+// namesakeOf is the column of that name in the catalog, which may be nil. It is nil if there is none.
+func (c *Catalog) namesakeOf(d columnDecl) *Column {
 	if c == nil || c.Table(d.table.text) == nil {
-		return false
+		return nil
 	}
-	column := c.Table(d.table.text).anyColumn(d.name.text)
+	return c.Table(d.table.text).anyColumn(d.name.text)
+}
+
+// declares reports whether the catalog already has a column with that name and type.
+func (c *Catalog) declares(d columnDecl) bool {
+	column := c.namesakeOf(d)
 	return column != nil && sameName(column.TypeName(), d.typeName)
+}
+
+// hasErasable reports whether the catalog has an erasable column with that name.
+func (c *Catalog) hasErasable(d columnDecl) bool {
+	column := c.namesakeOf(d)
+	return column != nil && IsErasableType(column.TypeName())
+}
+
+// IsErasableType reports whether a type's name begins with ERASABLE.
+func IsErasableType(name string) bool {
+	const word, lowerCase = "erasable", 0x20
+	for i := range len(word) {
+		if i == len(name) || name[i]|lowerCase != word[i] {
+			return false
+		}
+	}
+	return true
 }
 
 func resemblesCounter(word string) bool {

@@ -155,16 +155,7 @@ func (h Handle) Verify(from int, segment, manifest []byte) error {
 }
 
 // IsErasable reports whether a column holds handles, which it does if its type begins with ERASABLE.
-func IsErasable(c *schema.Column) bool {
-	const word, lowerCase = "erasable", 0x20
-	name := c.TypeName()
-	for i := range len(word) {
-		if i == len(name) || name[i]|lowerCase != word[i] {
-			return false
-		}
-	}
-	return true
-}
+func IsErasable(c *schema.Column) bool { return schema.IsErasableType(c.TypeName()) }
 
 // HasColumn reports whether a table has an erasable column.
 func HasColumn(t *schema.Table) bool { return slices.ContainsFunc(t.Columns, IsErasable) }

@@ -35,8 +35,9 @@ type sqlDevice struct {
 	finder         *tables.WriteFinder // nil until it is needed
 	allowances     *ledger.Allowances  // likewise
 	readMergeState bool
-	readValues     bool
-	askedSpent     bool
+	// readValues is set once the query has asked for an erasable value, and lackedValue once that was not here.
+	readValues, lackedValue bool
+	askedSpent              bool
 	// askedElsewhere is set once HoldsElsewhere has had grants to look through, and foundElsewhere once one has fitted.
 	askedElsewhere, foundElsewhere bool
 }
@@ -127,7 +128,7 @@ func (s *Snapshot) query(ctx context.Context, st sandbox.Statement, run queryRun
 	if d.askedSpent || d.askedElsewhere {
 		reads = sandbox.Reads{} // Those are in no page.
 	}
-	reads.Unsynced, reads.HasValues = d.foundElsewhere, d.readValues
+	reads.Unsynced, reads.HasValues = d.foundElsewhere || d.lackedValue, d.readValues
 	if err == nil && (d.askedSpent || d.allowances != nil) {
 		err = s.log.Err() // Those look things up in the log.
 	}

@@ -151,10 +151,10 @@ func (s *Snapshot) IsJudgedLike(other *Snapshot) bool {
 // It must be set before the first query.
 func (r *Replica) SetValueReader(read func(value.Handle) []byte) { r.box.readValue = read }
 
-func (d *sqlDevice) Contents(h value.Handle) []byte {
-	d.readValues = true
-	if d.snapshot.box.readValue == nil {
-		return nil
+func (d *sqlDevice) Contents(h value.Handle) (contents []byte) {
+	if read := d.snapshot.box.readValue; read != nil {
+		contents = read(h)
 	}
-	return d.snapshot.box.readValue(h)
+	d.readValues, d.lackedValue = true, d.lackedValue || contents == nil
+	return contents
 }

@@ -24,6 +24,9 @@ import (
 // ErrAbsent means that the vault does not have the whole of a value.
 var ErrAbsent = errors.New("the value is not on this device")
 
+// Folder is the name of the vault within a replica's folder.
+const Folder = "values"
+
 const partSuffix = ".part"
 
 // A Label is what this device knows about a value that it holds.

@@ -1,0 +1,228 @@
+package values
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "where the search for a lost value begins")
+	seedCount = flag.Uint64("seeds", long.Count[uint64](40, 4), "how many stories it tries")
+)
+
+// A story has four devices write, delete, revive, leave, cache, evict, restore, retire and crash at random.
+// No value may lose its last copy before its row has been gone for the wait, and a sync may end well only if another device keeps the author's values.
+type story struct {
+	*network
+	rng     *rand.Rand
+	devices []*device
+	shots   []*shot
+}
+
+// A shot is a value that the story has made.
+type shot struct {
+	handle value.Handle
+	author int
+	// deletedAt is when its row first went, or zero.
+	deletedAt time.Time
+	isNamed   bool
+	// mayBeGone is set once its wait may have ended, or a disk has been lost that had its only lasting copy, through no fault of the product's.
+	mayBeGone bool
+}
+
+func TestNoStoryLosesALastCopy(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inNetwork(t, func(_ *testing.T, n *network) {
+				(&story{network: n, rng: rand.New(rand.NewPCG(seed, 7)), devices: []*device{n.add(), n.add(), n.add(), n.add()}}).tell()
+			})
+		})
+	}
+}
+
+func (s *story) tell() {
+	steps := []struct {
+		name string
+		take func(device int)
+	}{
+		{"writes", s.write}, {"writes", s.write}, {"deletes or revives a row", s.toggleRow}, {"deletes or revives a row", s.toggleRow},
+		{"links", s.link}, {"links", s.link}, {"reads and evicts", s.readAndEvict}, {"leaves or follows", s.toggleFollowing},
+		{"gets or loses a cache", s.toggleCache}, {"crashes", s.crash}, {"is restored", s.restore}, {"syncs and loses its disk", s.retire},
+		{"is revoked and let back in", s.reinstate}, {"waits", func(int) { time.Sleep(time.Duration(s.rng.IntN(25)) * time.Minute) }},
+	}
+	for range 40 {
+		step, i := steps[s.rng.IntN(len(steps))], s.rng.IntN(len(s.devices))
+		s.t.Log(time.Now().Format(time.TimeOnly), "device", i, step.name)
+		step.take(i)
+		time.Sleep(3 * time.Second)
+		s.judge()
+	}
+	s.end()
+}
+
+func (s *story) write(i int) {
+	d := s.devices[i]
+	if !d.hasLeft.Load() {
+		size := []int{100, value.SmallBytes + 1, value.SmallBytes + 1}[s.rng.IntN(3)]
+		s.shots = append(s.shots, &shot{handle: d.name(must(d.Put("north", photo[:size])), "north"), author: i, isNamed: true})
+	}
+}
+
+// toggleRow stands for a delete or a revocation, and for the revocation or withdrawal that undoes it.
+func (s *story) toggleRow(int) {
+	if len(s.shots) == 0 {
+		return
+	}
+	v := s.shots[s.rng.IntN(len(s.shots))]
+	if v.isNamed = !v.isNamed; v.isNamed {
+		s.devices[v.author].name(v.handle, "north")
+		return
+	}
+	if s.deleteRow(v.handle); v.deletedAt.IsZero() {
+		v.deletedAt = time.Now()
+	}
+}
+
+func (s *story) link(i int) { s.join(s.devices[i], s.devices[s.rng.IntN(len(s.devices))]) }
+
+func (s *story) join(a, b *device) {
+	if b.hasLeft.Load() {
+		a, b = b, a
+	}
+	if a != b && !slices.ContainsFunc(a.Peers(), func(p Peer) bool { return p.Key == b.self }) {
+		s.connect(a, b, nil)
+	}
+}
+
+func (s *story) readAndEvict(i int) {
+	for _, v := range s.shots {
+		if d := s.devices[i]; s.rng.IntN(2) == 0 {
+			d.Get(s.t.Context(), v.handle)
+		} else {
+			d.Evict(v.handle)
+		}
+	}
+}
+
+// reboot starts a device again, with no links.
+func (s *story) reboot(i int, folder *disktest.FS, cacheBytes int64, hasLeft bool) *device {
+	s.cacheBytes, s.haveLeft = cacheBytes, hasLeft
+	s.devices[i] = s.restart(s.devices[i], folder, s.devices...)
+	return s.devices[i]
+}
+
+func (s *story) crash(i int) {
+	d := s.devices[i]
+	s.reboot(i, d.disk.Crash(rand.New(rand.NewPCG(s.rng.Uint64(), 0))), d.CacheBytes, d.hasLeft.Load())
+}
+
+func (s *story) toggleFollowing(i int) {
+	d := s.devices[i]
+	s.reboot(i, d.disk.Kill(), d.CacheBytes, !d.hasLeft.Load())
+}
+
+func (s *story) toggleCache(i int) {
+	d, cacheBytes := s.devices[i], int64(-1)
+	if d.CacheBytes <= 0 {
+		cacheBytes = 2 * value.SmallBytes
+	}
+	s.reboot(i, d.disk.Kill(), cacheBytes, d.hasLeft.Load())
+}
+
+// reinstate ends a device's sessions, while its links and its peers' sessions last.
+func (s *story) reinstate(i int) { s.devices[i].beginSessionsAgain() }
+
+func (s *story) restore(i int) {
+	d := s.devices[i]
+	var backup bytes.Buffer
+	must(0, opfile.NewWriter(&backup, op.ID{}).Close())
+	must(0, d.Export(s.t.Context(), &backup, Export{WithoutLost: true}))
+	had := d.vault.Entries()
+
+	d = s.reboot(i, disktest.New(), d.CacheBytes, d.hasLeft.Load())
+	must(0, d.ReviewAll(s.t.Context()))
+	file := opfile.NewReader(&backup)
+	file.Next()
+	must(0, file.Values(func(v opfile.Value) (err error) {
+		if v.Absence == opfile.Present {
+			_, err = d.Import(s.t.Context(), d.self, v.Handle, v.Body)
+		}
+		return err
+	}))
+	for h, e := range had {
+		if e.IsWhole && !d.vault.Has(h) {
+			s.t.Fatal("a restore has not brought back a value")
+		}
+	}
+}
+
+// isKeptBesides reports whether a device other than this one follows the group, and is a lasting home for a value that it has.
+func (s *story) isKeptBesides(d *device, h value.Handle) bool {
+	return slices.ContainsFunc(s.devices, func(other *device) bool {
+		e, _ := other.vault.Entry(h)
+		return other != d && e.IsWhole && !other.hasLeft.Load() && !other.isCached(h, e.Label)
+	})
+}
+
+func (s *story) retire(i int) {
+	d := s.devices[i]
+	for _, peer := range s.devices {
+		s.join(d, peer)
+	}
+	time.Sleep(2 * time.Second)
+	if !d.HasHeardPeers() || d.Status(s.t.Context()).Unshared > 0 {
+		return
+	}
+	for n, v := range s.shots {
+		if !d.vault.Has(v.handle) || s.isKeptBesides(d, v.handle) {
+			continue
+		}
+		if v.author == i && v.isNamed && !v.mayBeGone {
+			s.t.Fatalf("a sync has ended well, though no peer keeps value %d", n)
+		}
+		v.mayBeGone = true
+	}
+	s.reboot(i, disktest.New(), d.CacheBytes, d.hasLeft.Load())
+}
+
+func (s *story) judge() {
+	for n, v := range s.shots {
+		// A leaver goes by what a follower said before the last sweep.
+		if !v.isNamed && time.Since(v.deletedAt) > s.devices[0].EraseAfter-2*sweepGap {
+			v.mayBeGone = true
+		}
+		if !v.mayBeGone && !slices.ContainsFunc(s.devices, func(d *device) bool { return d.vault.Has(v.handle) }) {
+			s.t.Fatalf("value %d is on no device", n)
+		}
+	}
+}
+
+// end links all the devices as hubs. Each must come to have the named values, and no other.
+func (s *story) end() {
+	for i, d := range s.devices {
+		d = s.reboot(i, d.disk.Kill(), -1, false)
+		for _, earlier := range s.devices[:i] {
+			s.join(d, earlier)
+		}
+	}
+	time.Sleep(s.devices[0].EraseAfter + 5*sweepGap)
+	for n, v := range s.shots {
+		for i, d := range s.devices {
+			if has := d.vault.Has(v.handle); has != v.isNamed && (has || !v.mayBeGone) {
+				s.t.Errorf("at the end, whether device %d has value %d is %v", i, n, has)
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# contents-null-until-it-comes: `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`
+
+**Status:** fixed.
+
+**Found by** a reading of the documents against their earlier promises.
+
+**How it showed.** A search by a field of a small value missed a row that was there.
+
+**Cause.** Values travel after their rows, and the query did not know that it had missed one.
+
+**Fix.** A query that misses a value waits up to 3 s while peers are being asked, and runs again on the same rows. If a value is still missing, the answer is not `synced`.
+
+**Test.** `TestAQueryWaitsForTheSmallValuesThatAreOnTheirWay`, and `TestAnAnswerThatLacksASmallValueIsNotSynced`.
+
+**Cost.** Such a query runs twice. A handle that names nothing keeps the queries that read it from saying `synced`.
+
+**What failed, and wrong guesses.** An error was considered. Any member can write a handle to nothing, and would so stop every search of the table. A device with no link therefore still gives NULL, as it also lacks rows, and says that it is not synced.
