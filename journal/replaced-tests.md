@@ -234,3 +234,13 @@ That assumes that a real device has other links which keep it busy. It makes the
 | `TestATransactionDoesNotSpanThePool` | It sends `ROLLBACK` before its later write, since the pool now refuses such writes until then |
 | The test of arguments in `acceptance/calls/db_test.go` | It expects a time as SQLite spells it |
 | "a live query carries on after SIGKILL" and "SIGTERM" | They also demand the update that says that the connection has broken |
+
+## Tests that adjustments replaced
+
+| test | what it expected | now |
+| --- | --- | --- |
+| `TestAWriterWhoMayNotTieTheLivesStillDeletesTheParent` | The bug root-delete-splits-merged-row: a count of 405 fell to 5 | `…MayNotDeleteTheParent` expects a refusal that names the row, and 405 before and after |
+| `TestDroppingAForeignKeyChangesNoCount` | The drop succeeded, and took an unsettled conflict off the list | It is refused until the conflict is dismissed. The same count is then demanded |
+| `TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop` | Every drop succeeded at once | After a refusal it does what the refusal asks, and the drop must then succeed. The seeds and the assertion are the same |
+| Four cases of two tests in `netting_test.go` | A count of 400 that a thief had moved or deleted was in no row after the revocation, and not listed | It must be listed, as in those tests' other cases |
+| `hasChanges` in check/judge | An operation could begin with ties | It must have exactly its transaction's changes |

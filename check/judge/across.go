@@ -88,10 +88,10 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	ok := op != nil && j.world.Replica(op.Author) == r.Replica && app.Receipt(op.Op) == e.Name
 	if ok && t.Triggers && e.Count > 1 {
 		// The answer counts the receipt and the radio, and not what the trigger wrote.
-		ok = hasChanges(op, e.Count+1) && slices.ContainsFunc(op.Changes, talliesOne)
+		ok = len(op.Changes) == e.Count+1 && slices.ContainsFunc(op.Changes, talliesOne)
 		j.hold(record.SQLRules, ok, r.Replica, e.End, "the operation %s lacks what its trigger wrote", e.Op)
 	} else if ok {
-		ok = hasChanges(op, e.Count)
+		ok = len(op.Changes) == e.Count
 	}
 	if ok && t.Adds != 0 && len(op.Changes) > 1 {
 		ok = slices.ContainsFunc(op.Changes, func(c wire.Change) bool {
@@ -103,18 +103,6 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 	if r.Client == app.LibSQLClient {
 		j.hold(record.LibSQL, ok, r.Replica, e.End, evidence, e.Name, e.Op, e.Count)
 	}
-}
-
-// hasChanges reports whether an operation has so many changes, beside the ties that it may begin with.
-func hasChanges(op *model.Op, count int) bool {
-	ties := len(op.Changes) - count
-	return ties >= 0 && !slices.ContainsFunc(op.Changes[:ties], func(c wire.Change) bool { return !isTie(c) })
-}
-
-// isTie reports whether a change updates several lives, and only in constrained cells.
-func isTie(c wire.Change) bool {
-	isFree := func(set wire.Set) bool { return !app.Tables[c.Table].IsConstrained(int(set.Column)) }
-	return c.Verb == wire.Update && len(c.Lives) > 1 && !slices.ContainsFunc(c.Sets, isFree)
 }
 
 func talliesOne(c wire.Change) bool {

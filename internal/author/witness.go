@@ -1,18 +1,16 @@
 package author
 
 import (
-	"slices"
-
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // No operation in the root descends from one in a group, so a delete there cannot say which of a group's writes it has seen.
-// Its author says so in the group, with a merge that it signs just before the delete: a witness.
+// Its author says so in the group, with a merge that it signs just before the delete, and with the same time: a witness.
 // Witnesses bear on no verdict and no row. A write that none covers is listed as a conflict.
 
-// witness stages a merge in each of some groups whose heads the key's last operation there has not seen.
+// witness stages a merge in each of some groups.
 // The removal is drafted to follow rootHeads. If it cannot be signed, nothing is staged.
 func (a *Author) witness(s *op.Signer, removal op.Draft, rootHeads []Pos, groups []string) error {
 	trial, _ := a.place(s.Key(), removal, rootHeads)
@@ -21,12 +19,9 @@ func (a *Author) witness(s *op.Signer, removal op.Draft, rootHeads []Pos, groups
 	}
 	heads := a.headsByPartition()
 	for _, group := range groups {
-		tip := a.desk.Own().Tip(s.Key(), group)
-		if slices.ContainsFunc(heads[group], func(head Pos) bool { return head != tip }) {
-			merge := op.Draft{DB: removal.DB, Partition: group, Time: removal.Time, Body: op.Merge{}}
-			// A key may be unable to write in the group, as when its allowance there is spent. That must not stop the removal.
-			_ = a.stageMerge(s, ledger.Draft{Draft: merge}, heads.in(schema.Root, group))
-		}
+		merge := op.Draft{DB: removal.DB, Partition: group, Time: removal.Time, Body: op.Merge{}}
+		// A key may be unable to write in the group, as when its allowance there is spent. That must not stop the removal.
+		_ = a.stageMerge(s, ledger.Draft{Draft: merge}, heads.in(schema.Root, group))
 	}
 	return a.desk.Err()
 }

@@ -41,4 +41,5 @@ The older searches missed two planted faults in the fix, since the one that has 
 - **A delete in an open transaction hid a child that arrived before the `COMMIT`,** with or without groups. The operation descends from all that has arrived, so it counted as having seen the child.
   Such a `COMMIT` now fails with "database is locked", as it did for a write to the deleted row itself. The check walks the rows below, so it costs about what the cascade does.
 
-**What is left.** Two copies of one key that are in use at once are taken for one writer. If one has seen a write and said so, the other's later delete does not list it.
+**Two copies of one key** that were in use at once were taken for one writer, so what one had seen was not listed after the other's delete. A witness must now be a merge with the delete's own time: see [left-group-counts-as-seen](left-group-counts-as-seen.md).
+`TestAWriteThatNobodySawRemovedStaysListed` has the case.

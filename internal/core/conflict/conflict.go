@@ -10,7 +10,7 @@ import (
 type Kind string
 
 const (
-	// Stranded is a write that is in no row, and that whoever removed its row had not seen.
+	// Stranded is a write that is in no row, and that nobody who could see it has removed.
 	Stranded Kind = "stranded"
 	// Hidden is the last write to the constrained cells of a row that has lost a UNIQUE value or fails a filter.
 	Hidden Kind = "hidden"
@@ -45,8 +45,11 @@ func (c *Conflict) Others() []*Write {
 }
 
 // In lists the conflicts that are not settled among the wanted writes of a row, in the order of writes.
-func In(source Source, r *Row, isWanted func(*Write) bool) (conflicts []Conflict) {
-	f := finder{source: source, row: r}
+func (s *Scan) In(r *Row, isWanted func(*Write) bool) (conflicts []Conflict) {
+	f := finder{Scan: s, row: r}
+	if r.IsRestorable {
+		f.hidden = r.lastConstrainedWrite()
+	}
 	for place, w := range r.Writes {
 		if w.Verb == op.Delete || w.IsApplication || !isWanted(w) {
 			continue
@@ -60,11 +63,13 @@ func In(source Source, r *Row, isWanted func(*Write) bool) (conflicts []Conflict
 
 // A finder finds the conflicts of one row.
 type finder struct {
-	source Source
-	row    *Row
+	*Scan
+	row *Row
+	// hidden is the write that stands for the row, if that is restorable.
+	hidden *Write
 	// These are nil until they are needed.
-	above    []keyAbove
-	spared   map[*Write]bool  // by removal: see hasSpared
+	above    []*keyAbove      // whose cascades can have reached the row
+	hiders   []*keyAbove      // whose absence can hide one of the row's lives
 	counters map[int]*counter // by present column
 }
 
@@ -72,9 +77,8 @@ func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
 	w := f.row.Writes[place]
 	c := Conflict{Row: f.row, Write: w, finder: f}
 	switch {
-	case f.row.IsRestorable:
-		c.Kind = Hidden
-		found = w.setsConstrainedCell() && !slices.ContainsFunc(f.row.Writes[place+1:], (*Write).setsConstrainedCell)
+	case w == f.hidden:
+		c.Kind, found = Hidden, true
 	case w.Fate == InNoRow:
 		c.Kind, found = Stranded, f.isStranded(w)
 	case w.Verb == op.Insert && w.Entry != op.Replace:
@@ -87,8 +91,14 @@ func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
 	return c, found || len(c.Recounts) > 0
 }
 
-func (w *Write) setsConstrainedCell() bool {
-	return w.Verb == op.Insert || slices.ContainsFunc(w.Sets, func(set op.Set) bool { return w.Own.IsConstrained(set.Column) })
+// lastConstrainedWrite is the last that is an insert or sets a constrained cell, or nil.
+func (r *Row) lastConstrainedWrite() *Write {
+	for _, w := range slices.Backward(r.Writes) {
+		if w.Verb == op.Insert || slices.ContainsFunc(w.Sets, func(set op.Set) bool { return w.Own.IsConstrained(set.Column) }) {
+			return w
+		}
+	}
+	return nil
 }
 
 // isSettled reports whether the last settlement of a write dismisses it, or applies it and is not stranded in turn.
@@ -97,7 +107,7 @@ func (f *finder) isSettled(w *Write) bool {
 	if s == nil || s.Application == nil {
 		return s != nil
 	}
-	target := finder{source: f.source, row: f.source.Outline(f.row.Table.ID, s.Application.Key, s.Marker.Pos)}
+	target := finder{Scan: f.Scan, row: f.wholeRow(f.trail(f.catalog, f.row.Table.ID, s.Application.Key))}
 	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
 		return applied.Pos == s.Marker.Pos && !target.isStranded(applied)
 	})

@@ -5,7 +5,6 @@
 package conflict
 
 import (
-	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -15,14 +14,32 @@ import (
 
 // A Source is the folded database.
 type Source interface {
-	// Outline is a row with only its inserts, its deletes and the updates that set a foreign key, and also the
-	// writes of one operation unless that is 0. Two calls with the same arguments give the same pointer.
-	Outline(table schema.TableID, key []op.Value, also bitmap.Pos) *Row
+	// Knowledge is that of all the live operations.
+	Knowledge
+	// Row reads a row of the present catalog.
+	Row(table schema.TableID, key []op.Value) *Row
+	// Outline lists, in order, a key's inserts, its deletes, and the updates that set a foreign key, or
+	// a cell that is constrained in the table. Cancelled writes are included. The table may be of any catalog.
+	Outline(table *schema.Table, key []op.Value) []*Write
+	// Times gives each write to a key the time that its anchors would give it, if just some operations were live.
+	Times(table schema.TableID, key []op.Value, isLive func(bitmap.Pos) bool) map[Spot]int64
+	// Claims lists the writes, cancelled or not, that have claimed the value which a row has under a constraint. It gives them no fates.
+	Claims(u *schema.Unique, values []op.Value) []*Write
 	// HasSeen reports whether one operation has another in its past.
 	HasSeen(later, earlier bitmap.Pos) bool
-	// IsWitnessed reports whether the author of a removal in the root has a live operation in a write's group
-	// that is the write or has seen it, and neither has seen the removal nor is later by its clock.
-	IsWitnessed(removal, write bitmap.Pos) bool
+	// KnownTo is what the writer of an operation held, and took for live.
+	KnownTo(bitmap.Pos) Knowledge
+	// CatalogBefore is the catalog of an operation's past.
+	CatalogBefore(bitmap.Pos) *schema.Catalog
+	// Find is the position of an operation that is in the root or in a partition, or else 0.
+	Find(id op.ID, partition string) bitmap.Pos
+}
+
+// Knowledge is a set of operations.
+type Knowledge interface {
+	Has(bitmap.Pos) bool
+	// Horizon is a position that none of the set's operations in a partition is beyond.
+	Horizon(partition string) bitmap.Pos
 }
 
 // A Row is one key of a table, whether or not it shows.
@@ -44,10 +61,16 @@ type ID struct {
 	Place int
 }
 
+// A Spot names a change by its operation's position in this log.
+type Spot struct {
+	Pos   bitmap.Pos
+	Place int
+}
+
 // Name is how a marker names the change.
 func (id ID) Name() op.Life { return op.LifeOf(id.Op, id.Place) }
 
-// A Change is a change of a live operation.
+// A Change is one change of an operation.
 type Change struct {
 	op.Change
 	ID        ID
@@ -55,8 +78,10 @@ type Change struct {
 	Author    op.Key
 	Partition string
 	Depth     uint32
-	TimeMs    int64         // its operation's, by its author's clock
-	Own       *schema.Table // its table, as its own catalog has it
+	TimeMs    int64           // its operation's, by its author's clock
+	Hosts     op.Lives        // the lives that it begins or names
+	Catalog   *schema.Catalog // its own
+	Own       *schema.Table   // its table, as its own catalog has it
 }
 
 // A Write is a change, and what the fold has made of it.
@@ -76,6 +101,8 @@ const (
 	InRow
 	// Repeated is InRow for an insert of rules 1 that adds nothing, since another has made the same change of key.
 	Repeated
+	// Cancelled is for a write that is not live. Only an outline has any.
+	Cancelled
 )
 
 // A Settlement is an operation that applies or dismisses a change.
@@ -104,7 +131,7 @@ func (s *Settlement) settles(source Source, w *Write) bool {
 // settlementOf is the last that settles a write, by depth and id, or nil.
 func (r *Row) settlementOf(source Source, w *Write) (last *Settlement) {
 	for _, s := range r.Settlements {
-		isLater := last == nil || cmp.Or(cmp.Compare(s.Marker.Depth, last.Marker.Depth), s.Marker.ID.Op.Compare(last.Marker.ID.Op)) > 0
+		isLater := last == nil || s.Marker.compareDepths(&last.Marker) > 0
 		if isLater && s.settles(source, w) {
 			last = s
 		}

@@ -2,45 +2,186 @@ package conflict
 
 import (
 	"slices"
+	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A keyAbove is a row whose removal can have taken another's writes with it.
-type keyAbove struct {
-	*Row
-	isCascading bool     // a REPLACE of it removes those writes too
-	below       []int    // the places of the keys that point at it
-	removals    []*Write // its deletes, and its REPLACEs if it is cascading
+// A write that is in no row is stranded, unless someone has removed it on purpose, or it awaits a restore.
+// To have held the write is not enough for the first: the remover's own tables must have shown it, in a row that the remover took away.
+
+// isStranded is for a write of the finder's row.
+func (f *finder) isStranded(w *Write) bool {
+	return w.Fate == InNoRow && !w.isAdjustment() && !f.isRemoved(w) && !f.awaitsRestore(w)
 }
 
-// isStranded reports whether a write of the finder's row is stranded. It is not if a restore may bring it back.
-func (f *finder) isStranded(w *Write) bool {
-	if w.Fate != InNoRow {
-		return false
+// isAdjustment reports whether a write is an update that no person has asked for.
+func (w *Write) isAdjustment() bool {
+	return w.Verb == op.Update && w.TimeMs+w.Lift == op.AdjustmentTime && len(w.Anchors) > 0
+}
+
+func (f *finder) isRemoved(w *Write) bool {
+	if f.lastRemover != nil && f.lastRemover.hasRemoved(w) {
+		return true
 	}
 	if f.above == nil {
-		f.above, f.spared = f.keysAbove(), map[*Write]bool{}
+		f.above = f.keysAbove(func(_ *Write, fk *schema.ForeignKey) bool { return fk.OnDelete == schema.Cascade })
 	}
-	for place, above := range f.above {
-		if above.IsRestorable {
-			return false
-		}
-		for _, by := range slices.Backward(above.removals) {
-			if f.isKnownTo(by, w) && !f.hasSpared(by, place) {
-				return false
+	for _, above := range f.above {
+		removals := above.removals
+		next := sort.Search(len(removals), func(i int) bool { return removals[i].follows(w) }) // the likeliest
+		for i := range removals {
+			removal := removals[(next+i)%len(removals)]
+			if (removal.Pos >= w.Pos || removal.Partition != w.Partition) && f.remover(removal).hasRemoved(w) {
+				f.lastRemover = f.remover(removal)
+				return true
 			}
 		}
 	}
-	return true
+	return false
+}
+
+// A remover is a live operation that has a delete or a REPLACE, with what its writer's tables showed before and after it.
+type remover struct {
+	before, after view
+	reached       map[*trail]bool // see reaches
+}
+
+func (s *Scan) remover(removal *Write) *remover {
+	if s.removers[removal.Pos] == nil {
+		held := s.source.KnownTo(removal.Pos)
+		s.removers[removal.Pos] = &remover{
+			before:  view{scan: s, catalog: s.source.CatalogBefore(removal.Pos), held: held},
+			after:   view{scan: s, catalog: removal.Catalog, held: held, own: removal.Pos},
+			reached: map[*trail]bool{},
+		}
+		s.size++
+	}
+	return s.removers[removal.Pos]
+}
+
+func (r *remover) hasRemoved(w *Write) bool {
+	return (w.Pos == r.after.own || r.before.isInRow(w)) && !r.after.isInRow(w) && r.reaches(r.trail(w.Own.ID, w.Key))
+}
+
+func (r *remover) trail(table schema.TableID, key []op.Value) *trail {
+	return r.after.scan.trail(r.after.catalog, table, key)
+}
+
+// reaches reports whether the operation deletes a row, or sets off a cascade that leads to the row. It goes by what the
+// rows showed, and not by their lives. A life under a parent that its row did not show was lost by accident.
+func (r *remover) reaches(start *trail) bool {
+	below := map[*trail]*trail{start: nil} // the child by which each key was met
+	for todo := []*trail{start}; start != nil && len(todo) > 0; todo = todo[1:] {
+		t := todo[0]
+		isReached := r.reached[t] || slices.ContainsFunc(r.changesTo(t), func(own *Write) bool {
+			return own.Verb == op.Delete && !r.isUndone(t, func(w *Write) bool { return w.Entry == op.Replace && w.follows(own) })
+		})
+		for i := 0; i < len(t.table.ForeignKeys) && !isReached; i++ {
+			for _, parent := range r.parentsOf(t, &t.table.ForeignKeys[i]) {
+				isReached = isReached || slices.ContainsFunc(r.changesTo(parent), func(w *Write) bool { return w.Entry == op.Replace })
+				if _, isMet := below[parent]; !isMet {
+					below[parent], todo = t, append(todo, parent)
+				}
+			}
+		}
+		if isReached {
+			for ; t != nil; t = below[t] {
+				r.reached[t] = true
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (r *remover) changesTo(t *trail) []*Write { return t.writtenBy(r.after.own) }
+
+// isUndone reports whether a live write that is concurrent with the operation may have saved a row from it.
+// People can then have relied on the row since, so the operation does not account for a later loss.
+func (r *remover) isUndone(t *trail, saves func(*Write) bool) bool {
+	k := r.before.at(t.table.ID, t.key)
+	return k != nil && slices.ContainsFunc(t.writes, func(w *Write) bool {
+		isOfRow := hasAny(w.Hosts, func(name op.Life) bool { return k.byName[name] != nil })
+		return isOfRow && w.Fate != Cancelled && saves(w) && !r.after.has(w) && !r.after.scan.source.HasSeen(w.Pos, r.after.own)
+	})
+}
+
+// parentsOf lists the keys at which a cascading foreign key of a row pointed before the operation, or during it,
+// unless a revocation or a concurrent move has taken the row away from there.
+func (r *remover) parentsOf(t *trail, fk *schema.ForeignKey) (parents []*trail) {
+	if fk.OnDelete != schema.Cascade {
+		return nil
+	}
+	add := func(key []op.Value) {
+		leadsAway := func(w *Write) bool {
+			_, isSet := w.namedFor(fk)
+			return isSet && !slices.Equal(w.parentKey(t.table, fk), key)
+		}
+		if key != nil && !r.isUndone(t, leadsAway) {
+			parents = append(parents, r.trail(fk.Parent, key))
+		}
+	}
+	if k := r.before.at(t.table.ID, t.key); k != nil {
+		if i := slices.IndexFunc(k.table.ForeignKeys, func(former schema.ForeignKey) bool { return former.ID == fk.ID }); i >= 0 {
+			if key, by := k.pointer(&k.table.ForeignKeys[i]); key != nil && by.Fate != Cancelled {
+				add(key)
+			}
+		}
+	}
+	for _, w := range r.changesTo(t) {
+		add(w.parentKey(t.table, fk))
+	}
+	return parents
+}
+
+// awaitsRestore reports whether a write would be in its row if some hidden conflicts were applied. Such a conflict
+// stands for all that is hidden with its row. Once dismissed, it stands only for what the dismissal knew.
+func (s *Scan) awaitsRestore(w *Write) bool {
+	if s.restored == nil {
+		s.restored = &view{scan: s, catalog: s.catalog, held: s.source}
+	}
+	v := s.restored
+	v.restores = func(t *trail) bool {
+		if t.restoration == nil {
+			t.restoration = s.restorationOf(t)
+		}
+		if dismissal := t.restoration.dismissal; dismissal != nil {
+			s.restored = nil // What the view finds from here on holds only for this write.
+			return dismissal.Has(w.Pos)
+		}
+		return t.restoration.isPossible
+	}
+	return v.isInRow(w)
+}
+
+// A restoration is the state of a key's hidden conflict.
+type restoration struct {
+	isPossible bool
+	dismissal  Knowledge // nil unless the conflict has been dismissed
+}
+
+func (s *Scan) restorationOf(t *trail) *restoration {
+	r := s.wholeRow(t)
+	found, listed := &restoration{isPossible: r.IsRestorable}, r.lastConstrainedWrite()
+	if !r.IsRestorable || listed == nil {
+		return found
+	}
+	if settlement := r.settlementOf(s.source, listed); settlement != nil {
+		found.dismissal = s.source.KnownTo(settlement.Marker.Pos)
+	}
+	return found
 }
 
 // removalsUnseenBy lists the removals that can have taken a stranded write, and that the write had not seen.
 func (f *finder) removalsUnseenBy(w *Write) (removals []*Write) {
-	for _, above := range f.above {
+	if f.hiders == nil {
+		f.hiders = f.keysAbove(func(w *Write, fk *schema.ForeignKey) bool { return w.Fate == InNoRow && !fk.Nulls() })
+	}
+	for _, above := range f.hiders {
 		for _, by := range slices.Backward(above.removals) {
-			if !f.hasSeen(w, by) {
+			if (by.Verb == op.Delete || above.isCascading) && !f.hasSeen(w, by) {
 				removals = append(removals, by)
 			}
 		}
@@ -48,100 +189,43 @@ func (f *finder) removalsUnseenBy(w *Write) (removals []*Write) {
 	return removals
 }
 
-// hasSpared reports whether a removal of the key at a place has seen an insert that is still in a row on the way up to that key.
-// Its writer saw that row elsewhere, and did not mean to remove it. A life that went with the key was then lost by accident.
-func (f *finder) hasSpared(removal *Write, place int) (spared bool) {
-	if known, isKnown := f.spared[removal]; isKnown {
-		return known
-	}
-	defer func() { f.spared[removal] = spared }()
-	isSpared := func(w *Write) bool {
-		if w.Verb != op.Insert || w.Fate == InNoRow {
-			return false
-		}
-		return removal.Partition == w.Partition && f.hasSeen(removal, w) || removal.Partition != w.Partition && removal.OrderMs > w.OrderMs
-	}
-	isMet := map[int]bool{place: true}
-	for todo := slices.Clone(f.above[place].below); len(todo) > 0 && place != 0; todo = todo[1:] {
-		if isMet[todo[0]] {
-			continue
-		}
-		below := f.above[todo[0]]
-		if slices.ContainsFunc(below.Writes, isSpared) {
-			return true
-		}
-		isMet[todo[0]], todo = true, append(todo, below.below...)
-	}
-	return false
+// A keyAbove is a key whose removal can have taken another's writes with it.
+type keyAbove struct {
+	*trail
+	isCascading bool // a REPLACE of it removes those writes too
 }
 
-// isKnownTo reports whether a removal has seen a write of the finder's row. No operation in the root can have seen one in a group.
-// It counts as having done so if it is later, every insert that is in the row has seen the write,
-// and its author has witnessed the write.
-func (f *finder) isKnownTo(removal, w *Write) bool {
-	if removal.Partition == w.Partition {
-		return f.hasSeen(removal, w)
+// keysAbove lists the finder's key, and each key at which a write points from one of those, by a
+// foreign key that it follows. That may be one of the present catalog, or of the write's own.
+func (f *finder) keysAbove(follows func(*Write, *schema.ForeignKey) bool) []*keyAbove {
+	type name struct {
+		table schema.TableID
+		key   string
 	}
-	isUnaware := func(insert *Write) bool {
-		return insert.Verb == op.Insert && insert.Fate != InNoRow && !f.hasSeen(insert, w)
-	}
-	if removal.OrderMs < w.OrderMs || slices.ContainsFunc(f.row.Writes, isUnaware) {
-		return false
-	}
-	return f.source.IsWitnessed(removal.Pos, w.Pos)
-}
-
-// keysAbove lists the finder's row, and each row at which a write that is in no row points from one of those.
-func (f *finder) keysAbove() []keyAbove {
-	own := f.source.Outline(f.row.Table.ID, f.row.Key, 0)
-	above, places := []keyAbove{{Row: own}}, map[*Row]int{own: 0}
-	for i := 0; i < len(above); i++ {
-		child := above[i].Row
-		for _, w := range child.Writes {
-			for _, fk := range child.Table.ForeignKeys {
-				key := child.parentKey(w, fk)
-				if key == nil || w.Fate != InNoRow || fk.OnDelete == schema.SetNull {
-					continue
-				}
-				parent := f.source.Outline(fk.Parent, key, 0)
-				if _, isKnown := places[parent]; !isKnown {
-					places[parent], above = len(above), append(above, keyAbove{Row: parent})
-				}
-				if below := &above[places[parent]].below; !slices.Contains(*below, i) {
-					*below = append(*below, i)
-				}
-				if fk.OnDelete == schema.Cascade {
-					above[places[parent]].isCascading = true
-				}
+	above := []*keyAbove{{trail: f.trail(f.catalog, f.row.Table.ID, f.row.Key)}}
+	known := map[name]*keyAbove{{f.row.Table.ID, encode(f.row.Key)}: above[0]}
+	meet := func(w *Write, catalog *schema.Catalog) {
+		table := catalog.TableByID(w.Own.ID)
+		for i := 0; table != nil && i < len(table.ForeignKeys); i++ {
+			fk := &table.ForeignKeys[i]
+			key := w.parentKey(table, fk)
+			if key == nil || !follows(w, fk) {
+				continue
 			}
+			parent := name{fk.Parent, encode(key)}
+			if known[parent] == nil {
+				known[parent] = &keyAbove{trail: f.trail(catalog, fk.Parent, key)}
+				above = append(above, known[parent])
+			}
+			known[parent].isCascading = known[parent].isCascading || fk.OnDelete == schema.Cascade
 		}
 	}
-	for i := range above {
-		for _, w := range above[i].Writes {
-			if w.Verb == op.Delete || above[i].isCascading && w.Entry == op.Replace {
-				above[i].removals = append(above[i].removals, w)
+	for i := 0; i < len(above); i++ {
+		for _, w := range above[i].writes {
+			if meet(w, f.catalog); w.Catalog != f.catalog {
+				meet(w, w.Catalog)
 			}
 		}
 	}
 	return above
-}
-
-// parentKey is the key at which a write of the row points by a foreign key, or nil.
-func (r *Row) parentKey(w *Write, fk schema.ForeignKey) []op.Value {
-	key, isSet := make([]op.Value, len(fk.Columns)), w.Verb == op.Insert
-	for i, column := range fk.Columns {
-		key[i] = r.Table.Columns[column].Default
-		if place := slices.Index(r.Table.Key, column); place >= 0 {
-			key[i] = r.Key[place]
-		}
-	}
-	for _, set := range w.Sets {
-		if i := slices.Index(fk.Columns, r.ColumnOf(&w.Change, set)); i >= 0 {
-			key[i], isSet = set.Value, true
-		}
-	}
-	if !isSet || slices.Contains(key, op.Value{}) {
-		return nil
-	}
-	return key
 }

@@ -7,7 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A Write is one live change to a key, as the history has it. Its Sets have no values.
+// A Write is one change to a key, as the history has it. Its Sets have no values.
 type Write struct {
 	Stamp
 	Verb  op.Verb
@@ -18,11 +18,16 @@ type Write struct {
 
 // Writes lists the key's live writes in order. It reads the whole history.
 func (c *Census) Writes() ([]Write, error) {
-	r := c.row
 	c.complete()
+	writes, err := c.row.Writes(c.archive, c.log)
+	return slices.DeleteFunc(writes, func(w Write) bool { return !c.log.Live(w.Pos) }), cmp.Or(err, c.err)
+}
+
+// Writes lists the key's writes in order, the cancelled ones too. It reads the whole history.
+func (r *Row) Writes(a Archive, log Log) ([]Write, error) {
 	var recorded []entry
 	var writes []Write
-	err := r.scanAll(c.archive, func(e *entry) {
+	err := r.scanAll(a, func(e *entry) {
 		recorded = append(recorded, entry{Stamp: e.Stamp, anchors: slices.Clone(e.anchors)})
 		writes = append(writes, Write{Verb: op.Update})
 	}, func(it Item) {
@@ -39,12 +44,11 @@ func (c *Census) Writes() ([]Write, error) {
 	})
 	for i := range writes {
 		var failure error
-		writes[i].Stamp, failure = r.place(&recorded[i], c.archive, c.log)
+		writes[i].Stamp, failure = r.place(&recorded[i], a, log)
 		err = cmp.Or(err, failure)
 	}
-	writes = slices.DeleteFunc(writes, func(w Write) bool { return !c.log.Live(w.Pos) })
-	slices.SortFunc(writes, func(a, b Write) int { return a.Compare(b.Stamp, c.log) })
-	return writes, cmp.Or(err, c.err)
+	slices.SortFunc(writes, func(x, y Write) int { return x.Compare(y.Stamp, log) })
+	return writes, err
 }
 
 // membersTake reports whether one of the row's members has one item of a write that names those lives.

@@ -27,5 +27,8 @@ func (c *Census) IsInRow(w Write, writesCounter bool) bool {
 	return false
 }
 
+// Err is the failure to read the history that has made an answer void, or nil.
+func (c *Census) Err() error { return c.err }
+
 // IsRepeat reports whether an insert adds nothing, since an earlier insert has made the same change of key.
 func (c *Census) IsRepeat(w Write) bool { return c.repeats[w.Stamp] }

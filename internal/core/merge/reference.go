@@ -184,8 +184,6 @@ func (r *Row) SetNulled(slot int, nulled bool) {
 type Conflict struct {
 	// Life has the name of the hidden life, and is empty if the conflict is the whole row's.
 	Life op.Lives
-	// Shown is, for a hidden life, the values that the other lives of its key show, or nil if none shows.
-	Shown []op.Value
 
 	Key    []op.Value
 	Values []op.Value // by column, as they were written

@@ -259,7 +259,7 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 		if err := r.returnCheck().Change(r.Ledger.Catalog(), plan.catalog); err != nil {
 			return Result{}, err
 		}
-		if err := r.stagePurge(now, plan.catalog); err != nil {
+		if err := r.stagePurge(plan.catalog); err != nil {
 			return Result{}, err
 		}
 	}

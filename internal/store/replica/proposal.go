@@ -151,7 +151,7 @@ func (r *Replica) StageProposal(now time.Time, v op.Verified, force bool) (Resul
 	var unpurged string
 	before := r.Log.Len()
 	if next := r.proposedCatalog(v.Op()); next != nil {
-		if unpurged, err = r.stageProposedPurge(now, next, force); err != nil {
+		if unpurged, err = r.stageProposedPurge(next, force); err != nil {
 			return Result{}, err
 		}
 	}

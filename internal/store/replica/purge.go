@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
-	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -16,66 +14,53 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// These bound the edits that share an operation. Even with the longest keys they fit.
-const (
-	purgedBytes    = limit.OpBytes
-	purgedRowBytes = 8 * limit.KeyBytes // is allowed for each, besides its values
-)
+const changesRows = "the schema change would alter rows that several inserts have made"
 
 // stagePurge prepares for a schema change that this device makes as the sole founder.
-func (r *Replica) stagePurge(now time.Time, next *schema.Catalog) error {
-	edits, err := r.planPurge(next, byThisDevice)
+func (r *Replica) stagePurge(next *schema.Catalog) error {
+	planned, err := r.planPurge(next, byThisDevice)
 	if err != nil {
 		return err
 	}
-	return r.stageEdits(now, edits)
+	if len(planned.Obstacles) > 0 {
+		return fmt.Errorf("%w: %s: %s", schema.ErrConstraint, changesRows, describeObstacles(planned))
+	}
+	return r.stageAllAdjustments(planned.Changes)
 }
 
-// stageProposedPurge prepares for a schema change that the founders have signed. This device makes the edits with its
+// stageProposedPurge prepares for a schema change that the founders have signed. This device makes the adjustments with its
 // own grants. If it cannot make them all it refuses, or with force it makes what it can and returns a warning.
-func (r *Replica) stageProposedPurge(now time.Time, next *schema.Catalog, force bool) (warning string, err error) {
-	edits, err := r.planPurge(next, byFounders)
+func (r *Replica) stageProposedPurge(next *schema.Catalog, force bool) (warning string, err error) {
+	planned, err := r.planPurge(next, byFounders)
 	if errors.Is(err, sandbox.ErrUnseenRows) {
-		warning = "removed rows may come back into rows that reuse their keys, in groups that this device does not follow"
+		warning = "removed rows may come back into rows that reuse their keys, in groups that this device does not follow (use a device that follows every group)"
 	} else if err != nil {
 		return "", err
 	}
-	var permitted []merge.Edit
-	var forbidden []string
-	for _, edit := range edits {
-		if current := r.Ledger.Catalog(); r.Author.Permits(r.Signer.Key(), current, &edit.Change) {
-			permitted = append(permitted, edit)
-		} else {
-			forbidden = append(forbidden, fmt.Sprintf("%s %v", current.TableByNumber(edit.Table).Name, edit.Key))
-		}
-	}
-	if forbidden = slices.Compact(forbidden); len(forbidden) > 0 {
-		const mostNamed = 5
-		warning = fmt.Sprintf("removed rows come back into rows that reuse their keys, unless %d rows are written first which this device may not write, such as %s",
-			len(forbidden), strings.Join(forbidden[:min(len(forbidden), mostNamed)], ", "))
+	if planned = r.permitted(planned); len(planned.Obstacles) > 0 {
+		warning = changesRows + ": " + describeObstacles(planned)
 	}
 	if warning != "" && !force {
-		return "", fmt.Errorf("%w: nothing was submitted, since %s; submit it on a device that follows every group and may write those rows, or force it", schema.ErrConstraint, warning)
+		return "", fmt.Errorf("%w: nothing was submitted, since %s; do that, or force it", schema.ErrConstraint, warning)
 	}
-	r.tables.Forget()
-	return warning, r.stageEdits(now, permitted)
+	return warning, r.stageAllAdjustments(planned.Changes)
 }
 
-// planPurge lists the edits that must come before a schema change. The tables must show the whole log.
-// With sandbox.ErrUnseenRows, it also gives the edits for the groups that the device follows.
-func (r *Replica) planPurge(next *schema.Catalog, by actor) ([]merge.Edit, error) {
-	p := newPurge(r.Ledger.Catalog(), next, by)
+// planPurge lists the adjustments that must come before a schema change. The tables must show the whole log.
+// With sandbox.ErrUnseenRows, it also gives those for the groups that the device follows.
+func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adjustments, _ error) {
+	p := newPurge(r.Ledger.Catalog(), next, by, r.tables.NewAdjuster(r.permits))
 	if p.needsRehearsal() {
 		state, err := r.tables.Flush()
 		if err != nil {
-			return nil, err
+			return planned, err
 		}
 		defer state.Release()
 		if err := tables.Rejoining(context.Background(), state, r.Log.Snapshot(), next, p.keepOut); err != nil {
-			return nil, err
+			return planned, err
 		}
 	}
-	for len(p.due) > 0 {
+	for p.adjust(); len(p.due) > 0; p.adjust() {
 		t := p.due[0]
 		p.due = p.due[1:]
 		err := r.visitConflicts(t.ID, func(c merge.Conflict) bool {
@@ -83,25 +68,31 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) ([]merge.Edit, error
 			return true
 		})
 		if err != nil {
-			return nil, err
+			return planned, err
+		}
+	}
+	planned = p.adjuster.TiesBefore(next)
+	for _, row := range p.order {
+		planned.Add(row.keptOut)
+		planned.Add(row.cleared)
+		if row.rejoins {
+			r.tables.Rejoin(merge.KeyOf(row.table.ID, row.key), slices.Collect(maps.Keys(row.lives)))
 		}
 	}
 	followsAll := !r.Ledger.View().Following.Limited && !r.box.lacksGroup.Load()
-	if !followsAll && p.reachesGroups() {
-		return p.inOrder(), fmt.Errorf("%w: %w; make it on a device that follows them all, and has caught up", schema.ErrForbidden, sandbox.ErrUnseenRows)
+	if err := p.adjuster.Err(); err != nil || followsAll || !p.reachesGroups() {
+		return planned, err
 	}
-	return p.inOrder(), nil
+	return planned, fmt.Errorf("%w: %w; make it on a device that follows them all, and has caught up", schema.ErrForbidden, sandbox.ErrUnseenRows)
 }
 
-func (r *Replica) stageEdits(now time.Time, edits []merge.Edit) error {
-	current := r.Ledger.Catalog()
-	for _, part := range intoOperations(current, edits) {
-		if _, err := r.stageStep(now, r.Log.Len(), sandbox.Step{Edits: part, Catalog: current}, op.Receipt{}); err != nil {
-			r.Ledger.Abort()
-			return err
-		}
+// stageAllAdjustments leaves nothing staged if it fails.
+func (r *Replica) stageAllAdjustments(changes []op.Change) error {
+	err := r.stageAdjustments(changes)
+	if err != nil {
+		r.Ledger.Abort()
 	}
-	return nil
+	return err
 }
 
 // returnCheck is for a change of the present schema. The tables must show the whole log.

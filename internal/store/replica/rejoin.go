@@ -6,35 +6,40 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A cascade is recorded nowhere, so a schema change that drops a constraint or a filter lets go of what that hid.
-// A purge is the edits that come before such a change. Its rule is that no removed row may come back as a part of another.
+// A purge is the adjustments that come before such a change. Its rule is that no removed row may come back as a part of another.
 //
-// It cannot delete one hidden life of a key whose other lives show. So it writes over that life with what the
-// row shows, and recounts. The life then rejoins its row and adds nothing. Its children would return with it, so
-// their references to it are enforced for good: the children are deleted, or given their NULLs.
+// tables.Adjuster.KeepOut ends such a life, or else lets it rejoin its row and add nothing. The children of a life that rejoins
+// would return with it, so their references to it are enforced for good: the children are deleted, or given their NULLs.
 //
 // A sole founder also enforces the dropped constraints for good, so that nothing returns.
 
-// A purge gathers those edits.
+// A purge gathers those adjustments.
 type purge struct {
 	current, next *schema.Catalog
-	enforced      [][16]byte            // the dropped constraints that are enforced for good
-	rejoined      map[merge.RowKey]bool // the rows that have a life written over
-	edits         map[purged]merge.Edit // the latest for each, since more may turn out to be needed
-	order         []purged              // as they were first found
-	due           []*schema.Table       // those whose rows must be looked at, or looked at again
+	adjuster      *tables.Adjuster
+	enforced      [][16]byte // the dropped constraints that are enforced for good
+	rows          map[merge.RowKey]*purgedRow
+	order         []*purgedRow    // as they were first found
+	due           []*schema.Table // those whose rows must be looked at, or looked at again
 }
 
-// purged is a row, or one of its lives.
-type purged struct {
-	row  merge.RowKey
-	life op.Lives
+// A purgedRow is a key that needs adjustments.
+type purgedRow struct {
+	table *schema.Table
+	key   []op.Value
+	lives map[op.Life]bool // the hidden ones that must be kept out
+	// isOutdated says that keptOut and rejoins have yet to be worked out for those lives.
+	isOutdated       bool
+	rejoins          bool
+	keptOut, cleared tables.Adjustments
 }
 
-func newPurge(current, next *schema.Catalog, by actor) *purge {
-	p := &purge{current: current, next: next, rejoined: map[merge.RowKey]bool{}, edits: map[purged]merge.Edit{}}
+func newPurge(current, next *schema.Catalog, by actor, adjuster *tables.Adjuster) *purge {
+	p := &purge{current: current, next: next, adjuster: adjuster, rows: map[merge.RowKey]*purgedRow{}}
 	for _, t := range current.Tables {
 		if dropped := t.DroppedConstraints(next); len(dropped) > 0 && by == byThisDevice {
 			p.enforced, p.due = append(p.enforced, dropped...), append(p.due, t)
@@ -55,7 +60,7 @@ func (p *purge) needsRehearsal() bool {
 	return p.current.HasLives() && slices.ContainsFunc(p.current.Tables, p.letsGo)
 }
 
-// reachesGroups reports whether the edits depend on the rows of a partitioned table, through lives that return or rejoin.
+// reachesGroups reports whether the adjustments depend on the rows of a partitioned table, through lives that return or rejoin.
 func (p *purge) reachesGroups() bool {
 	reached := map[schema.TableID]bool{}
 	var reach func(schema.TableID)
@@ -67,8 +72,10 @@ func (p *purge) reachesGroups() bool {
 			}
 		}
 	}
-	for row := range p.rejoined {
-		reach(row.Table)
+	for _, row := range p.order {
+		if row.rejoins {
+			reach(row.table.ID)
+		}
 	}
 	for _, t := range p.current.Tables {
 		if p.current.HasLives() && p.letsGo(t) {
@@ -97,7 +104,7 @@ func (p *purge) visit(t *schema.Table, c merge.Conflict) {
 		for _, n := range fk.Columns {
 			parent = append(parent, c.Values[n])
 		}
-		if p.rejoined[merge.KeyOf(fk.Parent, parent)] {
+		if row := p.rows[merge.KeyOf(fk.Parent, parent)]; row != nil && row.rejoins {
 			enforced = append(slices.Clip(enforced), fk.ID)
 		}
 	}
@@ -105,73 +112,44 @@ func (p *purge) visit(t *schema.Table, c merge.Conflict) {
 	case change.Verb == op.Delete:
 		p.keepOut(t, c)
 	case isNeeded && c.Life == "":
-		p.add(purged{row: merge.KeyOf(t.ID, c.Key)}, change)
+		p.row(t, c.Key).cleared = p.adjuster.Clear(t, c.Key, change.Sets)
 	}
 }
 
 // keepOut sees to it that a hidden row or life gives nothing to any row that shows.
 func (p *purge) keepOut(t *schema.Table, c merge.Conflict) {
-	row := merge.KeyOf(t.ID, c.Key)
-	if c.Shown == nil {
-		p.add(purged{row: row}, op.Change{Table: t.Number, Verb: op.Delete, Key: c.Key})
-		return
+	row := p.row(t, c.Key)
+	row.isOutdated = true
+	for life := range c.Life.All() {
+		row.lives[life] = true
 	}
-	p.add(purged{row, c.Life}, overwriting(t, c))
-	p.rejoin(row)
 }
 
-func (p *purge) add(target purged, change op.Change) {
-	if change.Verb == op.Update && len(change.Sets) == 0 {
-		return
+func (p *purge) row(t *schema.Table, key []op.Value) *purgedRow {
+	k := merge.KeyOf(t.ID, key)
+	if p.rows[k] == nil {
+		p.rows[k] = &purgedRow{table: t, key: key, lives: map[op.Life]bool{}}
+		p.order = append(p.order, p.rows[k])
 	}
-	if _, isKnown := p.edits[target]; !isKnown {
-		p.order = append(p.order, target)
-	}
-	p.edits[target] = merge.Edit{Change: change}
+	return p.rows[k]
 }
 
-// rejoin has the tables looked at whose rows may point at a life that is written over.
-func (p *purge) rejoin(row merge.RowKey) {
-	if p.rejoined[row] {
-		return
-	}
-	p.rejoined[row] = true
-	for _, t := range p.childrenOf(row.Table) {
-		if !slices.Contains(p.due, t) {
-			p.due = append(p.due, t)
+// adjust works out how to keep out the lives that have been found. It has the tables looked at whose rows may point at a life that rejoins.
+func (p *purge) adjust() {
+	for _, row := range p.order {
+		if !row.isOutdated {
+			continue
+		}
+		hasRejoined := row.rejoins
+		row.keptOut, row.rejoins = p.adjuster.KeepOut(row.table, row.key, row.lives)
+		row.isOutdated = false
+		if hasRejoined || !row.rejoins {
+			continue
+		}
+		for _, t := range p.childrenOf(row.table.ID) {
+			if !slices.Contains(p.due, t) {
+				p.due = append(p.due, t)
+			}
 		}
 	}
-}
-
-// overwriting is the update that gives a hidden life all the values that its row shows.
-func overwriting(t *schema.Table, c merge.Conflict) op.Change {
-	change := op.Change{Table: t.Number, Verb: op.Update, Key: c.Key, Lives: c.Life}
-	for n, column := range t.Columns {
-		if column.Cell >= 0 {
-			change.Sets = append(change.Sets, op.Set{Column: n, Value: c.Shown[n]})
-		}
-	}
-	return change
-}
-
-func (p *purge) inOrder() []merge.Edit {
-	return mapped(p.order, func(target purged) merge.Edit { return p.edits[target] })
-}
-
-// intoOperations divides edits into lists that each fit one operation.
-func intoOperations(c *schema.Catalog, edits []merge.Edit) (lists [][]merge.Edit) {
-	open, used := map[string]int{}, map[string]int{} // by partition: the last list, and the room that is taken in it
-	for _, edit := range edits {
-		partition, _ := c.TableByNumber(edit.Table).PartitionOf(edit.Key)
-		size := purgedRowBytes
-		for _, set := range edit.Sets {
-			size += len(set.Value.Text())
-		}
-		if used[partition] == 0 || used[partition]+size > purgedBytes {
-			open[partition], used[partition], lists = len(lists), 0, append(lists, nil)
-		}
-		lists[open[partition]] = append(lists[open[partition]], edit)
-		used[partition] += size
-	}
-	return lists
 }

@@ -136,7 +136,7 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		if err := r.returnCheck().Transaction(d.scratch); err != nil {
 			return Result{}, err
 		}
-		if err := r.stagePurge(now, steps[len(steps)-1].Catalog); err != nil {
+		if err := r.stagePurge(steps[len(steps)-1].Catalog); err != nil {
 			return Result{}, err
 		}
 	}
@@ -201,11 +201,16 @@ func (r *Replica) stageStep(now time.Time, basis Pos, step sandbox.Step, receipt
 	return r.Author.WriteAnswer(r.Signer, millis(now), op.Schema{Text: step.Schema, Rows: stamped.Rows}, receipt, groupsToWitness(step)...)
 }
 
+// stamp makes changes of a step's edits, and stages the ties that those need.
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
-	return r.tables.Stamp(tables.Transaction{
+	stamped, err := r.tables.Stamp(tables.Transaction{
 		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
-		Removed: step.Removed(), Permits: func(c *op.Change) bool { return r.Author.Permits(r.Signer.Key(), step.Catalog, c) },
+		Removed: step.Removed(), Permits: r.permits,
 	})
+	if err != nil {
+		return tables.Stamped{}, err
+	}
+	return stamped, r.stageTies(stamped.Ties, step)
 }
 
 // groupsToWitness lists the groups from which a step removes rows.

@@ -67,7 +67,7 @@ func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID
 				continue
 			}
 			if restsOn[key] == nil && source.isSuspect(key, f.own.decode(f.rows.peek(key))) {
-				source.asked = map[string]bool{key[keyPrefix:]: true}
+				source.scan, source.asked = conflict.NewScan(source, f.catalog), map[string]bool{key[keyPrefix:]: true}
 				for _, c := range source.conflictsAt(t, key, func(w *conflict.Write) bool { return isAsked[w.ID] }) {
 					kinds[c.Write.ID] = c.Kind
 				}

@@ -1,14 +1,17 @@
 package tables
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -19,47 +22,42 @@ import (
 // A conflictSource is a fold as package conflict reads it. It is good until the fold changes.
 type conflictSource struct {
 	fold       *fold
-	outlines   map[outlineName]*conflict.Row
+	scan       *conflict.Scan
 	ancestry   oplog.Ancestry
 	seen       KnownPasts      // the answers of HasSeen, since all the rows of one operation ask the same
 	hasMarkers bool            // there is some settlement
-	writes     int             // how many the outlines have
 	ops        map[Pos]*rowsOp // see read
 	opBytes    int
-	witnesses  map[removalIn][]Pos
-	tips       map[chainName][]Pos // nil until it is needed
+	lastKey    string // see rowAt
+	lastState  []byte
+	// These are nil until they are needed.
+	hindsight *ledger.Hindsight
+	merges    map[chainName]chainMerges
 	// asked, unless it is nil, gathers the encoded primary keys that Outline is asked for.
 	asked map[string]bool
 }
 
-type outlineName struct {
-	key  string
-	also Pos
-}
-
 func newConflictSource(f *fold) *conflictSource {
-	return &conflictSource{
-		fold: f, outlines: map[outlineName]*conflict.Row{}, ops: map[Pos]*rowsOp{}, witnesses: map[removalIn][]Pos{},
-		seen: KnownPasts{}, hasMarkers: exists(f.db, anyMarker),
-	}
+	s := &conflictSource{fold: f, ops: map[Pos]*rowsOp{}, seen: KnownPasts{}, hasMarkers: exists(f.db, anyMarker)}
+	s.scan = conflict.NewScan(s, f.catalog)
+	return s
 }
 
 // trim bounds the memory of a scan, between one row and the next.
 func (s *conflictSource) trim() {
 	const keptWrites = 1 << 16
-	if s.writes+len(s.seen) > keptWrites {
+	if s.scan.Size()+len(s.seen) > keptWrites {
 		clear(s.seen)
-		clear(s.outlines)
-		clear(s.witnesses)
-		s.writes = 0
+		s.scan = conflict.NewScan(s, s.fold.catalog)
 	}
-	s.fold.rows.trim(s.fold.options.CacheBytes)
 }
 
 // rowAt decodes a row's state, which is asked for several times. The result is good until the next call.
 func (s *conflictSource) rowAt(key string) *merge.Row {
-	_, state := s.fold.rows.get(key)
-	return s.fold.own.decode(state)
+	if key != s.lastKey {
+		s.lastKey, s.lastState = key, bytes.Clone(s.fold.rows.peek(key))
+	}
+	return s.fold.own.decode(s.lastState)
 }
 
 func (s *conflictSource) HasSeen(later, earlier Pos) bool {
@@ -107,19 +105,12 @@ func anyWrite(*conflict.Write) bool { return true }
 
 // conflictsAt lists the conflicts among the wanted writes of a row.
 func (s *conflictSource) conflictsAt(t *table, key string, isWanted func(*conflict.Write) bool) []conflict.Conflict {
-	row := s.rowWith(t, key, func(merge.Write) bool { return true })
-	name := outlineName{key: key}
-	if s.outlines[name] == nil && !slices.ContainsFunc(row.Writes, func(w *conflict.Write) bool { return w.Verb == op.Update }) {
-		s.outlines[name] = new(*row) // A row without updates is its own outline.
-		defer delete(s.outlines, name)
-	}
-	row.Settlements = s.settlementsAt(key)
-	return conflict.In(s, row, isWanted)
+	return s.scan.In(s.rowWith(t, key), isWanted)
 }
 
-// read is the operation at a position, or nil after a failure. It keeps those that have several changes.
+// read is the operation at a position, or nil after a failure.
 func (s *conflictSource) read(p Pos) *rowsOp {
-	const keptBytes, bytesPerChange = 64 << 20, int(unsafe.Sizeof(op.RawChange{}))
+	const keptBytes, bytesPerOp, bytesPerChange = 64 << 20, 4 << 10, int(unsafe.Sizeof(op.RawChange{}))
 	if o := s.ops[p]; o != nil {
 		return o
 	}
@@ -131,9 +122,7 @@ func (s *conflictSource) read(p Pos) *rowsOp {
 		clear(s.ops)
 		s.opBytes = 0
 	}
-	if len(o.rows) > directPlaces {
-		s.ops[p], s.opBytes = &o, s.opBytes+o.bytes+len(o.rows)*bytesPerChange
-	}
+	s.ops[p], s.opBytes = &o, s.opBytes+bytesPerOp+o.bytes+len(o.rows)*bytesPerChange
 	return &o
 }
 
@@ -170,31 +159,68 @@ func (s *conflictSource) rowOfChange(p Pos, place int) (_ *table, key string) {
 	return f.tableOf(current), string(f.tableOf(current).layout.appendKey(nil, c.Key))
 }
 
-func (s *conflictSource) Outline(id schema.TableID, primary []op.Value, also Pos) *conflict.Row {
+func (s *conflictSource) Row(id schema.TableID, primary []op.Value) *conflict.Row {
 	t := s.fold.tableOf(s.fold.catalog.TableByID(id))
-	name := outlineName{string(t.layout.appendKey(nil, primary)), also}
-	if s.outlines[name] == nil {
-		isForeignKey := func(it merge.Item) bool {
-			return slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return fk.slot == it.Slot })
-		}
-		row := s.rowWith(t, name.key, func(w merge.Write) bool {
-			return w.Verb != op.Update || w.Pos == also || slices.ContainsFunc(w.Items, isForeignKey)
-		})
-		s.outlines[name], s.writes = row, s.writes+1+len(row.Writes)
-	}
-	if s.asked != nil {
-		s.asked[name.key[keyPrefix:]] = true
-	}
-	return s.outlines[name]
+	return s.rowWith(t, string(t.layout.appendKey(nil, primary)))
 }
 
-// rowWith reads a row with the wanted ones among its writes, and without its settlements.
-func (s *conflictSource) rowWith(t *table, key string, isWanted func(merge.Write) bool) *conflict.Row {
+func (s *conflictSource) rowWith(t *table, key string) *conflict.Row {
 	hidden, takers := s.hiddenAt(t, key)
 	return &conflict.Row{
-		Table: t.Table, Key: decodeKey(nil, []byte(key)), Writes: s.writesAt(t, key, isWanted),
-		IsRestorable: hidden.Values != nil, Takers: takers,
+		Table: t.Table, Key: decodeKey(nil, []byte(key)), Writes: s.writesAt(t, key, func(merge.Write) bool { return true }),
+		Settlements: s.settlementsAt(key), IsRestorable: hidden.Values != nil, Takers: takers,
 	}
+}
+
+func (s *conflictSource) Outline(own *schema.Table, primary []op.Value) []*conflict.Write {
+	l := s.fold.layoutOf(own.ID)
+	if l == nil {
+		return nil
+	}
+	key := string(l.appendKey(nil, primary))
+	if s.asked != nil {
+		s.asked[key[keyPrefix:]] = true
+	}
+	isConstrained := func(it merge.Item) bool {
+		column := own.ColumnByID(l.Slots[it.Slot-merge.FirstSlot])
+		return column < 0 || own.IsConstrained(column) // A slot that is no column's may be a foreign key's.
+	}
+	return s.historyAt(own, key, func(w merge.Write) bool { return w.Verb != op.Update || slices.ContainsFunc(w.Items, isConstrained) })
+}
+
+// A supposedLog is a merge.Log with other verdicts.
+type supposedLog struct {
+	merge.Log
+	isLive func(Pos) bool
+}
+
+func (l supposedLog) IsJudgedLive(p Pos) bool { return p < firstProvisional && l.isLive(p) }
+
+func (s *conflictSource) Times(table schema.TableID, primary []op.Value, isLive func(Pos) bool) map[conflict.Spot]int64 {
+	f, times := s.fold, map[conflict.Spot]int64{}
+	row := s.rowAt(string(f.layoutOf(table).appendKey(nil, primary)))
+	stamps, err := row.History(&f.own.archive, supposedLog{f.own, isLive}, math.MaxInt)
+	f.db.ok(asDamage(err))
+	for _, stamp := range stamps {
+		times[conflict.Spot{Pos: stamp.Pos, Place: stamp.Place}] = stamp.Time
+	}
+	return times
+}
+
+func (s *conflictSource) Claims(u *schema.Unique, values []op.Value) (claims []*conflict.Write) {
+	f := s.fold
+	claim, _ := merge.ClaimOf(u, values)
+	stamps, err := s.rowAt(claimKey(claim)).History(&f.own.archive, f.own, math.MaxInt)
+	f.db.ok(asDamage(err))
+	for _, stamp := range stamps {
+		if stamp.Pos >= firstProvisional {
+			continue
+		}
+		if o := s.read(stamp.Pos); o != nil {
+			claims = append(claims, &conflict.Write{Change: s.changeAt(o, stamp.Place)})
+		}
+	}
+	return claims
 }
 
 // fetch is fold.fetch, by way of the operations that the source keeps.
@@ -212,10 +238,12 @@ func (s *conflictSource) changeAt(o *rowsOp, place int) conflict.Change {
 	return conflict.Change{
 		Change: op.Change{
 			Verb: raw.Verb, Entry: raw.Entry, Key: op.ReadValues(nil, raw.Key), Sets: slices.Collect(raw.Sets.All()),
-			Saved: raw.Saved, Settles: raw.Settles,
+			Saved: raw.Saved, Settles: raw.Settles, Lift: raw.Lift, Anchors: raw.Anchors,
+			Ends: raw.Ends, Cause: raw.Cause, References: raw.References, Lives: raw.Lives, OwnLife: raw.OwnLife,
 		},
 		ID: conflict.ID{Op: e.ID, Place: place}, Pos: o.pos, Author: log.KeyOf(e.Author), Partition: log.PartitionOf(e.Author),
-		Depth: o.depth, TimeMs: o.time, Own: o.catalog.TableByNumber(raw.Table),
+		Depth: o.depth, TimeMs: o.time, Catalog: o.catalog, Own: o.catalog.TableByNumber(raw.Table),
+		Hosts: merge.LivesOf(raw, place, o.catalog.HasLives(), func() op.ID { return e.ID }),
 	}
 }
 
@@ -240,17 +268,22 @@ func (s *conflictSource) settlementsAt(key string) (settlements []*conflict.Sett
 
 // writesAt lists the wanted ones among a key's live writes, in order.
 func (s *conflictSource) writesAt(t *table, key string, isWanted func(merge.Write) bool) []*conflict.Write {
-	f := s.fold
-	f.own.layout = t.layout
-	census, err := s.rowAt(key).Census(&f.own.archive, f.own)
+	return s.historyAt(t.Table, key, func(w merge.Write) bool { return s.fold.own.Live(w.Pos) && isWanted(w) })
+}
+
+// historyAt is writesAt with the cancelled writes too, for a table of any catalog.
+func (s *conflictSource) historyAt(t *schema.Table, key string, isWanted func(merge.Write) bool) []*conflict.Write {
+	f, row := s.fold, s.rowAt(key)
+	f.own.layout = f.layoutOf(t.ID)
+	census, err := row.Census(&f.own.archive, f.own)
 	if !f.db.ok(asDamage(err)) {
 		return nil
 	}
-	merged, err := census.Writes()
+	merged, err := row.Writes(&f.own.archive, f.own)
 	f.db.ok(asDamage(err))
 	var writes []*conflict.Write
 	for _, w := range merged {
-		if !isWanted(w) {
+		if w.Pos >= firstProvisional || !isWanted(w) {
 			continue
 		}
 		o := s.read(w.Pos)
@@ -258,18 +291,21 @@ func (s *conflictSource) writesAt(t *table, key string, isWanted func(merge.Writ
 			return nil
 		}
 		writes = append(writes, &conflict.Write{
-			Change: s.changeAt(o, w.Place), OrderMs: w.Time, Fate: fateOf(t, census, w), IsApplication: o.rows[0].Settles != 0,
+			Change: s.changeAt(o, w.Place), OrderMs: w.Time, Fate: s.fateOf(t, census, w), IsApplication: o.rows[0].Settles != 0,
 		})
 	}
+	f.db.ok(asDamage(census.Err()))
 	return writes
 }
 
-func fateOf(t *table, census *merge.Census, w merge.Write) conflict.Fate {
+func (s *conflictSource) fateOf(t *schema.Table, census *merge.Census, w merge.Write) conflict.Fate {
 	isCount := func(it merge.Item) bool {
-		column := slices.Index(t.slots, it.Slot)
+		column := t.ColumnByID(s.fold.own.layout.Slots[it.Slot-merge.FirstSlot])
 		return column >= 0 && t.Columns[column].Counter
 	}
 	switch {
+	case !s.fold.own.Live(w.Pos):
+		return conflict.Cancelled
 	case w.Verb == op.Delete || !census.IsInRow(w, slices.ContainsFunc(w.Items, isCount)):
 		return conflict.InNoRow
 	case census.IsRepeat(w):
@@ -287,7 +323,7 @@ func (s *conflictSource) hiddenAt(t *table, key string) (hidden HiddenRow, taker
 		return HiddenRow{}, nil
 	}
 	var names []op.Life
-	family := f.familyFetchedBy(t, primary, row, s.fetch)
+	family := f.familyFetchedBy(t, primary, row, t.constrained, s.fetch)
 	for _, life := range family.lives {
 		breaches := f.conflictOfLife(t, primary, row, family, life)
 		var faults [][]int

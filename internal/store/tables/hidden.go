@@ -31,30 +31,19 @@ func Conflicts(ctx context.Context, s *State, log *oplog.Reader, id schema.Table
 func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(merge.Conflict) bool) error {
 	isDivided := func(_ *table, row *merge.Row) bool { return row.IsDivided() }
 	return visitRows(ctx, s, log, id, isDivided, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
-		shown := t.shownValues(key, row)
 		family := f.fetchedFamilyOf(t, key, row)
 		for _, life := range family.lives {
 			if row.Shown && row.IsMember(life.Name) {
 				continue
 			}
 			c := f.conflictOfLife(t, key, row, family, life)
-			c.Life, c.Shown, c.Hidden = op.MakeLives(life.Name), shown, true
+			c.Life, c.Hidden = op.MakeLives(life.Name), true
 			if !visit(c) {
 				return false
 			}
 		}
 		return true
 	})
-}
-
-// shownValues is what a row shows, by column, or nil if it is hidden.
-func (t *table) shownValues(key []op.Value, row *merge.Row) []op.Value {
-	if !row.Shown {
-		return nil
-	}
-	values := t.values(nil, key, row)
-	t.null(values, row)
-	return values
 }
 
 // Rejoining rehearses a schema change on a copy of the tables, to find where it would make one row of several.
@@ -79,7 +68,7 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 		f.adopt(next, forwards)
 		for _, suspect := range suspects {
 			t := former[tableNumber(suspect.Key)]
-			for _, c := range f.rejoined(t, suspect) {
+			for _, c := range f.rejoined(suspect) {
 				visit(t.Table, c)
 			}
 		}
@@ -90,22 +79,22 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 	return nil
 }
 
-// rejoined compares a row with the state that it had in a former table. See Rejoining.
-func (f *fold) rejoined(former *table, was lsm.Entry) (found []merge.Conflict) {
+// rejoined compares a row with the state that it had before the change. See Rejoining.
+func (f *fold) rejoined(was lsm.Entry) (found []merge.Conflict) {
 	t, key := f.splitKey(string(was.Key))
 	row := f.own.decode(f.rows.peek(string(was.Key)))
 	var before merge.Row
 	if t == nil || !row.Shown || f.hides(t, key) || !f.db.ok(asDamage(before.Decode(was.Value))) {
 		return nil
 	}
-	shown, eras := former.shownValues(key, &before), map[int]bool{}
+	eras := map[int]bool{}
 	for _, life := range f.fetchedFamilyOf(t, key, row).lives {
 		if !row.IsMember(life.Name) {
 			continue
 		}
 		eras[life.Era] = true
 		if before.Shown && !before.IsMember(life.Name) {
-			found = append(found, merge.Conflict{Key: key, Life: op.MakeLives(life.Name), Shown: shown, Hidden: true})
+			found = append(found, merge.Conflict{Key: key, Life: op.MakeLives(life.Name), Hidden: true})
 		}
 	}
 	if !before.Shown && len(eras) > 1 {

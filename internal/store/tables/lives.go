@@ -35,11 +35,11 @@ type family struct {
 	claimants map[merge.Claim]map[op.Life]bool
 }
 
-// familyOf reads the lives of a row. The values are void if f.own lacks a write afterwards.
-func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row) *family {
+// familyOf reads some columns of the lives of a row. The values are void if f.own lacks a write afterwards.
+func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row, columns []int) *family {
 	f.own.layout = t.layout
 	census, err := row.Census(&f.own.archive, f.own)
-	if !f.db.ok(asDamage(err)) || !f.db.ok(asDamage(census.Elect(t.judgedSlots()))) {
+	if !f.db.ok(asDamage(err)) || !f.db.ok(asDamage(census.Elect(t.judgedSlots(columns)))) {
 		return &family{}
 	}
 	family := &family{census: census, claimants: map[merge.Claim]map[op.Life]bool{}}
@@ -48,7 +48,7 @@ func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row) *family {
 		for i, c := range t.Key {
 			values[c] = key[i]
 		}
-		for _, c := range t.constrained {
+		for _, c := range columns {
 			values[c] = life.Value(t.slots[c], t.Columns[c].Default)
 		}
 		family.lives = append(family.lives, judgedLife{life, values})
@@ -58,22 +58,22 @@ func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row) *family {
 
 // fetchedFamilyOf is familyOf outside a step. It fetches the writes that it needs.
 func (f *fold) fetchedFamilyOf(t *table, key []op.Value, row *merge.Row) *family {
-	return f.familyFetchedBy(t, key, row, func(wanted []merge.Stamp) { f.fetch(wanted, math.MaxInt) })
+	return f.familyFetchedBy(t, key, row, t.constrained, func(wanted []merge.Stamp) { f.fetch(wanted, math.MaxInt) })
 }
 
-func (f *fold) familyFetchedBy(t *table, key []op.Value, row *merge.Row, fetch func([]merge.Stamp)) *family {
+func (f *fold) familyFetchedBy(t *table, key []op.Value, row *merge.Row, columns []int, fetch func([]merge.Stamp)) *family {
 	f.own.wanted, f.own.lacks, f.fetched = nil, false, map[merge.Stamp][]merge.Item{}
 	defer func() { f.fetched = nil }()
-	if family := f.familyOf(t, key, row); !f.own.lacks {
+	if family := f.familyOf(t, key, row, columns); !f.own.lacks {
 		return family
 	}
 	fetch(f.own.wanted)
-	return f.familyOf(t, key, row)
+	return f.familyOf(t, key, row, columns)
 }
 
-// judgedSlots lists the slots that decide whether a life shows.
-func (t *table) judgedSlots() (slots []int) {
-	for _, c := range t.constrained {
+// judgedSlots lists the slots of some columns, and of the foreign keys.
+func (t *table) judgedSlots(columns []int) (slots []int) {
+	for _, c := range columns {
 		slots = append(slots, t.slots[c])
 	}
 	for _, fk := range t.parents {
@@ -95,7 +95,7 @@ func (f *fold) relinkLives(t *table, o *outcome, row *merge.Row) {
 	if f.relinkNewcomers(t, o, row) || m.lacks {
 		return
 	}
-	family := f.familyOf(t, o.primary, row)
+	family := f.familyOf(t, o.primary, row, t.constrained)
 	if m.lacks || f.db.err != nil {
 		return
 	}
@@ -160,7 +160,7 @@ func (f *fold) relinkNewcomers(t *table, o *outcome, row *merge.Row) bool {
 		}
 		f.own.edit(&newcomers, e, record|apply)
 	}
-	family := f.familyOf(t, o.primary, &newcomers)
+	family := f.familyOf(t, o.primary, &newcomers, t.constrained)
 	if f.own.lacks || len(f.judgeLives(t, o.key, row, family)) < len(family.lives) {
 		return false
 	}
@@ -248,13 +248,14 @@ func (f *fold) setNulled(t *table, row *merge.Row, shown []judgedLife) {
 type support struct {
 	key     string // empty if the row has no reference or no value
 	columns []int  // those of the constraint
+	isPlain bool   // it is a parent whose REPLACE ends no reference
 }
 
 // supportsOf has an item for each constraint that can hide a row with these values, in the same order for all rows.
 func (t *table) supportsOf(values []op.Value) (supports []support) {
 	for _, fk := range t.parents {
 		if key, points := fk.parentKey(nil, values); !fk.Nulls() {
-			supports = append(supports, support{columns: fk.Columns})
+			supports = append(supports, support{columns: fk.Columns, isPlain: fk.Plain()})
 			if points {
 				supports[len(supports)-1].key = string(key)
 			}

@@ -21,7 +21,7 @@ type Transaction struct {
 	Edits   []merge.Edit
 	// Removed, which may be nil, yields the keys of the rows that it has removed, by cascades too.
 	Removed iter.Seq2[*schema.Table, []op.Value]
-	// Permits reports whether its author may make a further change. See ties.go.
+	// Permits reports whether its author may make a further change, under the tables' catalog. See ties.go.
 	Permits func(*op.Change) bool
 	// Basis is the position of the state that it ran on. Whatever was shown since is
 	// in the operation's past, but the operation has the effect of a concurrent write.
@@ -32,6 +32,8 @@ type Transaction struct {
 // Stamped is a transaction's changes, ready to be signed.
 type Stamped struct {
 	Rows op.Rows
+	// Ties must be staged first. See ties.go.
+	Ties Adjustments
 	// RestsOnStaged says, under rules 1, that a row is entered again, and that earlier changes which the tables do not show yet
 	// may bear on why it was absent. Its cause takes those for granted, so it is right only if no verdict can
 	// cancel them without it.
@@ -53,6 +55,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 		}
 	}
 	s := newStamper(t, tx)
+	ties := s.ties()
 	rows := s.stampAll()
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)
@@ -72,7 +75,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 			s.old.Keep()
 		}
 	}
-	return Stamped{Rows: rows, RestsOnStaged: s.old != nil && s.old.RestsOnStaged(), Keep: keep}, nil
+	return Stamped{Rows: rows, Ties: ties, RestsOnStaged: s.old != nil && s.old.RestsOnStaged(), Keep: keep}, nil
 }
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
@@ -83,6 +86,14 @@ func (t *Tables) Forget() {
 	t.rowIDs = nil
 }
 
+// Rejoin has later calls of Stamp take some hidden lives for a part of their row, as they are after a schema change.
+func (t *Tables) Rejoin(k merge.RowKey, lives []op.Life) {
+	if t.stamped == nil {
+		t.stamped = map[merge.RowKey]stagedRow{}
+	}
+	t.stamped[k] = stagedRow{rejoined: op.MakeLives(lives...)}
+}
+
 // A stagedRow is a row as of this device's changes that the tables do not show yet.
 type stagedRow struct {
 	timing  merge.Timing // of the last of those changes to this row
@@ -91,6 +102,8 @@ type stagedRow struct {
 	// These name the life that one of them has begun, if any has. ownLife is for one of the operation that is being stamped.
 	lives   op.Lives
 	ownLife int
+	// rejoined has the hidden lives that will be a part of the row. See Tables.Rejoin.
+	rejoined op.Lives
 	// updated has the constrained columns that they have updated. See ties.go.
 	updated []schema.ColumnID
 
@@ -121,9 +134,6 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 }
 
 func (s *stamper) stampAll() op.Rows {
-	if ties := s.ties(); len(ties) > 0 {
-		s.tx.Edits = append(ties, s.tx.Edits...)
-	}
 	rows := make(op.Rows, len(s.tx.Edits))
 	for i, e := range s.tx.Edits {
 		rows[i] = s.stamp(i, e)
@@ -219,6 +229,10 @@ func (s *stamper) placeInLives(place int, e *merge.Edit, k merge.RowKey, known *
 		e.Lives, e.OwnLife = known.lives, known.ownLife
 	default:
 		e.Lives = f.livesToName(k, s.stored(k), spares)
+		if known.rejoined != "" {
+			names := slices.AppendSeq(slices.Collect(e.Lives.All()), known.rejoined.All())
+			e.Lives = op.MakeLives(names[:min(len(names), limit.Lives)]...)
+		}
 	}
 }
 
@@ -303,19 +317,24 @@ func inGroups(t *schema.Table) bool { return t.PartitionColumn() >= 0 }
 // name gives a change the inserts of each parent that it points at. Under the foreign keys
 // in before, those leave out its own operation's.
 func (s *stamper) name(c *op.Change, before []int) {
-	table := s.tx.Catalog.TableByNumber(c.Table)
+	nameParents(c, s.tx.Catalog.TableByNumber(c.Table), func(foreignKey int, parent merge.RowKey) op.Seen {
+		own := s.known(parent)
+		if slices.Contains(before, foreignKey) {
+			own = s.tables.stamped[parent]
+		}
+		return s.withOwn(s.insertsSeen(parent), own.insertDepth)
+	})
+}
+
+// nameParents fills in a change's references, for each foreign key that it sets.
+func nameParents(c *op.Change, table *schema.Table, insertsOf func(foreignKey int, parent merge.RowKey) op.Seen) {
 	for i := range table.ForeignKeys {
 		fk := &table.ForeignKeys[i]
 		key, sets := parentSetBy(c, table, fk)
 		if !sets {
 			continue
 		}
-		k := merge.KeyOf(fk.Parent, key)
-		own := s.known(k)
-		if slices.Contains(before, i) {
-			own = s.tables.stamped[k]
-		}
-		if seen := s.withOwn(s.insertsSeen(k), own.insertDepth); seen != "" {
+		if seen := insertsOf(i, merge.KeyOf(fk.Parent, key)); seen != "" {
 			c.References = append(c.References, make([]op.Seen, i-len(c.References))...)
 			c.References = append(c.References, seen)
 		}

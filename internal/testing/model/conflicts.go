@@ -21,6 +21,8 @@ type Conflict struct {
 // Conflicts lists the conflicts that are not settled: by table, by key, and in the order of writes.
 func (v *View) Conflicts() (conflicts []Conflict) {
 	db := v.database
+	db.writes, _ = writesOf(db.live)
+	db.history, db.verdicts, db.sights = v.history, v.verdicts, map[*node]*sight{}
 	for _, t := range db.catalog.Tables {
 		for _, r := range db.sortedRows(t) {
 			for _, w := range r.writes {
@@ -79,62 +81,6 @@ func (r *row) lastConstrainedWrite() (last write) {
 	return last
 }
 
-// isStranded holds for a write that is in no row, unless a restore may bring it back or whoever removed it had seen it.
-func (db *database) isStranded(r *row, w write) bool {
-	if r.isInRow(w) {
-		return false
-	}
-	for above, isCascade := range db.keysAbove(r) {
-		hasRemoved := func(by write) bool {
-			return (by.Verb == op.Delete || isCascade && by.Entry == op.Replace) && db.isKnownTo(by, r, w) && !db.hasSpared(by, r, above)
-		}
-		if db.isRestorable(above) || slices.ContainsFunc(above.writes, hasRemoved) {
-			return false
-		}
-	}
-	return true
-}
-
-// hasSpared holds if the removal of a key above a row has seen an insert that is in that row, or in another between the two.
-func (db *database) hasSpared(removal write, r, removed *row) bool {
-	for between := range db.keysAbove(r) {
-		_, isBelow := db.keysAbove(between)[removed]
-		isSpared := func(w write) bool {
-			isKnown := removal.hasSeen(w)
-			if removal.by.Partition != w.by.Partition {
-				isKnown = removal.time > w.time
-			}
-			return w.Verb == op.Insert && between.isInRow(w) && isKnown
-		}
-		if isBelow && removed != r && between != removed && slices.ContainsFunc(between.writes, isSpared) {
-			return true
-		}
-	}
-	return false
-}
-
-// keysAbove has a row, and each row at which a write that is in no row points from one of those, by a foreign key
-// that can hide. It says of each whether such a foreign key cascades.
-func (db *database) keysAbove(start *row) map[*row]bool {
-	above := map[*row]bool{start: false}
-	for todo := []*row{start}; len(todo) > 0; todo = todo[1:] {
-		r := todo[0]
-		for _, w := range r.writes {
-			for _, fk := range r.table.ForeignKeys {
-				parent := db.pointedAt(r, w, fk)
-				if parent == nil || fk.OnDelete == schema.SetNull || r.isInRow(w) {
-					continue
-				}
-				if _, isKnown := above[parent]; !isKnown {
-					todo = append(todo, parent)
-				}
-				above[parent] = above[parent] || cascades(fk)
-			}
-		}
-	}
-	return above
-}
-
 // pointedAt is the parent that a write gives a foreign key, or nil.
 func (db *database) pointedAt(r *row, w write, fk schema.ForeignKey) *row {
 	values, isSet := initialValues(r.table, r.key), w.Verb == op.Insert
@@ -148,24 +94,6 @@ func (db *database) pointedAt(r *row, w write, fk schema.ForeignKey) *row {
 	}
 	parent, _ := db.parentOf(fk, values)
 	return parent
-}
-
-// isKnownTo holds if a removal has seen a write of the row. No operation in the root can have seen one in a group.
-// It counts as having done so if it is later, every insert that is in the row has seen the write,
-// and its author has witnessed the write.
-func (db *database) isKnownTo(removal write, r *row, w write) bool {
-	if removal.by.Partition == w.by.Partition {
-		return removal.hasSeen(w)
-	}
-	isUnaware := func(insert write) bool { return insert.Verb == op.Insert && r.isInRow(insert) && !insert.hasSeen(w) }
-	isWitness := func(n *node) bool {
-		if n.Author != removal.by.Author || n.Partition != w.by.Partition || n.Time > removal.by.Time {
-			return false
-		}
-		seen := closure([]*node{n})
-		return seen[w.by.ID] && !seen[removal.by.ID]
-	}
-	return removal.time >= w.time && !slices.ContainsFunc(r.writes, isUnaware) && slices.ContainsFunc(db.live, isWitness)
 }
 
 func (w write) hasSeen(other write) bool {

@@ -92,6 +92,12 @@ type database struct {
 	live    []*node
 	rows    map[schema.TableID]map[string]*row
 	markers []write // of the live settlements
+
+	// Only the conflicts need these.
+	history  *History
+	verdicts *judge
+	writes   []write // the live ones, of dropped tables too
+	sights   map[*node]*sight
 }
 
 // fold gives the database of some live operations. Whether a settlement counts depends on
@@ -99,11 +105,21 @@ type database struct {
 func fold(catalog *schema.Catalog, live []*node) *database {
 	db := &database{catalog: catalog, live: live}
 	var writes []write
-	for _, n := range live {
+	writes, db.markers = writesOf(live)
+	db.play(slices.DeleteFunc(slices.Clone(writes), write.isApplication))
+	if slices.ContainsFunc(writes, write.isApplication) {
+		db.play(slices.DeleteFunc(writes, func(w write) bool { return w.isApplication() && !db.counts(w) }))
+	}
+	return db
+}
+
+// writesOf gives the writes of some operations in order, and their markers.
+func writesOf(nodes []*node) (writes, markers []write) {
+	for _, n := range nodes {
 		rows := op.RowsOf(n.Body)
 		for i := range rows {
 			if w := (write{&rows[i], n, i, n.Time + rows[i].Lift}); w.Settles != 0 {
-				db.markers = append(db.markers, w)
+				markers = append(markers, w)
 			} else {
 				writes = append(writes, w)
 			}
@@ -111,12 +127,7 @@ func fold(catalog *schema.Catalog, live []*node) *database {
 	}
 	liftByAnchors(writes)
 	slices.SortFunc(writes, compareWrites)
-
-	db.play(slices.DeleteFunc(slices.Clone(writes), write.isApplication))
-	if slices.ContainsFunc(writes, write.isApplication) {
-		db.play(slices.DeleteFunc(writes, func(w write) bool { return w.isApplication() && !db.counts(w) }))
-	}
-	return db
+	return writes, markers
 }
 
 // play makes the rows of some writes, which are in order.
@@ -143,7 +154,7 @@ func (db *database) play(writes []write) {
 			}
 		}
 	}
-	db.decideWhatShows()
+	db.decideWhatShows(nil)
 }
 
 // rowOf is nil if the write's key has no row.

@@ -8,8 +8,8 @@ import (
 )
 
 // decideWhatShows starts from the lives that exist, pass their filters and keep their values, and takes
-// away those with a reference that does not hold, until there is none.
-func (db *database) decideWhatShows() {
+// away those with a reference that does not hold, until there is none. The restored lives show regardless.
+func (db *database) decideWhatShows(restored map[*life]bool) {
 	var lives []*life
 	for _, rows := range db.rows {
 		for _, r := range rows {
@@ -17,13 +17,13 @@ func (db *database) decideWhatShows() {
 		}
 	}
 	for _, l := range lives {
-		l.shows = l.exists && !db.hidesItself(l)
+		l.shows = restored[l] || l.exists && !db.hidesItself(l)
 	}
 	for again := true; again; {
 		again = false
 		for _, l := range lives {
 			hides := func(fk schema.ForeignKey) bool { return fk.OnDelete != schema.SetNull && db.isBroken(l, fk) }
-			if l.shows && slices.ContainsFunc(l.row.table.ForeignKeys, hides) {
+			if l.shows && !restored[l] && slices.ContainsFunc(l.row.table.ForeignKeys, hides) {
 				l.shows, again = false, true
 			}
 		}

@@ -15,6 +15,8 @@ type judge struct {
 	verdicts map[*node]bool
 	standing map[*node]bool
 	kept     map[*node]map[op.ID]bool // by revocation
+	// present, unless it is nil, has all the barriers, and this judge those that one writer held. See isBarredInHindsight.
+	present *judge
 }
 
 func (h *History) judge(b *barrierSet, seen map[op.ID]bool) *judge {
@@ -180,6 +182,9 @@ func (j *judge) wanted(n *node) bool {
 // barred holds if the policy barriers that are concurrent with n, any one of them
 // or all together, do not permit one of n's row changes.
 func (j *judge) barred(n *node) bool {
+	if j.present != nil {
+		return j.isBarredInHindsight(n)
+	}
 	rows, _ := n.Body.(op.Rows)
 	forbid := func(barriers ...*node) bool {
 		c := j.h.catalog(barriersOf(append(barriers, n)))

@@ -21,6 +21,8 @@ type View struct {
 	Tables    []*Table       // as in Catalog
 
 	database *database
+	history  *History
+	verdicts *judge
 }
 
 // A Table is what SELECT * shows, in the order of the primary key.
@@ -65,7 +67,7 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
-	v.database = fold(v.Catalog, live)
+	v.database, v.history, v.verdicts = fold(v.Catalog, live), h, j
 	v.Tables = v.database.tables()
 	return v
 }

@@ -58,24 +58,28 @@ func TestAStatementDoesToARowOfSeveralLivesWhatSQLiteDoes(t *testing.T) {
 }
 
 // The member may delete shelters, and may not update tasks.
-func TestAWriterWhoMayNotTieTheLivesStillDeletesTheParent(t *testing.T) {
+func TestAWriterWhoMayNotTieTheLivesMayNotDeleteTheParent(t *testing.T) {
 	p := twinTasks(t, `CREATE ROLE closer GRANTED BY founder; CREATE POLICY closing ON shelters FOR DELETE USING (has_role('closer'));`)
 	closer := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(p.founder.Status()).DB, Offline: true}))
 	defer closer.Close()
 	must(p.founder.Grant(t.Context(), tidewatch.Grant{Key: closer.Key(), Role: "closer", Scope: "*"}))
 	Carry(t, p.founder, closer)
 	must(0, closer.Ready(t.Context()))
+	Play(t, closer, `DELETE FROM shelters WHERE id = 'gym' => !t ["sweep"] (use a device that may
+		`+selectTask+` => [["hall" "b" 405 1]]`)
+	p.write(p.founder, `UPDATE t SET shelter = 'hall'`)
+	Carry(t, p.founder, closer)
 	Play(t, closer, `DELETE FROM shelters WHERE id = 'gym'
-		`+selectTask+` => [["hall" "b" 5 0]]
-		SELECT table_name, kind FROM tidewatch_conflicts ORDER BY 1 => [["assignments" "stranded"] ["t" "stranded"]]`)
+		`+selectTask+` => [["hall" "b" 405 1]]
+		SELECT kind FROM tidewatch_conflicts => [["entered_again"]]`)
 }
 
-// wantStranded checks whether the insert of 400 is listed as stranded.
-func wantStranded(t *testing.T, db *tidewatch.DB, isListed bool) {
+// wantStranded checks that the insert of 400 is listed as stranded.
+func wantStranded(t *testing.T, db *tidewatch.DB) {
 	t.Helper()
 	found := must(db.Query(t.Context(), `SELECT id FROM tidewatch_conflicts WHERE kind = 'stranded' AND amounts ->> 'n' = 400`))
-	if (len(found.Rows) == 1) != isListed {
-		t.Errorf("the stranded writes of 400 are %v, and whether one should be is %t", found.Rows, isListed)
+	if len(found.Rows) != 1 {
+		t.Errorf("the stranded writes of 400 are %v, want one", found.Rows)
 	}
 }
 

@@ -104,6 +104,10 @@ func TestDroppingAForeignKeyChangesNoCount(t *testing.T) {
 	p.write(p.member, `INSERT INTO t VALUES (1, 400)`)
 	Carry(t, p.member, p.founder)
 	before := must(p.founder.Query(t.Context(), `SELECT n FROM t`))
+	if !IsUnderRulesOne(t) {
+		Play(t, p.founder, `ALTER TABLE t DROP FOREIGN KEY (id) => !t [1] (first dismiss the conflict`)
+		dismissAll(t, p.founder)
+	}
 	p.write(p.founder, `ALTER TABLE t DROP FOREIGN KEY (id)`)
 	p.want(fmt.Sprint(before.Rows), `SELECT n FROM t`)
 }

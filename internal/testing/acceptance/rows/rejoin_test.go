@@ -153,7 +153,12 @@ func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.
 			const everything = `SELECT 'shelter', id, town, NULL, guests FROM shelters UNION ALL SELECT 'stock', * FROM stock
 				UNION ALL SELECT 'order', id, stock, NULL, quantity FROM orders`
 			before := must(b.first.Query(t.Context(), everything)).Rows
-			must(b.first.Submit(t.Context(), b.signDrop([]string{inATown, atAShelter, onOneShelf}[seed%3])))
+			dropped := []string{inATown, atAShelter, onOneShelf}[seed%3]
+			if _, err := b.first.Submit(t.Context(), b.signDrop(dropped)); err != nil { // It asks for these, of which none changes a row.
+				dismissAll(t, b.first)
+				Play(t, b.first, "UPDATE shelters SET town = town\nUPDATE stock SET shelter = shelter, shelf = shelf\nUPDATE orders SET stock = stock")
+				must(b.first.Submit(t.Context(), b.signDrop(dropped)))
+			}
 			after := fmt.Sprint(must(b.first.Query(t.Context(), everything)).Rows)
 			for _, row := range before {
 				if !strings.Contains(after, fmt.Sprint(row)) {

@@ -1,0 +1,139 @@
+package conflict
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// This file says which lives of a view the constraints hide.
+
+// shows presumes that a life which is being judged shows, since lives in a cycle hold each other up.
+// If that turns out to be wrong, whatever was found meanwhile is judged again when it is next asked about.
+func (l *life) shows() bool {
+	if l.verdict != unjudged {
+		l.isLeanedOn = l.isLeanedOn || l.verdict == beingJudged
+		return l.verdict != hidden
+	}
+	v := l.key.view
+	before := len(v.presumed)
+	l.verdict, v.presumed = beingJudged, append(v.presumed, l)
+	found := hidden
+	if l.isUpheld() {
+		found = shown
+	}
+	if found == hidden && l.isLeanedOn {
+		for _, other := range v.presumed[before:] {
+			if other.verdict == shown {
+				other.verdict = unjudged
+			}
+		}
+		v.presumed = v.presumed[:before]
+	}
+	if l.verdict = found; before == 0 {
+		v.presumed = nil
+	}
+	return found == shown
+}
+
+func (l *life) isUpheld() bool {
+	k := l.key
+	if l.hidesItself() {
+		return k.view.restores != nil && k.view.restores(k.trail)
+	}
+	return !slices.ContainsFunc(k.table.ForeignKeys, func(fk schema.ForeignKey) bool { return !fk.Nulls() && l.isBroken(&fk) })
+}
+
+func (l *life) hidesItself() bool {
+	t := l.key.table
+	fails := func(f schema.Filter) bool { return !f.Admits(l.values(f.Columns)) }
+	hides := func(u schema.Unique) bool {
+		givesWay := func(fk schema.ForeignKey) bool {
+			return fk.Nulls() && slices.ContainsFunc(fk.Columns, func(column int) bool { return slices.Contains(u.Columns, column) })
+		}
+		return !slices.ContainsFunc(t.ForeignKeys, givesWay) && l.hasLost(&u)
+	}
+	return slices.ContainsFunc(t.Filters, fails) || slices.ContainsFunc(t.Uniques, hides)
+}
+
+func (l *life) hasLost(u *schema.Unique) bool {
+	k := l.key
+	claims := k.view.scan.claimsTo(u, l.values(u.Columns))
+	if claims == nil {
+		return false
+	}
+	for _, claim := range claims.backward(k.horizon) {
+		if !k.view.has(claim) {
+			continue
+		}
+		own := k.writtenBy(claim.Pos)
+		if i := slices.IndexFunc(own, func(w *Write) bool { return w.ID == claim.ID }); i < 0 || l.takes(own[i], true) {
+			return i < 0
+		}
+	}
+	return true
+}
+
+func (l *life) isBroken(fk *schema.ForeignKey) bool {
+	key := l.pointer(fk)
+	if key == nil {
+		return false
+	}
+	parent := l.key.view.at(fk.Parent, key)
+	admitsAny := func(named op.Seen) bool {
+		return slices.ContainsFunc(parent.present, func(p *life) bool { return p.hasStanding(named, fk) && p.shows() })
+	}
+	named, _ := l.lastUpdate(func(w *Write) bool {
+		_, isSet := w.namedFor(fk)
+		return isSet && l.takes(w, true)
+	}).namedFor(fk)
+	if len(parent.present) == 0 || admitsAny(named) {
+		return len(parent.present) == 0
+	}
+	if !slices.ContainsFunc(fk.Columns, func(column int) bool { return l.key.table.Columns[column].Cell >= 0 }) {
+		named = l.namedByAllInserts(fk)
+	}
+	isNamed := func(insert *Write) bool { return insert.isCoveredBy(named) && parent.view.has(insert) }
+	adopts := func(p *life) bool { return p.admitsStrays(fk) && p.shows() }
+	return !admitsAny(named) && (slices.ContainsFunc(parent.inserts.writes, isNamed) || !slices.ContainsFunc(parent.present, adopts))
+}
+
+func (l *life) namedByAllInserts(fk *schema.ForeignKey) op.Seen {
+	var dots []op.Dot
+	for _, insert := range l.inserts.backward(l.key.horizon) {
+		if named, _ := insert.namedFor(fk); l.key.view.has(insert) {
+			dots = named.AppendDots(dots)
+		}
+	}
+	return op.MakeSeen(dots...)
+}
+
+// hasStanding reports whether one of some inserts stands in the life.
+func (l *life) hasStanding(named op.Seen, fk *schema.ForeignKey) bool {
+	k := l.key
+	for _, insert := range l.inserts.backward(k.horizon) {
+		if !insert.follows(k.deleted) {
+			break
+		}
+		if insert.isCoveredBy(named) && (insert == l.entered || (fk.Plain() || !l.isReplaced(insert)) && k.view.has(insert) && !l.hasEnded(insert)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *life) isReplaced(insert *Write) bool {
+	k := l.key
+	for _, by := range l.inserts.backward(k.horizon) {
+		if by.Entry == op.Replace && by.follows(k.deleted) && insert.isCoveredBy(by.Ends) && k.view.has(by) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *life) admitsStrays(fk *schema.ForeignKey) bool {
+	replaces := func(insert *Write) bool { return insert.Entry == op.Replace && l.key.view.has(insert) }
+	return !l.isReused() && (fk.Plain() || !slices.ContainsFunc(l.inserts.writes, replaces))
+}

@@ -1,0 +1,138 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// An adjustment is a change that the writer adds by itself, so that a statement or a schema change does only what it says.
+//
+// An adjustment must never beat a person's write, even one that is still on its way. So it has no time of its own. It is
+// anchored on the writes that it replaces, comes just behind the last of them, and has no effect once they are cancelled.
+// Whatever would have beaten those writes beats the adjustment. Where no such place will do, the request is refused.
+
+// An Adjuster works out adjustments under the tables' own catalog. It is good until the tables are advanced.
+type Adjuster struct {
+	tables  *Tables
+	fold    *fold
+	source  *conflictSource
+	permits func(*op.Change) bool
+}
+
+// NewAdjuster returns one for what has been advanced over. Permits reports whether the device may make a change.
+func (t *Tables) NewAdjuster(permits func(*op.Change) bool) *Adjuster {
+	return &Adjuster{t, t.fold, newConflictSource(t.fold), permits}
+}
+
+// Err is the failure to read that has made the Adjuster's answers void, or nil.
+func (a *Adjuster) Err() error {
+	if err := cmp.Or(a.tables.store.Err(), a.fold.db.err); err != nil {
+		return fmt.Errorf("read the tables: %w", err)
+	}
+	return nil
+}
+
+// Adjustments are changes for operations of op.AdjustmentTime.
+type Adjustments struct {
+	Changes []op.Change
+	// Obstacles names each row that needs an adjustment and can have none, and says what a person can do.
+	Obstacles []string
+}
+
+// Add appends further adjustments.
+func (a *Adjustments) Add(more Adjustments) {
+	a.Changes, a.Obstacles = append(a.Changes, more.Changes...), append(a.Obstacles, more.Obstacles...)
+}
+
+func obstacle(t *table, key []op.Value, remedy string) Adjustments {
+	return Adjustments{Obstacles: []string{fmt.Sprintf("%s %v (%s)", t.Name, key, remedy)}}
+}
+
+func setByHand(t *table, key []op.Value, columns []int) Adjustments {
+	return obstacle(t, key, "first set its "+t.list(columns, "", ", ")+" with UPDATE")
+}
+
+// row is a row's merge state, which no other call disturbs.
+func (a *Adjuster) row(t *table, key []op.Value) *merge.Row {
+	row := new(merge.Row)
+	a.fold.db.ok(asDamage(row.Decode(a.fold.rows.peek(string(t.layout.appendKey(nil, key))))))
+	return row
+}
+
+// behind gives the anchors of an adjustment that replaces some writes, which it sorts.
+func (a *Adjuster) behind(replaced ...merge.Stamp) (anchors []op.Anchor) {
+	const mostReplaced = 16 // The earlier ones matter only if all of these are cancelled.
+	slices.SortFunc(replaced, func(x, y merge.Stamp) int { return y.Compare(x, a.fold.own) })
+	replaced = slices.Compact(replaced)
+	var inherited []op.Anchor
+	for i, write := range replaced[:min(len(replaced), mostReplaced)] {
+		o := a.source.read(write.Pos)
+		if o == nil {
+			return nil
+		}
+		signed := o.time + o.rows[write.Place].Lift
+		anchors = append(anchors, op.Anchor{Time: signed, Op: o.id, To: signed})
+		if i == 0 {
+			inherited = o.rows[write.Place].Anchors
+		}
+	}
+	onWrites := len(slices.DeleteFunc(slices.Clone(inherited), op.Anchor.NamesAuthor))
+	if onWrites == limit.Anchors { // There is no room for those, so one anchor states their outcome.
+		anchors[0].To = replaced[0].Time
+		return anchors
+	}
+	return append(anchors[:min(len(anchors), limit.Anchors-onWrites)], inherited...)
+}
+
+// sharesItsTime reports whether a write has its time from another's clock, which was ahead. All the writes that follow that
+// clock have one time, and their depths order them. An adjustment is deep, so it would beat those that are on their way.
+func (a *Adjuster) sharesItsTime(write merge.Stamp) bool {
+	o := a.source.read(write.Pos)
+	isItsSource := func(anchor op.Anchor) bool {
+		return anchor.To >= write.Time && (anchor.NamesAuthor() || o.time != op.AdjustmentTime)
+	}
+	return o != nil && write.Time > o.time+o.rows[write.Place].Lift && slices.ContainsFunc(o.rows[write.Place].Anchors, isItsSource)
+}
+
+// lastToSet is the write that gives a row one of its columns.
+func (a *Adjuster) lastToSet(t *table, row *merge.Row, column int) merge.Stamp {
+	if last := row.Winner(t.slots[column]); last.After(row.LastInsert(), a.fold.own) {
+		return last
+	}
+	return row.LastInsert()
+}
+
+// update is the adjustment that sets one cell in place of some writes.
+func (a *Adjuster) update(t *table, key []op.Value, row *merge.Row, sets []op.Set, replaced ...merge.Stamp) op.Change {
+	c := op.Change{Table: t.Number, Verb: op.Update, Key: key, Sets: sets, Anchors: a.behind(replaced...)}
+	if t.HasLives() {
+		c.Lives = a.fold.livesToName(merge.KeyOf(t.ID, key), row, merge.CautiousSpares)
+	}
+	nameParents(&c, t.Table, func(_ int, parent merge.RowKey) op.Seen {
+		return a.fold.insertsSeen(a.fold.layoutOf(parent.Table).keyOf(parent))
+	})
+	return c
+}
+
+// Clear writes, in whole cells, the NULLs that a row only reads.
+func (a *Adjuster) Clear(own *schema.Table, key []op.Value, sets []op.Set) (cleared Adjustments) {
+	t := a.fold.tableOf(own)
+	row := a.row(t, key)
+	for _, cell := range t.Cells {
+		inCell := slices.DeleteFunc(slices.Clone(sets), func(set op.Set) bool { return !slices.Contains(cell.Columns, set.Column) })
+		switch last := a.lastToSet(t, row, cell.Columns[0]); {
+		case len(inCell) == 0:
+		case row.Shown && a.sharesItsTime(last):
+			cleared.Add(setByHand(t, key, cell.Columns))
+		default:
+			cleared.Changes = append(cleared.Changes, a.update(t, key, row, inCell, last))
+		}
+	}
+	return cleared
+}

@@ -1,0 +1,123 @@
+package tables
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A knowledge is what the writer of one operation held, and took for live.
+type knowledge struct {
+	source    *conflictSource
+	pos       Pos
+	partition string
+	verdicts  *ledger.FormerVerdicts
+	witnesses map[string][]Pos // by group, as they are needed
+}
+
+func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge {
+	if s.hindsight == nil {
+		s.hindsight = s.fold.view.Hindsight()
+	}
+	k := &knowledge{source: s, pos: p, partition: s.partitionAt(p), witnesses: map[string][]Pos{}}
+	k.verdicts = s.hindsight.Under(k.holds)
+	return k
+}
+
+func (k *knowledge) Has(p Pos) bool { return k.holds(p) && k.verdicts.IsLive(p) }
+
+func (k *knowledge) holds(p Pos) bool {
+	hasSeen := func(head Pos) bool { return head > p && k.source.HasSeen(head, p) }
+	return slices.ContainsFunc(k.headsIn(k.source.partitionAt(p)), hasSeen)
+}
+
+func (k *knowledge) Horizon(partition string) (horizon Pos) {
+	for _, head := range k.headsIn(partition) {
+		horizon = max(horizon, head)
+	}
+	return horizon
+}
+
+// headsIn lists the operations whose pasts have what the writer held of a partition. No operation in the root descends from one
+// in a group. So there it is the writer's witnesses: the merges that it signed with the operation, which have that operation's time.
+func (k *knowledge) headsIn(partition string) []Pos {
+	if partition == k.partition || partition == schema.Root {
+		return []Pos{k.pos}
+	}
+	witnesses, isKnown := k.witnesses[partition]
+	if s, log := k.source, k.source.fold.log; !isKnown && k.partition == schema.Root {
+		merges := s.mergesOf(chainName{log.KeyOf(log.Entry(k.pos).Author), partition})[s.timeOf(k.pos)]
+		witnesses = slices.DeleteFunc(slices.Clone(merges), func(merge Pos) bool { return s.HasSeen(merge, k.pos) })
+		k.witnesses[partition] = witnesses
+	}
+	return witnesses
+}
+
+// A chainName names one key's operations in one partition.
+type chainName struct {
+	key       op.Key
+	partition string
+}
+
+// chainMerges is the live merges of one chain.
+type chainMerges struct {
+	positions []Pos
+	byTime    map[int64][]Pos // nil until it is needed
+}
+
+// mergesOf has a chain's live merges, by their times. The first call reads the log's index.
+func (s *conflictSource) mergesOf(chain chainName) map[int64][]Pos {
+	if log := s.fold.log; s.merges == nil {
+		s.merges = map[chainName]chainMerges{}
+		for p, e := range log.Entries(1, s.fold.position) {
+			if e.Kind == op.KindMerge && s.Has(p) {
+				name := chainName{log.KeyOf(e.Author), log.PartitionOf(e.Author)}
+				s.merges[name] = chainMerges{positions: append(s.merges[name].positions, p)}
+			}
+		}
+	}
+	merges := s.merges[chain]
+	if merges.byTime == nil {
+		merges.byTime = map[int64][]Pos{}
+		for _, p := range merges.positions {
+			timeMs := s.timeOf(p)
+			merges.byTime[timeMs] = append(merges.byTime[timeMs], p)
+		}
+		s.merges[chain] = merges
+	}
+	return merges.byTime
+}
+
+// timeOf is an operation's time, by its author's clock.
+func (s *conflictSource) timeOf(p Pos) (timeMs int64) {
+	record, err := s.fold.log.Read(p)
+	if err == nil {
+		timeMs, _, err = op.SplitRows(record.Seq, record.Rest)
+	}
+	s.fold.db.ok(err)
+	return timeMs
+}
+
+func (s *conflictSource) partitionAt(p Pos) string {
+	if !s.fold.catalog.Partitioned() {
+		return schema.Root
+	}
+	return s.fold.log.PartitionOf(s.fold.log.Entry(p).Author)
+}
+
+func (s *conflictSource) Has(p Pos) bool { return s.fold.own.IsJudgedLive(p) }
+
+func (s *conflictSource) Horizon(string) Pos { return s.fold.position }
+
+func (s *conflictSource) CatalogBefore(p Pos) *schema.Catalog { return s.fold.view.CatalogBefore(p) }
+
+func (s *conflictSource) Find(id op.ID, partition string) Pos {
+	p := s.fold.log.Find(id)
+	if p == 0 || p > s.fold.position || s.partitionAt(p) != partition && s.partitionAt(p) != schema.Root {
+		return 0
+	}
+	return p
+}

@@ -1,0 +1,15 @@
+# dropped-key-erases-offline-edits: dropping a foreign key erased an offline phone's edits of a row that showed
+
+**Status:** fixed.
+
+**Found by.** An independent check of conflicts and migrations, on real processes.
+
+**How it showed.** A phone added 100 and wrote a note. The founders dropped a foreign key, and both were gone, with no conflict.
+
+**Cause.** A cascade had once removed a row with that key. The purge wrote over that hidden life and recounted, at the present time. Its NULLs and deletes had that time too.
+
+**Fix.** The hidden life is ended by a delete just behind its own inserts, and a NULL comes just behind the reference that it clears.
+
+**Test.** `TestADroppedForeignKeyUndoesNoConcurrentWrite` and `TestTheNullOfADroppedForeignKeyUndoesNoConcurrentMove`. `TestOnlyAPersonsWriteBeatsAnother` searches for the whole kind.
+
+**Cost.** A drop is refused if a hidden life is later than its row and would change it. See [adjustments](../adjustments.md).

@@ -1,0 +1,15 @@
+# later-delete-clears-conflict: deleting an empty parent took an unsettled conflict off the list
+
+**Status:** fixed.
+
+**Found by.** An independent check of conflicts and migrations, on real processes.
+
+**How it showed.** A stranded delivery of 100 was no longer listed once the office had closed the empty gym.
+
+**Cause.** Any removal above a write accounted for the write, if that was in its past.
+
+**Fix.** A removal accounts only for what its writer's tables showed.
+
+**Test.** `TestAWriteThatNobodySawRemovedStaysListed` has the case, and `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` searches for the whole kind.
+
+**Cost.** See [when a write has been removed on purpose](../removed-on-purpose.md).

@@ -1,0 +1,15 @@
+# replace-beside-dropped-key-keeps-children: a `REPLACE` in the transaction that dropped a foreign key did not cascade
+
+**Status:** fixed.
+
+**Found by.** An independent check of conflicts and migrations, on real processes.
+
+**How it showed.** The child was gone inside the transaction, and back after the commit.
+
+**Cause.** An old life of the key rejoined the row, and the `REPLACE` did not name it.
+
+**Fix.** The old life is now usually ended. If it does rejoin, the changes of that transaction name it too (`Tables.Rejoin`).
+
+**Test.** `TestAReplaceCascadesInTheTransactionThatDropsAForeignKey` and `TestARowThatIsEnteredAgainWithinOneMillisecondOutlastsItsForeignKey`.
+
+**Cost.** See [adjustments](../adjustments.md).
