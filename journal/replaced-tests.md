@@ -243,4 +243,5 @@ That assumes that a real device has other links which keep it busy. It makes the
 | `TestDroppingAForeignKeyChangesNoCount` | The drop succeeded, and took an unsettled conflict off the list | It is refused until the conflict is dismissed. The same count is then demanded |
 | `TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop` | Every drop succeeded at once | After a refusal it does what the refusal asks, and the drop must then succeed. The seeds and the assertion are the same |
 | Four cases of two tests in `netting_test.go` | A count of 400 that a thief had moved or deleted was in no row after the revocation, and not listed | It must be listed, as in those tests' other cases |
+| `valid-taken` in check/judge | A shelter's delete was never refused, though it split another organisation's task | It may be refused, if the error names a row that has several lives and that the replica may be unable to tie. The workload is the same |
 | `hasChanges` in check/judge | An operation could begin with ties | It must have exactly its transaction's changes |

@@ -24,7 +24,7 @@ func (a *Agent) writeByLibSQL(ctx context.Context) {
 		event := record.Event{Kind: record.Write, Epoch: s.epoch, Begin: a.Record.Now(), Name: r.String()}
 		// The transaction outlives ctx, so that it is never left open to hold up the last write.
 		call, done := s.within(context.WithoutCancel(ctx), patience)
-		event.Count, event.Status = a.transact(call, s, r)
+		event.Count, event.Status, event.Detail = a.transact(call, s, r)
 		done()
 		a.Record.Add(event)
 		if event.Status == http.StatusOK && r.N%3 == 0 {
@@ -34,7 +34,7 @@ func (a *Agent) writeByLibSQL(ctx context.Context) {
 }
 
 // transact sends a request's statements, and then COMMIT. It gives the outcome as the status that /v1/execute would have.
-func (a *Agent) transact(ctx context.Context, s *session, r app.Request) (affected, status int) {
+func (a *Agent) transact(ctx context.Context, s *session, r app.Request) (affected, status int, refusal string) {
 	stream := replica.Stream{API: s.API}
 	defer stream.Close(ctx)
 	begin := []string{"BEGIN", "BEGIN IMMEDIATE"}[r.N%2]
@@ -53,11 +53,13 @@ func (a *Agent) transact(ctx context.Context, s *session, r app.Request) (affect
 		err = stream.Run(ctx, "COMMIT")
 	}
 	switch status := replica.StatusOf(err); {
-	case status == http.StatusOK || status == http.StatusConflict:
-		return affected, status
+	case status == http.StatusOK:
+		return affected, status, ""
+	case status == http.StatusConflict:
+		return affected, status, err.Error()
 	case committing:
-		return 0, 0 // It may have been saved.
+		return 0, 0, "" // It may have been saved.
 	default:
-		return 0, http.StatusServiceUnavailable
+		return 0, http.StatusServiceUnavailable, ""
 	}
 }

@@ -152,7 +152,7 @@ func (a *Agent) executeWithRetries(ctx context.Context, r app.Request, after str
 		event.Status = replica.StatusOf(err)
 		event.Op = record.Short(answer.Op)
 		event.Count = answer.Affected
-		if event.Status == http.StatusInternalServerError {
+		if event.Status == http.StatusInternalServerError || event.Status == http.StatusConflict {
 			event.Detail = err.Error()
 		}
 		a.Record.Add(event)

@@ -832,6 +832,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [contents-null-until-it-comes](contents-null-until-it-comes.md): `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
+- [crowded-row-moves-in-part](crowded-row-moves-in-part.md): a row that over 128 devices had entered moved only in part
 - [csv-ditto-marks-swallow-rows](csv-ditto-marks-swallow-rows.md): two lone quotes in a CSV file swallow the rows between them
 - [csv-round-trip-changes-types](csv-round-trip-changes-types.md): importing what `sql --format csv` printed turns texts into numbers in columns with no type
 - [csv-takes-unreadable-dates](csv-takes-unreadable-dates.md): a CSV import saves dates that SQL reads as NULL or as another century
@@ -839,8 +840,10 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
+- [dismissal-silences-later-writes](dismissal-silences-later-writes.md): after a hidden conflict was dismissed, later writes to its row were never listed
 - [driver-spins-on-absent-group](driver-spins-on-absent-group.md): a `database/sql` write that waited for one group took a whole core
 - [driver-time-outranks-current-timestamp](driver-time-outranks-current-timestamp.md): a `time.Time` counted as later than every `CURRENT_TIMESTAMP` of its day
+- [dropped-key-erases-offline-edits](dropped-key-erases-offline-edits.md): dropping a foreign key erased an offline phone's edits of a row that showed
 - [dump-drops-content-table](dump-drops-content-table.md): loading a dump leaves out a user's table called like a full-text index's `_content`
 - [dump-shuffles-rowids](dump-shuffles-rowids.md): loading a dump gives random rowids to a table with no primary key
 - [early-erasure](early-erasure.md): a wrong clock and a lying peer together shortened the wait
@@ -851,6 +854,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
 - [failing-tab-keeps-replica](failing-tab-keeps-replica.md): a tab that could not start the Worker kept the replica from the tabs that could
 - [first-run-forgets-value-flags](first-run-forgets-value-flags.md): a first run that fetched no database forgot the flags for values
+- [former-parent-silences-conflict](former-parent-silences-conflict.md): a row that was moved to a deleted parent vanished unlisted
 - [frozen-page-stops-offline](frozen-page-stops-offline.md): a page that was working offline lost its replica when it was frozen
 - [full-disk-fails-sorted-reads](full-disk-fails-sorted-reads.md): on a full disk, a query that sorts a few megabytes fails
 - [fulltext-row-stops-every-replica](fulltext-row-stops-every-replica.md): one row with millions of different words, under a full-text index, stops every replica that gets it
@@ -860,7 +864,9 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
+- [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
+- [left-group-counts-as-seen](left-group-counts-as-seen.md): a device that had left a group removed that group's rows, unlisted
 - [live-query-outlives-silent-link](live-query-outlives-silent-link.md): a live query showed old rows, with no sign, after its connection had died unclosed
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
@@ -876,10 +882,13 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
+- [replace-beside-dropped-key-keeps-children](replace-beside-dropped-key-keeps-children.md): a `REPLACE` in the transaction that dropped a foreign key did not cascade
+- [replace-buries-revived-work](replace-buries-revived-work.md): work that a mended cut brought back was in no row and in no conflict
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes
+- [root-delete-splits-merged-row](root-delete-splits-merged-row.md): deleting a parent at which no row pointed took 100 off a count
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota
@@ -887,6 +896,9 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
+- [tie-undoes-concurrent-move](tie-undoes-concurrent-move.md): deleting an empty parent undid another device's move of a row
+- [ties-stop-at-ten-thousand](ties-stop-at-ten-thousand.md): deleting an empty parent split the rows beyond the first 9,999
+- [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count
 - [unreadable-erasure-resets-settings](unreadable-erasure-resets-settings.md): one failed read of `values/erasure` reset the settings
 - [unrecognised-backup-is-replaced](unrecognised-backup-is-replaced.md): `export` replaced a backup that it did not recognise
 - [values-lag-on-lossy-links](values-lag-on-lossy-links.md): thousands of small values spread slowly on busy links that lose packets

@@ -35,7 +35,7 @@ type candidate struct {
 	turn   int // how many of its author's candidates come before it
 }
 
-// LivesToName is the lives that a change to a row which shows should name.
+// LivesToName is the lives that a change to a row which shows should name. See LivesBeyond for those that do not fit.
 func (r *Row) LivesToName(spares Spares, a Archive, log AuthorLog) (op.Lives, error) {
 	if !r.divided {
 		return op.MakeLives(r.first), nil
@@ -57,6 +57,27 @@ func (r *Row) LivesToName(spares Spares, a Archive, log AuthorLog) (op.Lives, er
 		return op.MakeLives(names...), err
 	}
 	return op.MakeLives(append(names, inTurns(others, min(mostSpareLives, limit.Lives-len(names)), log)...)...), err
+}
+
+// LivesBeyond lists the lives that show and that a change had no room to name, in sets that each fit a further change.
+func (r *Row) LivesBeyond(named op.Lives, a Archive, log Log) (sets []op.Lives, _ error) {
+	if named.Len() < limit.Lives {
+		return nil, nil
+	}
+	census, err := r.Census(a, log)
+	if err != nil {
+		return nil, err
+	}
+	var left []op.Life
+	for _, life := range census.Present {
+		if r.IsMember(life.Name) && !named.Has(life.Name) {
+			left = append(left, life.Name)
+		}
+	}
+	for names := range slices.Chunk(left, limit.Lives) {
+		sets = append(sets, op.MakeLives(names...))
+	}
+	return sets, nil
 }
 
 // candidates lists the key's lives, cancelled or not, deepest first.

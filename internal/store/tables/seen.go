@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // This file says what a writer has seen of a row. Cancelled writes are included, since they may be revived.
@@ -124,6 +125,33 @@ func (f *fold) livesToName(k merge.RowKey, row *merge.Row, spares merge.Spares) 
 		named[spares] = lives
 	}
 	return lives
+}
+
+// sequelsOf repeats a change for the lives that it had no room to name, as far as those would otherwise
+// part from the rest: the constrained cells of an update, and a REPLACE that ends references. No sequel counts anything.
+func (f *fold) sequelsOf(t *schema.Table, c op.Change) (sequels []op.Change) {
+	if c.Lives.Len() < limit.Lives {
+		return nil
+	}
+	sets := slices.DeleteFunc(slices.Clone(c.Sets), func(set op.Set) bool { return !t.IsConstrained(set.Column) })
+	if len(sets) == 0 && c.Ends == "" {
+		return nil
+	}
+	if c.Verb == op.Insert {
+		sets = slices.Clone(c.Sets)
+	}
+	for i, set := range sets {
+		if t.Columns[set.Column].Counter {
+			sets[i] = op.Set{Column: set.Column, Add: true, Value: op.Int(0)}
+		}
+	}
+	left, err := f.own.decode(f.stateOf(merge.KeyOf(t.ID, c.Key))).LivesBeyond(c.Lives, &f.own.archive, f.own)
+	f.db.ok(asDamage(err))
+	c.Sets, c.Saved = sets, nil
+	for _, c.Lives = range left {
+		sequels = append(sequels, c)
+	}
+	return sequels
 }
 
 // reviewNamed forgets what livesToName has kept of a row, unless each insert of the outcome keeps just the lives that show.

@@ -144,7 +144,24 @@ func (s *stamper) stampAll() op.Rows {
 	if s.old != nil {
 		s.old.Finish(rows)
 	}
-	return rows
+	return s.withSequels(rows)
+}
+
+// withSequels puts each change's sequels just after it. See fold.sequelsOf.
+func (s *stamper) withSequels(rows op.Rows) (all op.Rows) {
+	if !slices.ContainsFunc(rows, func(c op.Change) bool { return c.Lives.Len() == limit.Lives }) {
+		return rows
+	}
+	renumbered := make([]int, 1, 1+len(rows)) // by OwnLife
+	for _, c := range rows {
+		c.OwnLife, renumbered = renumbered[c.OwnLife], append(renumbered, len(all)+1)
+		all = append(append(all, c), s.tables.fold.sequelsOf(s.tx.Catalog.TableByNumber(c.Table), c)...)
+	}
+	for k, row := range s.stamped {
+		row.ownLife = renumbered[row.ownLife]
+		s.stamped[k] = row
+	}
+	return all
 }
 
 // known is zero for a row that this device has not changed since the tables were advanced.

@@ -214,7 +214,7 @@ func (a *Adjuster) tie(t *table, key []op.Value, columns []int, parting func(sho
 		if tied := withSets(shown, tie.Sets); follows || !a.permits(&tie) || !t.Admits(tied) || len(parting(shown, tied)) > 0 {
 			tie.Sets = sets
 		}
-		ties.Changes = append(ties.Changes, tie)
+		ties.Changes = append(append(ties.Changes, tie), a.fold.sequelsOf(t.Table, tie)...)
 	}
 	return ties
 }

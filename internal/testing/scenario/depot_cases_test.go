@@ -1,11 +1,16 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // No delete fits between the old life and the new, so the old life rejoins its row, and its amounts are taken back.
@@ -81,6 +86,60 @@ func TestAWriteThatNobodySawRemovedStaysListed(t *testing.T) {
 				t.Errorf("the amount is not among %v", listed)
 			}
 		})
+	}
+}
+
+// The founder signs what many devices would have, each of which entered the stock unaware of the others.
+func enterOften(d *depot, keys, times int, site string) {
+	founder := d.people["founder"]
+	model := (&act{world: d.world, by: founder}).rowsOf("INSERT INTO stock (org, id, up_org, up, n) VALUES ('north', '', 'north', '" + site + "', 1)").(op.Rows)[0]
+	var rows op.Rows
+	for i := range keys * times {
+		model.Key = []op.Value{op.Text("north"), op.Text(fmt.Sprint(i % keys))}
+		rows = append(rows, model)
+	}
+	for part := range slices.Chunk(rows, limit.Changes/2) {
+		if refusal := (&act{world: d.world, by: founder}).sign(part); refusal != nil {
+			panic(refusal)
+		}
+	}
+	d.now = d.now.Add(time.Second)
+}
+
+func TestARowOfMoreLivesThanAChangeCanNameStaysWhole(t *testing.T) {
+	const lives = limit.Lives + 12
+	for name, leave := range map[string]func(*depot){
+		"by a move": func(d *depot) { d.say("founder: UPDATE stock SET up = 'hall', n = n + 1") },
+		"by a REPLACE": func(d *depot) {
+			d.say("founder: INSERT OR REPLACE INTO stock (org, id, up_org, up, n) SELECT org, id, org, 'hall', n FROM stock")
+			enterOften(d, 1, 1, "hall")
+		},
+		"by a tie": func(d *depot) { enterOften(d, 1, 1, "hall") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := openPlainDepot(t, false)
+			enterOften(d, 1, lives, "gym")
+			leave(d)
+			if name == "by a tie" {
+				d.meet("founder", "carol")
+			}
+			d.say("carol: DELETE FROM sites WHERE id = 'gym'")
+			if got, want := d.say("SELECT n FROM stock")[0], fmt.Sprint("n=", lives+1); got != want {
+				t.Errorf("the stock has %s, want %s", got, want)
+			}
+		})
+	}
+}
+
+func TestADeleteTiesMoreRowsThanAnOperationHolds(t *testing.T) {
+	long.Test(t)
+	const rows = limit.Changes + 10
+	d := openPlainDepot(t, false)
+	enterOften(d, rows, 1, "gym")
+	enterOften(d, rows, 1, "hall")
+	d.say("founder: DELETE FROM sites WHERE id = 'gym'")
+	if got, want := d.say("founder: SELECT sum(n) AS n FROM stock")[0], fmt.Sprint("n=", 2*rows); got != want {
+		t.Errorf("the stock has %s, want %s", got, want)
 	}
 }
 
