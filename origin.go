@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
@@ -32,13 +33,13 @@ const markGap = 100 * time.Millisecond
 
 // keepMarked marks the folder as in use here, though a copy only once it has no more need of that sign.
 // It marks the folder again when ctx ends, so that a copy which was made meanwhile is known for one.
-func (db *DB) keepMarked(ctx context.Context, isOffline bool) {
+func (db *DB) keepMarked(ctx context.Context) {
 	for db.isUnmarkedCopy.Load() {
 		select {
 		case <-ctx.Done():
 		case <-time.After(markGap):
 		}
-		if mayMark(db.node.Load(), isOffline, db.hasWritten.Load()) {
+		if db.node.Load().SaveCopied() == nil {
 			local.MarkOrigin(db.dir)
 			db.isUnmarkedCopy.Store(false)
 		} else if ctx.Err() != nil {
@@ -49,11 +50,16 @@ func (db *DB) keepMarked(ctx context.Context, isOffline bool) {
 	local.MarkOrigin(db.dir)
 }
 
-// mayMark reports whether a copy has saved what follows from being one. A copy whose log shows no other member has no
-// floor to warn for it, so a command leaves the sign until the folder has gone on by itself.
-func mayMark(n *node.Node, isOffline, hasWritten bool) bool {
-	return n.SaveCopied() == nil && (!isOffline || hasWritten || n.IsPartlyRestored())
-}
-
 // IsCopy reports whether the folder has been copied or restored, and has yet to make up for that.
 func (db *DB) IsCopy() bool { return db.isUnmarkedCopy.Load() }
+
+// AcceptOldDisk is a person's word that the folder is the latest there is, or that the peers for which it waits are gone for good.
+// The replica then answers, and a write may fork this device's key. What is known to be missing stays missing.
+func (db *DB) AcceptOldDisk(ctx context.Context) error {
+	return db.wrap(node.GoOn(ctx, db.node.Load(), coverage.Accepts))
+}
+
+// GiveUpLostWork is a person's word that the operations which the folder is known or said to lack are gone for good. See [Options.GiveUpLostWork].
+func (db *DB) GiveUpLostWork(ctx context.Context) error {
+	return db.wrap(node.GoOn(ctx, db.node.Load(), coverage.GivesUp))
+}

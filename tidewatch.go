@@ -176,16 +176,17 @@ type Options struct {
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	Copied bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
+	// It covers one event: if it is set at every Open, it accepts no later restore or damage. [DB.AcceptOldDisk] always counts.
 	//
 	// It gains the use of a restored device that can reach no peer, and is off because of that fork. Set it when the
 	// peers are gone for good, or the work cannot wait. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
-	// TrustOldDisk lets a copied or restored folder answer and write in this run, and leaves it old for the next.
+	// ExportOldDisk lets a copied or restored folder export all that it has before it has caught up. The file says that it is not whole.
 	//
-	// A tool can then work on such a folder with no peer in reach. It is off because a write may fork this device's key.
-	// Turn it on only to ask a person before each write while [DB.IsPartlyRestored] is true, as the commands do. See journal/the-floor.md.
-	TrustOldDisk bool
+	// A tool can then get the operations out of a backup of a folder. It is off because the file might replace a later backup.
+	// Turn it on only if the old file is compared first, as the commands do. See journal/one-rule-for-old-disks.md.
+	ExportOldDisk bool
 	// GiveUpLostWork has Open forget the work that the folder is known to lack, so that the device can revoke and change policies without
 	// that work. It is off because the work may be cancelled if it turns up. Set it only if the work is lost for good. The gain was not
 	// measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
@@ -214,8 +215,6 @@ type DB struct {
 
 	// isUnmarkedCopy is set from the Open of a copy until keepMarked has marked the folder.
 	isUnmarkedCopy atomic.Bool
-	// hasWritten is set once an operation of this device's own has been saved since Open.
-	hasWritten atomic.Bool
 
 	dir        string
 	folder     disk.FS
@@ -260,16 +259,13 @@ func Open(dir string, o Options) (*DB, error) {
 		local.MarkAsCopy(dir)
 	}
 	db.isUnmarkedCopy.Store(o.Copied || isDetectedCopy)
-	afterOwnSave := func() {
-		local.Pulse(dir)
-		db.hasWritten.Store(true)
-	}
+	afterOwnSave := func() { local.Pulse(dir) }
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		ValuesPath: filepath.Join(dir, valuesFolder), Values: values.Settings(o.Values),
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
-		GiveUpLostWork: o.GiveUpLostWork, TrustOldDisk: o.TrustOldDisk, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
+		GiveUpLostWork: o.GiveUpLostWork, ExportOldDisk: o.ExportOldDisk, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
@@ -292,7 +288,7 @@ func Open(dir string, o Options) (*DB, error) {
 		return wrap(err)
 	})
 	db.supervised.Go(func() { db.supervise(o.Logger) })
-	db.supervised.Go(func() { db.keepMarked(db.life, o.Offline) })
+	db.supervised.Go(func() { db.keepMarked(db.life) })
 	return db, nil
 }
 

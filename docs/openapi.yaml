@@ -472,6 +472,22 @@ paths:
                   unshared: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/accept-old-disk:
+    post:
+      operationId: acceptOldDisk
+      summary: Go on from a restored or damaged folder, without the peers that it waits for.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/give-up-lost-work:
+    post:
+      operationId: giveUpLostWork
+      summary: Forget the operations that the replica is known or said to lack.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/peers:
     post:
       operationId: addPeer

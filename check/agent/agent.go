@@ -76,6 +76,8 @@ type Agent struct {
 	cursor     int // the last position on the change stream in this epoch
 	archived   map[wire.ID]bool
 	unfinished []app.Request // of the previous boot
+	diskHeads  []wire.ID     // of the folder, when it was last inspected
+	endangered sync.Map      // has the heads of the disks that were lost or damaged, as keys
 	saved      atomic.Pointer[[]string]
 }
 
@@ -328,6 +330,9 @@ func (a *Agent) Shutdown() {
 // NewEpoch says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
 func (a *Agent) NewEpoch(suspect bool) {
 	a.detach()
+	for _, head := range a.diskHeads {
+		a.endangered.Store(head, true)
+	}
 	a.epoch++
 	a.filling.CompareAndSwap(true, suspect)
 	a.cursor = 0

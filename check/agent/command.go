@@ -112,7 +112,8 @@ func (a *Agent) DryRun(ctx context.Context, o Command) error {
 func (a *Agent) WriteOffline(id, statement string) (op wire.ID, err error) {
 	event := record.Event{Kind: record.Command, Epoch: a.epoch, Begin: a.Record.Now(), Name: id, Status: http.StatusOK}
 	var answer replica.Op
-	out, err := a.Folder.Output("sql", "--json", statement)
+	a.Record.Add(record.Event{Kind: record.Word, Epoch: a.epoch, Name: record.Unasked})
+	out, err := a.Folder.Output("sql", "--json", "--accept-old-disk", statement)
 	if err == nil {
 		err = json.Unmarshal(out, &answer)
 	}

@@ -64,8 +64,10 @@ func (a *Agent) inspect(thorough bool) {
 			a.Record.Add(record.Event{Kind: record.Op, Bytes: op.Bytes()})
 		}
 	}
+	a.diskHeads = nil
 	for id, head := range isHead {
 		if head {
+			a.diskHeads = append(a.diskHeads, id)
 			event.Heads = append(event.Heads, record.Short(id.String()))
 		}
 	}

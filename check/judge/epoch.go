@@ -25,6 +25,7 @@ type epoch struct {
 	log      []string       // the operation at each position, less 1, as far as the stream told
 	position map[string]int // the reverse
 	shown    timeline       // the positions that reads and streams had reached
+	owed     map[string]int // see judgeReceipts
 	written  timeline       // the positions of the writes that had been answered
 }
 
@@ -124,7 +125,7 @@ func (e *epoch) judge() {
 			e.judgePast(ev)
 		case e.suspect:
 			if observes(ev) {
-				e.j.count("reads not judged: the log was damaged", 1)
+				e.j.count("reads not held to the model: the log was damaged", 1)
 			}
 		case ev.Kind == record.Live && ev.Count > 0:
 			e.hold(record.LiveQueries, ev.Position >= lastLive, ev, "a live query went from position %d to %d", lastLive, ev.Position)
@@ -137,6 +138,7 @@ func (e *epoch) judge() {
 			lastLive = ev.Position
 		}
 	}
+	e.judgeEarlierWrites()
 	if !e.suspect {
 		e.replay()
 		e.judgeStarts()
@@ -338,37 +340,14 @@ func (o *ownPast) judge(m *model.Model, op *model.Op) {
 	o.hold(record.OwnWrites, i < 0, first, "the write %s loses to one that it had seen", id)
 }
 
-// missesDestroyedWrite reports whether a disk lacks an operation of the replica's own, which it had just before its log was damaged.
-func (e *epoch) missesDestroyedWrite(held set) bool {
-	epochs := e.j.epochs[e.replica]
-	for i, damaged := range epochs[:e.number] {
-		if !damaged.suspect {
-			continue
-		}
-		var before []string // the heads of the last disk before the damage
-		for _, ev := range epochs[i-1].events {
-			if ev.Kind == record.Disk {
-				before = ev.Heads
-			}
-		}
-		for id := range e.j.past(before...) {
-			op := e.j.ops[id]
-			if !held[id] && op != nil && e.j.world.Replica(op.Author) == e.replica {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // judgeDisk holds what the folder had after a crash to all that had been said of it.
 func (e *epoch) judgeDisk(disk *record.Event) {
 	held := e.j.past(disk.Heads...)
 	e.j.count("disks read after a crash", 1)
 	e.hold(record.NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
 	if disk.Refused {
-		e.j.count("disks that miss a write of their own, which damage had destroyed", 1)
-		e.hold(record.Recovers, e.missesDestroyedWrite(held), disk, "the folder refuses an export, though damage has destroyed no write of its own")
+		e.j.count("disks that miss something which damage had destroyed", 1)
+		e.hold(record.Recovers, e.missesDestroyedWork(held), disk, "the folder refuses an export, though it has all that it had before the damage")
 	}
 	shown := e.shown.before(disk.End)
 	lost := slices.IndexFunc(e.log[:min(shown, len(e.log))], func(id string) bool { return !held[id] })

@@ -16,9 +16,7 @@ import (
 // A disk holds a replica's folder. Where the machine allows, it is a file system of its own.
 type disk struct {
 	root, folder, backup string
-	// isBackupPartial says that the backup was made while the replica was catching up after a restore.
-	isBackupPartial bool
-	own             bool
+	own                  bool
 }
 
 // isSmall reports whether a replica's disk is a tmpfs, which can be filled. The others are images, whose power can be cut.

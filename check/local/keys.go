@@ -29,7 +29,7 @@ func (r *run) renewKey(ctx context.Context, a *agent.Agent) error {
 	r.logf("replica %d takes a new key", a.Index)
 	a.Crash()
 	a.NewEpoch(false)
-	a.Record.Add(record.Event{Kind: record.Fault, Name: "a new key"})
+	a.Record.Add(record.Event{Kind: record.Fault, Name: record.NewKey})
 	if err := a.NextKey(); err != nil {
 		return err
 	}

@@ -177,6 +177,11 @@ func (r *run) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	attended, leave := context.WithCancel(ctx)
+	var owners sync.WaitGroup
+	owners.Go(func() { r.attend(attended) })
+	defer owners.Wait()
+	defer leave()
 	load, stop := context.WithCancel(ctx)
 	var clients sync.WaitGroup
 	for _, a := range r.agents {

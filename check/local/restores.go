@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -176,9 +175,6 @@ func (t *scenario) writeToBackup(a *agent.Agent) (wire.ID, error) {
 		return wire.ID{}, err
 	}
 	op, err := t.writeOffline(a)
-	if err != nil && t.disks[a.Index].isBackupPartial && strings.Contains(err.Error(), "has shown a write of this device") {
-		err = nil // Such a backup may know that a write would fork its key.
-	}
 	return op, errors.Join(err, a.Start(t.ctx))
 }
 

@@ -99,7 +99,6 @@ func (r *run) backUpOne(ctx context.Context, a *agent.Agent) error {
 	a.Crash()
 	a.Record.Add(record.Event{Kind: record.Fault, Name: "kill"})
 	backup := r.disks[a.Index].backup
-	r.disks[a.Index].isBackupPartial = a.IsFilling()
 	return errors.Join(os.RemoveAll(backup), a.Folder.CopyTo(backup), a.Start(ctx))
 }
 

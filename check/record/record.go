@@ -35,7 +35,7 @@ const (
 	Live      Kind = "live"      // a live query's result; Count is 0 for the first
 	Line      Kind = "line"      // of the change stream: Position, Op, Name (the status); Count is 1 for a verdict change
 	Status    Kind = "status"    // Position, Name (the hash), Heads, Count (cancelled)
-	Disk      Kind = "disk"      // the folder alone holds Heads and their past, Count in all; Detail if that is unsound; Refused if it says that it misses a write of its own
+	Disk      Kind = "disk"      // the folder alone holds Heads and their past, Count in all; Detail if that is unsound; Refused if it says that damage has taken something
 	Op        Kind = "op"        // Bytes is an operation that the replica stored
 	Valid     Kind = "valid"     // a liar is about to send Kept, which are valid
 	Forged    Kind = "forged"    // a liar is about to send Op, which must never be stored: Name
@@ -50,6 +50,7 @@ const (
 	Excluded  Kind = "excluded"  // from Begin to End, every replica showed the revocation of this one's key
 	Flood     Kind = "flood"     // from Begin to End, the liars of the scenario Name were at work, and the replica was left running
 	Verdict   Kind = "verdict"   // a scenario or an attack put the promise Name to the test by itself: Detail if it was broken
+	Word      Kind = "word"      // the owner ended a wait, whose reason was Detail; Name is Unasked if the replica had been given no chance to catch up
 	Quiesce   Kind = "quiesce"   // faults and writes had a break, for the replicas to agree: Synced if they did; Name is the scenario, if any
 	Quiet     Kind = "quiet"     // faults and writes have ended: Detail if the last write failed
 	Final     Kind = "final"     // a read of every table; Count is the live query's Digest, and Name what verify found
@@ -60,12 +61,16 @@ const (
 	DiskFull     = "full disk"
 	OldDisk      = "old disk"
 	EmptyDisk    = "empty disk"
+	NewKey       = "a new key"
 	FailingSync  = "failing fsync"
 	RevokedKey   = "revoked key"
 	SuspendedKey = "a key that may have five branches"
 	FalseTips    = "liars say that they hold none of its writes"
 	FalseLevel   = "a liar says that it has no backlog"
 )
+
+// Unasked is the Name of a Word that is given to a stopped replica, so that it forks its key.
+const Unasked = "unasked"
 
 // Present is the From of a read that gives "at" alone.
 const Present = "now"

@@ -87,7 +87,7 @@ func Call[T any](ctx context.Context, a *API, call string, request any) (answer 
 
 // Status is the answer of /v1/status.
 type Status struct {
-	DB, Key                               string
+	DB, Key, Reason                       string
 	Ready, Synced                         bool
 	Position, Cancelled, Waiting, Orphans int
 	Unacknowledged                        int
@@ -118,6 +118,7 @@ func (s *Status) RootHash() string {
 // A Peer is one of a Status's links.
 type Peer struct {
 	Key, Addr string
+	CaughtUp  bool  `json:"caught_up"`
 	BytesIn   int64 `json:"bytes_in"`
 	BytesOut  int64 `json:"bytes_out"`
 }

@@ -15,7 +15,7 @@ var restoreStories = []Story{
 	{"sync sends again what a peer has lost", []int{20, 21}, syncWithARestoredPeer},
 	{"a device with only its key waits for the peer that has its write", []int{7, 15, 16}, func(s *stage) { absentKeeper(s, (*device).wipe) }},
 	{"so does one whose log is cut", []int{7, 15, 16, 28}, func(s *stage) { absentKeeper(s, func(d *device) { d.damage("by the hub") }) }},
-	{"two restored members of a group give up on a third that is away", []int{8, 30}, twoRestoredInAGroup},
+	{"two restored members of a group wait for a third that is away, and no longer", []int{8, 30}, twoRestoredInAGroup},
 }
 
 // writeNotes writes some notes, each in a transaction of its own.
@@ -116,7 +116,7 @@ func absentKeeper(s *stage, lose func(*device)) {
 }
 
 // twoRestoredInAGroup restores two members of the south at once. The third is switched off, and holds none of their writes.
-// Two members of the north stay up, which is what a copy needs in order to give up on an absent peer.
+// The copy cannot know that, so two members of the north who stay up do not end its wait.
 func twoRestoredInAGroup(s *stage) {
 	founder := s.foundGroups()
 	north, otherNorth := founder.enrol("north lead", "lead", "north"), founder.enrol("other north lead", "lead", "north")
@@ -142,6 +142,9 @@ func twoRestoredInAGroup(s *stage) {
 	first.wipe()
 	first.launch("--peer", north.Listen, "--peer", otherNorth.Listen)
 	second.launch("--peer", north.Listen, "--peer", otherNorth.Listen, "--peer", first.Listen)
+	time.Sleep(3*giveUp + 2*time.Second)
+	second.refuses("503 catching_up", query, object{"sql": allTasks})
+	third.launch("--peer", second.Listen, "--peer", first.Listen)
 	for _, d := range []*device{first, second} {
 		d.await(allTasks, "[[south first] [south second]]")
 	}

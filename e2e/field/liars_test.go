@@ -146,7 +146,7 @@ func foundHamletWith(t *testing.T, schema string) *hamlet {
 }
 
 func (w *hamlet) open(dir string) *tidewatch.DB {
-	db := must(tidewatch.Open(dir, tidewatch.Options{DB: w.id, Offline: true, TrustOldDisk: true, NoDiscovery: true}))
+	db := must(tidewatch.Open(dir, tidewatch.Options{DB: w.id, Offline: true, AcceptOldDisk: true, NoDiscovery: true}))
 	w.t.Cleanup(func() { db.Close() })
 	return db
 }

@@ -267,6 +267,8 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	c.call(a, 200, "GET /v1/status", "")
 	c.call(b, 200, "POST /v1/peers", `{"addr": %q}`, a.Key+"@"+a.AsPeer().Peers[0])
 	c.call(b, 200, "POST /v1/sync", `{"since": 0, "peers": ["127.0.0.1:9"]}`)
+	c.call(b, 200, "POST /v1/accept-old-disk", "")
+	c.call(b, 200, "POST /v1/give-up-lost-work", "")
 	c.call(b, 200, "DELETE /v1/peers/"+a.Key, "")
 	c.call(a, 200, "POST /login", `{"code": %q}`, c.call(a, 200, "POST /v1/logins", `{"read_only": true}`).At("code"))
 	c.call(a, 200, "POST /v1/logins/secret", `{}`)

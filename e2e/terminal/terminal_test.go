@@ -208,15 +208,15 @@ func TestRevokeAsksForTheLastHonestChange(t *testing.T) {
 	}
 }
 
-func TestACopiedFolderAsksBeforeItWrites(t *testing.T) {
+func TestACopiedFolderRefusesToWrite(t *testing.T) {
 	dir := founded(t)
 	if err := os.CopyFS(filepath.Join(dir, "copy"), os.DirFS(filepath.Join(dir, "tidewatch-data"))); err != nil {
 		t.Fatal(err)
 	}
 	s := onScreen(t, dir, "grant", "--dir", "copy", run(t, dir, "id", "--dir", "phone"), "lead", "north")
-	s.answer(`(?s)copied or restored.*\[y/N\]`, "\r")
+	s.see(`(?s)is a copy or has been restored.*--accept-old-disk`)
 	if s.cmd.Wait() == nil || !strings.Contains(run(t, dir, "status", "--dir", "copy", "--json"), `"position":1,`) {
-		t.Error("it wrote without a yes")
+		t.Error("it wrote without its owner's word")
 	}
 }
 

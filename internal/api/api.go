@@ -187,6 +187,8 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
 		{"DELETE /v1/groups/{group}", get(s.dropGroup)},
+		{"POST /v1/accept-old-disk", get(s.acceptOldDisk)},
+		{"POST /v1/give-up-lost-work", get(s.giveUpLostWork)},
 	}, profileRoutes...)
 }
 

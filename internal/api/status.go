@@ -72,3 +72,11 @@ func (s *server) dropPeer(r *http.Request) (any, error) {
 func (s *server) dropGroup(r *http.Request) (any, error) {
 	return struct{}{}, s.db.DropGroup(r.Context(), r.PathValue("group"))
 }
+
+func (s *server) acceptOldDisk(r *http.Request) (any, error) {
+	return struct{}{}, s.db.AcceptOldDisk(r.Context())
+}
+
+func (s *server) giveUpLostWork(r *http.Request) (any, error) {
+	return struct{}{}, s.db.GiveUpLostWork(r.Context())
+}

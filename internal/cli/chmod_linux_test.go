@@ -79,6 +79,7 @@ func wantUsedTicketAfterRestore(t *testing.T, restore string) {
 	f.check(err)
 	f.check(hq.Close())
 	run("tidewatch tickets --dir hq && sleep 0.1 && cp -al hq backup && mkdir new && cp -a hq/ops.* hq/tables.db new && mv new/* hq")
+	run("tidewatch status --dir hq --accept-old-disk") // The links have made it pass for a copy.
 
 	hq = open("hq", id)
 	status, err := hq.Status()

@@ -36,6 +36,8 @@ type globals struct {
 	json bool
 	wait time.Duration
 
+	acceptsOldDisk, givesUpLostWork bool
+
 	passphraseFile string
 	secret         []byte // the folder's passphrase, or nil if it is not encrypted
 	age            ageFlags
@@ -109,6 +111,9 @@ key or its name.`,
 	flags.BoolVar(&g.json, "json", false, "print JSON")
 	flags.DurationVar(&g.wait, "wait", 15*time.Second, "how long to wait for a replica that is busy or catching up")
 	flags.StringVar(&g.passphraseFile, "passphrase-file", os.Getenv("TIDEWATCH_PASSPHRASE_FILE"), "the `file` with an encrypted folder's passphrase; TIDEWATCH_PASSPHRASE_FILE sets the default")
+	// tidewatch.Options says what each of these two gains, why it is off and when to turn it on. See journal/one-rule-for-old-disks.md.
+	flags.BoolVar(&g.acceptsOldDisk, "accept-old-disk", false, "go on from a copied or damaged folder, without the peers that it waits for")
+	flags.BoolVar(&g.givesUpLostWork, "give-up-lost-work", false, "forget the work that this folder is known to lack")
 	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
 	root.SetFlagErrorFunc(usageError)
 
@@ -190,7 +195,7 @@ func (g *globals) attachOffline(ctx context.Context, values tidewatch.ValueOptio
 	if err := g.needKey(); err != nil {
 		return nil, err
 	}
-	return g.attachWith(ctx, tidewatch.Options{Offline: true, TrustOldDisk: true, LeaveOutParts: true, Values: values})
+	return g.attachWith(ctx, tidewatch.Options{Offline: true, ExportOldDisk: true, LeaveOutParts: true, Values: values})
 }
 
 // attachOnline is attach for a command that needs the peers. It reads the options once the flags have been parsed.
@@ -207,44 +212,30 @@ func (g *globals) attachOnline(o *tidewatch.Options) func(context.Context) (*cli
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
-	if err == nil && c.Local == nil && o.Values != (tidewatch.ValueOptions{}) {
+	if err != nil {
+		return nil, err
+	}
+	if c.Local == nil && o.Values != (tidewatch.ValueOptions{}) {
 		return nil, errors.Join(errValueFlagsWhileServing, c.Close())
 	}
-	if err == nil && c.Local != nil {
-		g.guardCopy(c)
+	if err := g.giveWords(ctx, c); err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
-	return c, err
+	if o.Offline && c.Local != nil && c.Local.IsPartlyRestored() {
+		c.Patience = 0 // No peer will come.
+	}
+	return c, nil
 }
 
-// guardCopy has a client confirm its first write, if the folder was copied and has yet to make up for that.
-func (g *globals) guardCopy(c *client.Client) {
-	if !c.Local.IsCopy() && !c.Local.IsPartlyRestored() {
-		return
+// giveWords passes on the flags by which the owner ends a wait.
+func (g *globals) giveWords(ctx context.Context, c *client.Client) (err error) {
+	if g.acceptsOldDisk {
+		_, err = client.Post[struct{}](ctx, c, "/v1/accept-old-disk", nil)
 	}
-	var isConfirmed atomic.Bool
-	c.BeforeWrite = func(ctx context.Context) error {
-		if isConfirmed.Load() {
-			return nil
-		}
-		err := g.confirmCopy(ctx, c.Local)
-		isConfirmed.Store(err == nil)
-		return err
+	if g.givesUpLostWork && err == nil {
+		_, err = client.Post[struct{}](ctx, c, "/v1/give-up-lost-work", nil)
 	}
-}
-
-const copyWarning = "this folder has been copied or restored. If the original has written since, or is still in use, a write here " +
-	"forks this device's history, and at five branches its work is cancelled"
-
-// confirmCopy asks before the first write from a folder that was copied, or warns if it cannot ask.
-func (g *globals) confirmCopy(ctx context.Context, db *tidewatch.DB) error {
-	if !db.IsCopy() && !db.IsPartlyRestored() {
-		return nil
-	}
-	fmt.Fprintf(g.notes, "Warning: %s. It is safe after tidewatch sync. If the folder is the latest, run serve once with --accept-old-disk.\n", copyWarning)
-	if g.canAsk() && !terminal.Ask(ctx, "Write all the same?") {
-		return &tidewatch.Error{Code: tidewatch.ErrBadRequest, Message: "nothing was changed"}
-	}
-	return nil
+	return err
 }
 
 // canAsk reports whether a person is there to answer a question.

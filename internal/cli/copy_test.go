@@ -26,7 +26,7 @@ func TestACopyIsNotMarkedUntilItHasSavedThatItIsOne(t *testing.T) {
 		obstacle := filepath.Join(copied, file+".tmp")
 		f.check(os.MkdirAll(filepath.Join(obstacle, "obstacle"), 0o700))
 
-		db, err = tidewatch.Open(copied, tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDiscovery: true, Follow: []string{"north"}})
+		db, err = tidewatch.Open(copied, tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDiscovery: true, Follow: []string{"north"}, AcceptOldDisk: true})
 		f.check(err)
 		f.check(db.Ready(t.Context()))
 		time.Sleep(300 * time.Millisecond)

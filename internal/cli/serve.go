@@ -58,12 +58,8 @@ peers on the local network.`,
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
 	flags.StringArrayVar(&f.options.Peers, "peer", nil, "a peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	flags.StringArrayVar(&f.options.Follow, "follow", nil, "follow only this `group` and the root, of those that the grants cover; may be repeated")
-	// tidewatch.Options.AcceptOldDisk says what this gains, why it is off and when to turn it on. See
-	// journal/bugs/old-disk-answers-when-cut-off.md.
-	flags.BoolVar(&f.options.AcceptOldDisk, "accept-old-disk", false, "answer from a copied or damaged folder even if its peers cannot be reached")
-	// tidewatch.Options.GiveUpLostWork says what this gains, why it is off and when to turn it on. See
-	// journal/bugs/old-disk-flag-cancels-marked-work.md.
-	flags.BoolVar(&f.options.GiveUpLostWork, "give-up-lost-work", false, "forget the work that this folder is known to lack, so that it can revoke and change policies without it")
+	// tidewatch.Options.Copied says what this gains, why it is off and when to turn it on. See journal/bugs/rollback-unnoticed.md.
+	flags.BoolVar(&f.options.Copied, "restored", false, "the folder is from a snapshot of the whole disk, so catch up with its peers before answering")
 	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
 	// journal/peer-selection.md.
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
@@ -79,6 +75,7 @@ peers on the local network.`,
 }
 
 func (f *serveFlags) parse(g *globals) (err error) {
+	f.options.AcceptOldDisk, f.options.GiveUpLostWork = g.acceptsOldDisk, g.givesUpLostWork
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return fmt.Errorf("--log-level: %w", err)
@@ -179,7 +176,8 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		return err
 	}
 	if db.IsCopy() {
-		logger.Warn(copyWarning + "; use only one of the two, and give any other device a key of its own")
+		logger.Warn("this folder has been copied or restored. If the original is still in use, a write here forks this device's history, " +
+			"and at five branches its work is cancelled; use only one of the two, and give any other device a key of its own")
 	}
 	plain, err := disk.Dir(g.dir)
 	if err != nil {

@@ -16,7 +16,7 @@ func (f *Floor) IsOpen() bool {
 }
 
 // holdsBackAnswers reports whether being old in a partition, or lacking what the log had there, keeps the replica
-// from answering. A hub may never meet some of its groups' members, so it only names such groups as unsynced.
+// from answering. A hub may never meet some of its groups' members, so it only names such groups as unsynced, unless it lacks its own writes there.
 func (f *Floor) holdsBackAnswers(partition string) bool {
 	return !f.isOpen(partition) && (partition == Root || !f.following.IsHub)
 }
@@ -37,8 +37,12 @@ const (
 	Partial
 	// Old means that the key may have had more than the folder records.
 	Old
-	// Lost means that the log lacks what it had, and no longer waits for that. It keeps only the partition from being whole.
+	// Lost means that the log lacks what it had, and that its owner has ended the wait. The partition is neither whole nor synced.
 	Lost
+	// Doubted means that a member has told of operations that the log lacks, and nobody else knows of them.
+	Doubted
+	// Relayed means that a member has passed on such word of another's.
+	Relayed
 )
 
 // An Obstacle says why the floor refuses something.
@@ -51,7 +55,7 @@ type Obstacle struct {
 var causes = []struct {
 	Cause
 	kind
-}{{Proved, proved}, {Cut, cut}, {Dropped, dropped}, {Partial, named}, {Partial, hearsay}, {Lost, lost}}
+}{{Proved, proved}, {Cut, cut}, {Dropped, dropped}, {Partial, named}, {Partial, hearsay}, {Lost, accepted}, {Doubted, doubted}, {Relayed, relayed}}
 
 // obstacleIn is the first reason among a partition's claims that count, or else its being old. It passes over the excused causes.
 func (f *Floor) obstacleIn(partition string, counts func(origin) bool, excused ...Cause) Obstacle {
@@ -81,7 +85,7 @@ func (f *Floor) ToOpening(excused ...Cause) (first Obstacle) {
 		case f.holdsBackAnswers(partition):
 			consider(f.obstacleIn(partition, ofKind(awaited), excused...))
 		case !f.isOpen(partition):
-			consider(f.obstacleIn(partition, ofKind(told), Old))
+			consider(f.obstacleIn(partition, func(o origin) bool { return o.kind&told != 0 || o.kind == cut && o.isOwn }, Old))
 		}
 	}
 	for _, group := range slices.Sorted(maps.Keys(f.rows)) {
@@ -105,20 +109,20 @@ func (f *Floor) mayProveFollowed(group string) bool {
 // MayOpen reports whether nothing keeps the followed partitions from being opened.
 func (f *Floor) MayOpen() bool { return f.ToOpening().Cause == None }
 
-// ToWriting says why a write in a partition might fork the device's key, beside the excused causes.
-func (f *Floor) ToWriting(partition string, excused ...Cause) Obstacle {
-	return f.obstacleIn(partition, func(o origin) bool { return o.isOwn && o.kind&lost == 0 }, excused...)
+// ToWriting says why a write in a partition might fork the device's key.
+func (f *Floor) ToWriting(partition string) Obstacle {
+	return f.obstacleIn(partition, func(o origin) bool { return o.isOwn && o.kind != accepted })
 }
 
-// ToSyncing says why the replica waits in a partition. It is then not synced there, and vouches for nobody.
+// ToSyncing says what the replica lacks in a partition. It is then not synced there, and vouches for nobody.
 func (f *Floor) ToSyncing(partition string) Obstacle {
-	return f.obstacleIn(partition, ofKind(awaited))
+	return f.obstacleIn(partition, ofKind(lacked))
 }
 
 // SureLack says what the replica lacks beyond any peer's bare word: what it had, and what is firm. It goes by the first followed partition that has any.
 func (f *Floor) SureLack() Obstacle {
 	for _, partition := range f.following.Partitions() {
-		isSure := func(o origin) bool { return o.kind&(had|lost) != 0 || f.isFirm(o, partition) }
+		isSure := func(o origin) bool { return o.kind&(had|accepted) != 0 || f.isFirm(o, partition) }
 		if o := f.obstacleIn(partition, isSure, Old); o.Cause != None {
 			return o
 		}
@@ -126,22 +130,14 @@ func (f *Floor) SureLack() Obstacle {
 	return Obstacle{}
 }
 
-// IsSynced reports whether a replica that is level with a follower may say that it is synced in a partition. If the partition
-// is unfilled, the replica first settles with that follower, so that a keep-all cut is not refused where the status says synced.
-func (f *Floor) IsSynced(partition string) bool {
-	r := f.rowOf(partition)
-	return f.ToSyncing(partition).Cause == None && (r.fill == filled || r.isSettled || r.misses(lost))
-}
-
 // IsWhole reports whether a partition lacks nothing that the folder has had or heard of, and has been filled.
 func (f *Floor) IsWhole(partition string) bool { return f.rowOf(partition).isWhole() }
 
 // MayCut reports whether a keep-all cut or a stricter policy may take the log for all the settled work of a partition.
-// To have settled in this run stands in for being filled, since whoever opened a group may be gone. So does the
-// owner's accepting an old disk in this run, which is the only way to change a policy when a group has no follower left.
+// The owner's accepting an old disk in this run stands in for being filled. That is the only way to change a policy when a group has no follower left.
 func (f *Floor) MayCut(partition string) bool {
 	r := f.rowOf(partition)
-	return f.IsClear(partition) && (r.fill == filled || r.isSettled || f.isAccepted)
+	return f.IsClear(partition) && (r.fill == filled || f.isAccepted)
 }
 
 // IsUnmet reports whether a group was opened after the replica had filled every group, and has yet to be filled itself.
@@ -182,16 +178,13 @@ func (f *Floor) IsCutAnywhere() bool { return f.anyClaim(ofKind(cut)) }
 
 // HasLostOwn reports whether an operation that began on this device was cut from the log or given up on, and is not back.
 func (f *Floor) HasLostOwn() bool {
-	return f.anyClaim(func(o origin) bool { return o.isOwn && o.kind&(cut|lost) != 0 })
+	return f.anyClaim(func(o origin) bool { return o.isOwn && o.kind&(cut|accepted) != 0 })
 }
-
-// WasAccepted reports whether the owner has gone on from this folder though it was old.
-func (f *Floor) WasAccepted() bool { return f.wasAccepted }
 
 // GroupsWithLosses lists the groups in which the log lacks something that it had, ascending. The log may no longer know of such a group.
 func (f *Floor) GroupsWithLosses() (groups []string) {
 	for partition, r := range f.rows {
-		if partition != Root && r.misses(had|lost) {
+		if partition != Root && r.misses(had|accepted) {
 			groups = append(groups, partition)
 		}
 	}
@@ -212,5 +205,9 @@ func (f *Floor) NarrowingOfPart() []string {
 func (f *Floor) State(partition string, heads []op.ID, canSave bool) Part {
 	r := f.rowOf(partition)
 	follows := (f.following.Has(partition) || f.following.IsHub) && f.following.IsGranted && canSave
-	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), Heads: heads, Lacks: f.missing(r, anyKind)}
+	stated := lacked
+	if r.isWhole() {
+		stated = doubted
+	}
+	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), Heads: heads, Lacks: f.missing(r, stated)}
 }

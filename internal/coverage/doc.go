@@ -9,14 +9,20 @@
 // records (old), and which operations are missing. A partition is whole if its row is filled, is not old,
 // and misses nothing. Every link and every file begins with a [Statement] of the sender's heads and missing
 // operations. A replica that is not complete notes those, so a download that is cut off leaves the names of
-// what it lacks. An operation stops being missing when it arrives, when a whole follower is level with the
-// replica and only hearsay names the operation, or when the owner gives it up.
+// what it lacks.
+//
+// The folder's own evidence, or a superior's word, stops answers until the operations arrive or the owner accepts the loss.
+// So does being old, until every keeper has been asked. No timer and no third party ends those waits. Any other member's word
+// becomes a doubt once a whole follower is level with the replica. A doubt only keeps the replica from saying that it is synced.
 //
 // # Where to look
 //
 //	row.go        a row, and the kinds of missing entry
 //	floor.go      what happens to a folder: restores, cuts, drops and the owner's two words
 //	sources.go    what links and files do to the floor
+//	keepers.go    the members that an old folder must ask
+//	doubts.go     members' unproved word
+//	words.go      how one word of the owner's covers one event
 //	ask.go        the questions that the rest of the replica asks
 //	progress.go   the notes by which a disk that was rolled back finds that out
 //	statement.go  statements and their encoding

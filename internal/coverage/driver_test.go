@@ -33,6 +33,8 @@ func (r *running) Holds(partition string) bool {
 }
 func (r *running) IsRevoked(k op.Key) bool { return r.world.isRevoked(r.device.log, deviceOf(k)) }
 
+func (r *running) IsMember(k op.Key) bool { return !r.IsRevoked(k) }
+
 func (r *running) IsSuperior(k op.Key, _ string) bool {
 	return !r.IsRevoked(k) && r.world.outranks(deviceOf(k), r.device.id)
 }
@@ -191,7 +193,9 @@ func (driver) ask(w *world, d *device, p int, offered set) (owed set) {
 	return w.pastOf(owed)
 }
 
-func (driver) level(d *device, p int, s statement) { d.running.floor.Settle(s.part(p)) }
+func (driver) level(d *device, source, p int, s statement) {
+	d.running.floor.Settle(keyOf(source), s.part(p))
+}
 
 // beginImport returns what is to be called if the file is read to its end.
 func (driver) beginImport(w *world, d *device, f *file) (end func()) {

@@ -8,10 +8,11 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// version is the first byte of a floor's encoding.
-const version = 1
+// version is the first byte of a floor's encoding. Version 1 ends after the rows.
+const version = 2
 
 const (
 	flagAllOpen = 1 << iota
@@ -29,13 +30,17 @@ func (f *Floor) Encode() []byte {
 	for _, partition := range slices.Sorted(maps.Keys(f.rows)) {
 		b = f.rows[partition].append(codec.AppendBytes(b, partition))
 	}
+	b = codec.AppendInt(append(b, byte(f.spent)), len(f.keepers))
+	for _, k := range slices.SortedFunc(maps.Keys(f.keepers), op.Key.Compare) {
+		b = append(append(b, k[:]...), flagIf(f.keepers[k] != asked, byte(unasked)))
+	}
 	return b
 }
 
 func (r *row) append(b []byte) []byte {
 	b = codec.AppendInt(append(b, byte(r.fill), flagIf(r.isOld, 1)), len(r.claims))
 	for _, c := range r.claims {
-		b = append(append(b, byte(c.kind), flagIf(c.isOwn, 1)), c.source[:]...)
+		b = append(append(codec.AppendInt(b, int(c.kind)), flagIf(c.isOwn, 1)), c.source[:]...)
 		b = appendIDs(b, c.ids)
 	}
 	return b
@@ -83,7 +88,8 @@ func Derive(log Log, former Former) *Floor {
 func Decode(log Log, encoded []byte) (*Floor, error) {
 	f, reader := New(log), codec.NewReader(encoded)
 	r := &reader
-	if found := r.Byte(); found != version {
+	found := r.Byte()
+	if found != 1 && found != version {
 		r.Failf("its version is %d", found)
 	}
 	flags := r.AtMost(flagAllOpen|flagAccepted, "its flags")
@@ -97,16 +103,39 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 		partition := string(r.Bytes(limit.NameBytes, "a partition's name"))
 		f.rows[partition] = readRow(r)
 	}
+	if found == 1 {
+		f.upgradeKinds()
+	} else {
+		f.readWordsAndKeepers(r)
+	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("reading the floor: %w", err)
 	}
 	return f, nil
 }
 
+// upgradeKinds reads version 1, in which the value of doubted stood for a loss that another member had excused.
+func (f *Floor) upgradeKinds() {
+	for r := range f.everyRow() {
+		for _, c := range r.take(ofKind(doubted)) {
+			r.add(origin{kind: accepted, isOwn: c.isOwn}, c.ids...)
+		}
+	}
+}
+
+func (f *Floor) readWordsAndKeepers(r *codec.Reader) {
+	f.spent = Words(r.AtMost(uint64(Accepts|GivesUp), "the owner's words"))
+	for range r.Count(math.MaxInt32, len(op.Key{}), "the number of keepers") {
+		var k op.Key
+		r.Fill(k[:])
+		f.keepers[k] = inquiry(r.AtMost(uint64(unasked), "an inquiry"))
+	}
+}
+
 func readRow(r *codec.Reader) *row {
-	read := &row{fill: fill(r.AtMost(uint64(filled), "a fill")), isOld: r.AtMost(1, "the mark of an old row") == 1}
+	read := &row{fill: fill(r.AtMost(uint64(waived), "a fill")), isOld: r.AtMost(1, "the mark of an old row") == 1}
 	for range r.Count(math.MaxInt32, 3, "the number of claims") {
-		o := origin{kind: kind(r.AtMost(uint64(hearsay), "a kind")), isOwn: r.AtMost(1, "the mark of own writes") == 1}
+		o := origin{kind: kind(r.AtMost(uint64(relayed), "a kind")), isOwn: r.AtMost(1, "the mark of own writes") == 1}
 		r.Fill(o.source[:])
 		read.add(o, readIDs(r, math.MaxInt32)...)
 	}

@@ -19,6 +19,8 @@ type Log interface {
 	Holds(partition string) bool
 	// IsRevoked reports whether a key has lost its last grant.
 	IsRevoked(k op.Key) bool
+	// IsMember reports whether a key has a live grant.
+	IsMember(k op.Key) bool
 	// IsSuperior reports whether a key could alone revoke all this device's grants in a partition.
 	IsSuperior(k op.Key, partition string) bool
 }
@@ -61,6 +63,10 @@ type Floor struct {
 	wasAccepted bool
 	// generation is that of the folder's Progress.
 	generation uint64
+	// keepers has at most limit.AwaitedPeers members, and Unlisted if there have been more.
+	keepers map[op.Key]inquiry
+	// spent is the owner's words that have been acted on, and given at every start since.
+	spent Words
 
 	// The remaining fields last for one run, and are not saved.
 
@@ -75,7 +81,10 @@ type Floor struct {
 
 // New returns the floor of an empty folder whose key has never been used.
 func New(log Log) *Floor {
-	return &Floor{log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, cancelled: map[op.ID]bool{}, givenUp: map[op.ID]bool{}}
+	return &Floor{
+		log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, keepers: map[op.Key]inquiry{},
+		cancelled: map[op.ID]bool{}, givenUp: map[op.ID]bool{},
+	}
 }
 
 // Revision grows whenever the encoding or a statement may have changed.
@@ -148,7 +157,7 @@ func (f *Floor) trim(r *row) {
 // leave notes that the device does not keep up with a partition.
 func (f *Floor) leave(r *row) {
 	f.noteChange(r.fill != unfilled)
-	r.fill, r.isSettled = unfilled, false
+	r.fill = unfilled
 }
 
 // NoteOpened takes in that this device has just opened a partition, and so has had all of it.
@@ -158,8 +167,11 @@ func (f *Floor) NoteOpened(partition string) {
 	f.revision++
 }
 
-// NoteVerdictsChanged has the floor listen again to word of operations that were cancelled.
-func (f *Floor) NoteVerdictsChanged() { clear(f.cancelled) }
+// NoteVerdictsChanged has the floor listen again to word of operations that were cancelled, and forget the doubts of revoked keys.
+func (f *Floor) NoteVerdictsChanged() {
+	clear(f.cancelled)
+	f.dropDoubtsOfFormerMembers()
+}
 
 // MarkCopied takes in that the folder was copied or restored, or began empty with a key that was made elsewhere.
 func (f *Floor) MarkCopied() {
@@ -169,7 +181,7 @@ func (f *Floor) MarkCopied() {
 
 func (f *Floor) markOld() {
 	for r := range f.everyRow() {
-		r.isOld, r.isSettled = true, false
+		r.isOld = true
 	}
 	f.close()
 }
@@ -177,6 +189,7 @@ func (f *Floor) markOld() {
 func (f *Floor) close() {
 	clear(f.open)
 	f.isAllOpen = false
+	f.setInquiries(unasked)
 	f.Retire()
 }
 
@@ -211,7 +224,7 @@ func (f *Floor) NoteDropped(entries []Had) {
 
 func (f *Floor) addHad(k kind, entries []Had) {
 	for _, e := range entries {
-		if !f.rowOf(e.Partition).names(had|lost, e.ID) {
+		if !f.rowOf(e.Partition).names(had|accepted, e.ID) {
 			f.noteChange(f.editRow(e.Partition).add(origin{kind: k, isOwn: e.IsOwn}, e.ID))
 		}
 	}
@@ -234,18 +247,22 @@ func (f *Floor) Open() {
 	if f.following.IsGranted && !f.following.isNarrowed() {
 		clear(f.open)
 		f.isAllOpen = true
+		f.setInquiries(asked) // A log that was only cut knows that it has all back.
 	}
 	f.revision++
 }
 
-// Accept is the owner's word that the folder is the latest there is. The replica answers and writes.
+// Accept is the owner's word that the folder is the latest there is, and that the absent keepers are gone. The replica answers and writes.
 // What is missing stays missing, so no partition becomes whole that lacks anything.
 func (f *Floor) Accept() {
 	for r := range f.everyRow() {
 		f.wasAccepted = f.wasAccepted || r.isOld
 		r.isOld = false
-		r.stopWaitingFor(had|proved, accepted)
+		for _, c := range r.take(ofKind(had | proved)) {
+			r.add(origin{kind: accepted, isOwn: c.isOwn}, c.ids...)
+		}
 	}
+	f.giveUpUnasked()
 	clear(f.open)
 	f.isAllOpen, f.isAccepted = true, true
 	f.revision++
@@ -254,13 +271,16 @@ func (f *Floor) Accept() {
 // GiveUp is the owner's word that what is missing in the followed partitions is gone for good.
 func (f *Floor) GiveUp() {
 	for _, partition := range f.following.Partitions() {
-		if f.rowOf(partition).misses(anyKind) {
-			r := f.editRow(partition)
-			for _, id := range f.missing(r, anyKind) {
-				f.givenUp[id] = true
-			}
-			r.fill, r.claims = filled, nil
-			f.revision++
+		r := f.editRow(partition)
+		for _, id := range f.missing(r, anyKind) {
+			f.givenUp[id] = true
 		}
+		if r.misses(lacked) {
+			r.fill = filled
+		} else if r.fill != filled {
+			r.fill = waived
+		}
+		r.claims = nil
 	}
+	f.revision++
 }

@@ -14,6 +14,7 @@ type truth struct {
 	sources [devices]set // what each honest source had when it took part in a download
 	rumours set          // what those sources knew that they lacked
 	proved  [devices]set // own writes whose signatures each honest member has shown it
+	once    set          // what the folder has ever held, or been shown its own signature on
 	excused set          // what it has rightly stopped waiting for
 
 	unrooted    scope // no chain of finished downloads leads here from whoever opened these
@@ -66,7 +67,6 @@ const (
 	limitAbsent     = "limit: forks over a write that only an absent peer has"
 	limitStaleEqual = "limit: a stale member outweighs an absent source that is no superior"
 	limitOwner      = "limit: only an owner can end a wait for what is lost"
-	limitAck        = "limit: an absent writer's acked_by outlasts a drop"
 )
 
 type judge struct {
@@ -115,6 +115,7 @@ func (w *world) watch(d *device) {
 	t := &d.truth
 	dead := w.cancelled(d.log)
 	t.shown = t.shown&^d.log | d.log&^dead
+	t.once |= d.log
 	t.rumours &^= dead | d.log
 	t.excused &^= d.log
 	for source := range t.sources {
@@ -156,8 +157,8 @@ func (w *world) noteSource(d *device, source, p int, said testimony, isFirstFile
 	}
 }
 
-// noteLevel has the one excuse that is allowed. A device cannot tell an absent equal from a liar, or what
-// is lost from what is away. So it may go by a follower who seems to have it all, unless a superior has had more.
+// noteLevel has the one excuse that is allowed. A device cannot tell an absent equal from a liar.
+// So it may answer by a follower who seems to have it all, unless a superior has had more.
 func (w *world) noteLevel(d, s *device, p int, follows bool) {
 	t, bit := &d.truth, scope(1)<<p
 	if !follows {
@@ -166,9 +167,6 @@ func (w *world) noteLevel(d, s *device, p int, follows bool) {
 	t.unfetched, t.unconsulted = t.unfetched&^bit, t.unconsulted&^bit
 	if s.id == liar || w.testimonyOf(s, p).lacks == 0 && !(s.truth.unrooted|s.truth.unconsulted).has(p) {
 		t.unrooted &^= bit &^ w.stillOwed(d, p)
-		if t.unanswered.has(p) {
-			t.excused |= t.shown & w.in[p] &^ d.log
-		}
 		t.rumours &^= w.in[p]
 		for source, had := range t.sources {
 			if !w.outranks(source, d.id) || w.isRevoked(d.log, source) {
@@ -215,7 +213,7 @@ func (w *world) noteLink(d, s *device, p int, proved set) {
 	gone := (t.sources[s.id] | t.proved[s.id]) & w.in[p] &^ w.history(s.log, p)
 	t.rumours, t.sources[s.id], t.proved[s.id] = t.rumours|gone, t.sources[s.id]&^gone, t.proved[s.id]&^gone
 	w.noteSource(d, s.id, p, w.testimonyOf(s, p), false)
-	if s.id != liar {
+	if t.once |= proved; s.id != liar {
 		t.proved[s.id] |= proved
 	} else if proved != 0 {
 		w.hasWithheld = true
@@ -284,12 +282,6 @@ func (w *world) noteLeft(d *device, p int) {
 func (w *world) noteOpened(d *device) {
 	t := &d.truth
 	t.unrooted, t.unfetched, t.unconsulted = t.unrooted&^(1<<east), t.unfetched&^(1<<east), t.unconsulted&^(1<<east)
-}
-
-func (w *world) noteDrop(d *device, p int) {
-	if d.log&w.in[p]&^w.by[d.id] != 0 {
-		w.find(limitAck, d, p)
-	}
 }
 
 func (w *world) noteAccepted(d *device, givesUp bool) {

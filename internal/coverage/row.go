@@ -18,8 +18,8 @@ const (
 	cut kind = 1 << iota
 	// dropped is what the log had before its group was dropped.
 	dropped
-	// outweighed is what the replica had, and no longer waits for, since a whole follower lacks it too.
-	outweighed
+	// doubted is what a source has said that it lacks, or has named and not brought, where the partition is otherwise whole.
+	doubted
 	// accepted is what the replica had or wrote, and no longer waits for, since its owner has said so.
 	accepted
 	// named is the heads that a source has stated. They are firm while the source is a superior.
@@ -28,19 +28,22 @@ const (
 	proved
 	// hearsay is what sources have said that they lack, and what they named before their latest statement.
 	hearsay
+	// relayed is what a whole source has in doubt. It is passed on no further, so no ring of replicas can keep it alive.
+	relayed
 
 	had     = cut | dropped
-	lost    = outweighed | accepted
 	told    = named | proved | hearsay
 	awaited = had | told
-	anyKind = awaited | lost
+	lacked  = awaited | accepted // These keep a partition from being whole.
+	doubts  = doubted | relayed
+	anyKind = lacked | doubts
 )
 
 // An origin is how the replica knows of some missing operations.
 type origin struct {
 	kind   kind
 	isOwn  bool   // The operations began on this device.
-	source op.Key // It is zero unless the kind is named or proved.
+	source op.Key // It is zero for what the folder knows by itself.
 }
 
 // unfinished is the origin of an Unnamed that stands for the rest of a download, and not for anyone's loss.
@@ -61,6 +64,8 @@ const (
 	// unmet is unfilled, for a group that was opened after the replica had filled every group.
 	unmet
 	filled
+	// waived is unfilled, where the owner has given up on meeting a whole follower. Any follower then fills the partition.
+	waived
 )
 
 // A row is what the floor knows of one partition.
@@ -68,9 +73,6 @@ type row struct {
 	fill   fill
 	isOld  bool
 	claims []claim
-
-	// isSettled is set once the replica has settled with a follower in this run. It is not saved.
-	isSettled bool
 }
 
 func (r *row) clone() *row {
@@ -95,7 +97,7 @@ func (r *row) isUnfinished() bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.origin == unfinished })
 }
 
-func (r *row) isWhole() bool { return r.fill == filled && !r.isOld && len(r.claims) == 0 }
+func (r *row) isWhole() bool { return r.fill == filled && !r.isOld && !r.misses(lacked) }
 
 // add makes entries of some ids, and reports whether any is new.
 func (r *row) add(o origin, ids ...op.ID) (changed bool) {
@@ -136,15 +138,6 @@ func (r *row) remove(kinds kind, id op.ID) (origins []origin) {
 
 func (r *row) dropEmptyClaims() {
 	r.claims = slices.DeleteFunc(r.claims, func(c claim) bool { return len(c.ids) == 0 })
-}
-
-// stopWaitingFor gives the entries of some kinds one of the lost kinds, and reports whether there were any.
-func (r *row) stopWaitingFor(kinds, becomes kind) (changed bool) {
-	taken := r.take(ofKind(kinds))
-	for _, c := range taken {
-		r.add(origin{kind: becomes, isOwn: c.isOwn}, c.ids...)
-	}
-	return len(taken) > 0
 }
 
 func ofKind(kinds kind) func(origin) bool { return func(o origin) bool { return o.kind&kinds != 0 } }

@@ -14,8 +14,8 @@ const (
 	mostSuperiorEntries = 1 << 15
 )
 
-// IsListening reports whether a statement can add entries to a partition's row. A working replica
-// is deaf wherever its first download is over, so that no peer's word can stop it. A row that
+// IsListening reports whether a statement can make the replica wait in a partition. A working replica
+// only doubts wherever its first download is over, so that no peer's word can stop it. A row that
 // waits on a source's word goes on listening, since only another statement can outweigh that word.
 func (f *Floor) IsListening(partition string) bool {
 	r := f.rowOf(partition)
@@ -39,8 +39,8 @@ func (f *Floor) Hear(source op.Key, parts []Part) {
 	}
 	for partition, r := range f.rows {
 		if stated[partition] || stated[Root] && f.mayProveFollowed(partition) && f.log.IsSuperior(source, partition) {
-			for _, c := range r.take(func(o origin) bool { return o.source == source && o.kind&(named|proved) != 0 }) {
-				r.add(origin{kind: hearsay}, f.absent(c.ids)...)
+			for _, c := range r.take(func(o origin) bool { return o.source == source && o.kind == named }) {
+				r.add(origin{kind: hearsay, source: source}, f.absent(c.ids)...)
 				f.revision++
 			}
 		}
@@ -52,11 +52,14 @@ func (f *Floor) Hear(source op.Key, parts []Part) {
 func (f *Floor) note(source op.Key, parts []Part, listens func(partition string) bool) {
 	count := f.countEntries()
 	for _, p := range parts {
+		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] || f.givenUp[id] })
 		if !listens(p.Partition) {
+			if !p.IsWhole {
+				count += f.hearDoubts(p.Partition, doubted, source, lacks, count)
+			}
 			continue
 		}
 		heads := f.absent(p.Heads)
-		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] || f.givenUp[id] })
 		if len(heads)+len(lacks) == 0 {
 			continue
 		}
@@ -68,20 +71,24 @@ func (f *Floor) note(source op.Key, parts []Part, listens func(partition string)
 		if f.log.IsSuperior(source, p.Partition) {
 			room = mostSuperiorEntries
 		}
+		teller := source
 		switch isTooLong := count+len(heads)+len(lacks) > room; {
-		case p.IsWhole && (isTooLong || len(lacks) > 0): // A whole partition lacks nothing, so the statement was cut short.
-			f.NoteUnfinished(p.Partition)
-			lacks = nil
+		case p.IsWhole:
+			if isTooLong || slices.Contains(lacks, Unnamed) { // The statement was cut short.
+				f.NoteUnfinished(p.Partition)
+			}
 			if isTooLong {
 				heads = nil
 			}
+			count += f.hearDoubts(p.Partition, relayed, source, slices.DeleteFunc(lacks, func(id op.ID) bool { return id == Unnamed }), count)
+			lacks = nil
 		case isTooLong:
-			heads, lacks = nil, []op.ID{Unnamed}
+			heads, lacks, teller = nil, []op.ID{Unnamed}, op.Key{}
 		}
 		count += len(heads) + len(lacks)
 		r := f.editRow(p.Partition)
 		f.noteChange(r.add(origin{kind: named, source: source}, heads...))
-		f.noteChange(r.add(origin{kind: hearsay}, lacks...))
+		f.noteChange(r.add(origin{kind: hearsay, source: teller}, lacks...))
 	}
 }
 
@@ -100,7 +107,7 @@ func (f *Floor) absent(ids []op.ID) []op.ID { return slices.DeleteFunc(slices.Cl
 // NoteOwnWrite takes in the device's own signature on an operation that the log lacks, from a link or a file.
 // That shows the folder to be old, unless the row has its own account of what is missing.
 func (f *Floor) NoteOwnWrite(partition string) {
-	if r := f.rowOf(partition); !r.isOld && !r.misses(had|lost) {
+	if r := f.rowOf(partition); !r.isOld && !r.misses(had|accepted) {
 		f.markOld()
 	}
 }
@@ -129,34 +136,41 @@ func (f *Floor) missesFirm(partition string) bool {
 	return slices.ContainsFunc(f.rowOf(partition).claims, func(c claim) bool { return f.isFirm(c.origin, partition) })
 }
 
-// IsClear reports whether a partition is not old and misses nothing. To settle it then excuses nothing, so the caller need not wait for other sources.
+// IsClear reports whether a partition is not old and lacks nothing. To settle it then excuses nothing, so the caller need not wait for other sources.
 func (f *Floor) IsClear(partition string) bool {
 	r := f.rowOf(partition)
-	return !r.isOld && len(r.claims) == 0
+	return !r.isOld && !r.misses(lacked)
 }
 
 // Settle takes in that the log has saved all that a member listed together with a part of its statement.
 //
-// A whole follower outweighs all that is not firm. A follower that is not whole excuses nothing, but if nothing
-// is missing, the two have all that either knows of, and so the folder is old no longer.
-func (f *Floor) Settle(p Part) {
+// A whole follower fills the partition, turns all that is not firm into doubts, and ends its being old once every keeper has been asked.
+func (f *Floor) Settle(source op.Key, p Part) {
+	if p.IsWhole {
+		f.retractDoubts(source, p)
+	}
 	was := f.rowOf(p.Partition)
-	isBlocked := p.IsWhole && f.missesFirm(p.Partition) || !p.IsWhole && was.misses(anyKind)
+	isBlocked := f.missesFirm(p.Partition) || was.isOld && len(f.Unasked()) > 0 || !p.IsWhole && !f.mayGoByPart(p.Partition)
 	if !p.Follows || !f.following.Has(p.Partition) || isBlocked {
 		return
 	}
 	r := f.editRow(p.Partition)
-	f.noteChange(r.isOld || !r.isSettled)
-	r.isOld, r.isSettled = false, true
-	if !p.IsWhole {
-		return
+	f.noteChange(r.isOld || r.fill != filled)
+	r.isOld, r.fill = false, filled
+	for _, c := range r.take(ofKind(told)) {
+		f.revision++
+		if c.source != source {
+			f.addDoubts(p.Partition, doubted, c.source, f.absent(c.ids))
+		}
 	}
-	f.noteChange(r.fill != filled)
-	r.fill = filled
-	f.noteChange(len(r.take(ofKind(told))) > 0)
-	if f.holdsBackAnswers(p.Partition) {
-		f.noteChange(r.stopWaitingFor(had, outweighed))
-	}
+}
+
+// mayGoByPart reports whether a follower that is not whole may settle a partition. That follower may have had all it
+// knows from this very replica, so its word fills nothing unless the owner has given up the rest. But restored copies that
+// were once filled, and that wait for each other, have all that either knows of if nothing is missing.
+func (f *Floor) mayGoByPart(partition string) bool {
+	r := f.rowOf(partition)
+	return !r.misses(lacked) && (r.fill == waived && !r.isOld || r.fill == filled && !f.isOpen(partition))
 }
 
 // A Wanted is a missing operation, to be asked for by its id, since no list offers a cancelled one.
@@ -169,7 +183,7 @@ type Wanted struct {
 // Wants lists the missing operations of a partition.
 func (f *Floor) Wants(partition string) (wanted []Wanted) {
 	r := f.rowOf(partition)
-	owed := f.missing(r, had|lost|proved)
+	owed := f.missing(r, had|accepted|proved)
 	for _, id := range f.missing(r, anyKind) {
 		if _, isOwed := slices.BinarySearchFunc(owed, id, op.ID.Compare); id != Unnamed {
 			wanted = append(wanted, Wanted{id, isOwed})
@@ -196,7 +210,7 @@ func (f *Floor) NoteCancelled(partition string, id op.ID, parents []op.ID) bool 
 	if r == nil {
 		return false
 	}
-	origins := r.remove(named|hearsay, id)
+	origins := r.remove(named|hearsay|doubts, id)
 	for _, o := range origins {
 		r.add(o, f.absent(parents)...)
 		f.cancelled[id] = true

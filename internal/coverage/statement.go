@@ -27,7 +27,7 @@ type Part struct {
 	Follows bool
 	IsWhole bool
 	Heads   []op.ID // those of the sender's saved operations, the latest last
-	Lacks   []op.ID // the sender's missing entries
+	Lacks   []op.ID // the sender's missing entries, or its doubts if it is whole
 }
 
 // Part returns what the statement says of a partition, which is the zero Part if it says nothing.

@@ -19,6 +19,7 @@ var superior, equal = op.Key{1}, op.Key{2}
 func (l aLog) Has(id op.ID) bool                { return l.has[id] }
 func (aLog) Holds(string) bool                  { return true }
 func (aLog) IsRevoked(op.Key) bool              { return false }
+func (aLog) IsMember(op.Key) bool               { return true }
 func (aLog) IsSuperior(k op.Key, _ string) bool { return k == superior }
 
 func manyIDs(seed byte, count int) (ids []op.ID) {
@@ -60,12 +61,12 @@ func TestALiarFillsLittleOfAFloorAndCrowdsOutNoSuperior(t *testing.T) {
 	head := op.ID{1}
 	f.Hear(superior, []coverage.Part{{Heads: []op.ID{head}}})
 	whole := coverage.Part{Follows: true, IsWhole: true}
-	if f.Settle(whole); f.MayOpen() {
+	if f.Settle(op.Key{0xf0}, whole); f.MayOpen() {
 		t.Fatal("a whole follower outweighs the superior's head")
 	}
 	log.has[head] = true
 	f.Refresh(following)
-	if f.Settle(whole); !f.MayOpen() || !f.IsWhole(coverage.Root) {
+	if f.Settle(op.Key{0xf0}, whole); !f.MayOpen() || !f.IsWhole(coverage.Root) {
 		t.Errorf("the liar's word outlasts a whole follower's: %+v", f.ToOpening())
 	}
 }
@@ -107,7 +108,7 @@ func TestANewGroupDoesNotStopAHubThatOpenedItsGroupsWhileNarrowed(t *testing.T) 
 	f.Refresh(coverage.Following{Groups: []string{"north"}, IsHub: true, IsGranted: true})
 	f.Hear(equal, []coverage.Part{{Partition: "south", Lacks: manyIDs(1, 1)}})
 	f.Refresh(coverage.Following{Groups: []string{"north", "south"}, IsHub: true, IsGranted: true})
-	if !f.IsOpen() || f.IsSynced("south") {
-		t.Errorf("it answers: %t, and the south is synced: %t", f.IsOpen(), f.IsSynced("south"))
+	if !f.IsOpen() || f.IsWhole("south") {
+		t.Errorf("it answers: %t, and the south is synced: %t", f.IsOpen(), f.IsWhole("south"))
 	}
 }

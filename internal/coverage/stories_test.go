@@ -168,9 +168,9 @@ func (w *world) heal() {
 			isFine := w.rules.mayCut(w, d, p) && w.rules.mayWrite(w, d, p)
 			switch {
 			case isFine || held == 0 || w.isRevoked(d.log, d.id):
-			case known&^held == 0 && (isServed || !w.hasLied && !w.hasLostItsRecord):
+			case known&^held == 0 && isServed:
 				w.find(neverRecovers, d, p)
-			case isServed && !w.rules.answers(w, d):
+			case isServed && !w.rules.answers(w, d) && d.truth.once&^held == 0:
 				w.find(neverAnswers, d, p)
 			case !w.rules.answers(w, d) && !w.hasLied && !w.hasLostItsRecord:
 				w.find(limitOwner, d, p)

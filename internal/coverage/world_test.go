@@ -232,7 +232,7 @@ func (w *world) read(d, s *device, statements [partitions]statement, list, signe
 	for p, statement := range statements {
 		if statement.isMade && !d.isBehind {
 			w.noteLevel(d, s, p, statement.follows && (s.id == liar || w.keepsUp(s, p)))
-			w.rules.level(d, p, statement)
+			w.rules.level(d, s.id, p, statement)
 		}
 	}
 	w.save(d, 0)
@@ -354,7 +354,6 @@ func (w *world) drop(d, keeper *device, p int) {
 	if d.narrowing.has(p) || d.log&w.in[p] == 0 || !isConfirmed || !w.rules.answers(w, d) || d.salvage != 0 || d.room == noRoom {
 		return
 	}
-	w.noteDrop(d, p)
 	w.rules.drop(w, d, p)
 	d.log &^= w.in[p]
 	w.restart(d, ordinary)

@@ -37,7 +37,7 @@ func newTheft(t *testing.T) (s theft) {
 	s.founder = foundHost(t)
 	s.owner = s.founder.enrol()
 	must(0, s.owner.Pause())
-	s.owner.config.TrustOldDisk = true // The thief's writes will look like its own lost ones.
+	s.owner.config.AcceptOldDisk = true // The thief's writes will look like its own lost ones.
 	s.owner.Node = must(s.owner.Restart())
 	s.offsets[0] = s.owner.size(logFile)
 	s.owner.note("a")

@@ -26,55 +26,36 @@ type catchUp struct {
 	deliveries deliveries
 	seeker     *seeker
 
-	// knowsPeers is set if the replica remembered a peer, or was given one, at its start.
-	knowsPeers bool
-	// isAlone is set if it knew of no peer, and had no reason to think that it has any.
+	// isAlone is set if the replica knew of no peer, and had no reason to think that it has any.
 	isAlone bool
 	// isRestored is unset while an old folder is only an empty one, whose key may never have been used.
 	isRestored bool
 	// acceptance is how far the owner's word for an old disk has been acted on.
 	acceptance acceptance
+	// words is those of the start's options that count, and staleWords those that an earlier event has spent.
+	words, staleWords coverage.Words
+	// asked has the peers from which this run has had all that they have, since the floor last closed.
+	asked map[op.Key]bool
 	// carriersBy is until when the first opening waits for members of the followed groups. It is zero until the floor may open.
 	carriersBy time.Time
 
 	// These are as of the last review.
-	revision   uint64
-	couldSave  bool
-	wasExcused bool // It answered though the floor was not open.
+	revision  uint64
+	couldSave bool
 }
-
-type acceptance uint8
-
-const (
-	notAccepted acceptance = iota
-	toBeAccepted
-	accepted
-)
 
 // newCatchUp sets up the wait for peers, before the first step. The repair is nil if the log needs none.
 func newCatchUp(n *Node, r *repair) *catchUp {
 	now, k, config := time.Now(), n.floor, &n.config
 	last, knowsPeers := n.recallPeers()
-	c := &catchUp{node: n, floor: k, seeker: newSeeker(n, r), knowsPeers: knowsPeers, isRestored: !k.wasEmpty || config.Copied}
+	c := &catchUp{node: n, floor: k, seeker: newSeeker(n, r), isRestored: !k.wasEmpty || config.Copied}
 	n.catchUp = c
-	// A copied folder may be older than its first link, so any other member in its log counts as a peer.
-	if config.Copied && (knowsPeers || n.history.Logged() == 0 || c.hasFellows()) {
+	k.InheritKeepers(last.Keepers)
+	if config.Copied {
 		k.MarkCopied()
 	}
-	if config.GiveUpLostWork && !config.isRestart {
-		k.GiveUp()
-	}
-	if config.AcceptOldDisk {
-		c.acceptance = toBeAccepted
-	}
-	// Files that bring back an accepted folder's later writes are no reason to wait for peers of which it knows none.
-	if config.TrustOldDisk || !knowsPeers && k.WasAccepted() {
-		k.excused = append(k.excused, coverage.Old)
-	}
-	if !knowsPeers {
-		k.excused = append(k.excused, coverage.Cut)
-	}
-	isServed := k.IsOpen() || k.ToOpening(k.excused...).Cause == coverage.None
+	c.takeWords()
+	isServed := k.IsOpen() || k.MayOpen()
 	c.isAlone = !knowsPeers && (isServed || k.wasEmpty && config.Offline && !k.IsOld())
 	patience := limit.StartPatience
 	if config.Offline {
@@ -82,7 +63,7 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 	}
 	c.roll = newRollCall(now.Add(patience), last.Keys, last.Keepers)
 	c.roll.isAlone = c.isAlone
-	if config.AcceptOldDisk && !k.wasEmpty {
+	if c.acceptance == toBeAccepted && !k.wasEmpty {
 		c.deliveries.beginOvertime(now)
 	}
 	c.tellPeers(false)
@@ -91,15 +72,6 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 		n.isCopyUnsaved.Store(n.isCopyUnsaved.Load() || config.Copied)
 	}
 	return c
-}
-
-// hasFellows reports whether the log shows that the database has had a member other than this device.
-func (c *catchUp) hasFellows() bool {
-	l, own := c.node.replica.Ledger, c.node.key
-	founders, _ := l.Founders()
-	isOther := func(k op.Key) bool { return k != own }
-	isToOther := func(g ledger.Grant) bool { return isOther(g.Key) }
-	return slices.ContainsFunc(founders, isOther) || slices.ContainsFunc(l.Roster().GrantsBy(own), isToOther)
 }
 
 // hasNews reports whether something that no link tells of has changed since the last review.
@@ -131,6 +103,9 @@ func (c *catchUp) beforeCommit() (err error) {
 func (c *catchUp) hear(peers []engine.PeerStatus) {
 	n := c.node
 	for _, heard := range n.engine.TakeHeard() {
+		if c.floor.IsOpen() {
+			heard.Parts = slices.DeleteFunc(heard.Parts, func(p coverage.Part) bool { return !c.floor.following.Has(p.Partition) })
+		}
 		c.floor.Hear(heard.Source, heard.Parts)
 	}
 	// Later on, what comes of the device's own key is the work of a copy that is in use beside this one.
@@ -158,29 +133,70 @@ func (c *catchUp) noteOwnWrite(partition string) {
 func (c *catchUp) noteRestored() { c.isRestored = true }
 
 // waitsAsCopy reports whether absent peers may have what the replica once had, and it does not answer until it is sure of that.
-func (c *catchUp) waitsAsCopy() bool {
+// An empty folder whose key may be new waits so only for the addresses that it was given.
+func (c *catchUp) waitsAsCopy(missesAddress bool) bool {
 	k := c.floor
-	isOld := k.IsOld() && c.isRestored && !slices.Contains(k.excused, coverage.Old)
-	isCut := k.IsCut() && !slices.Contains(k.excused, coverage.Cut)
-	return !k.IsOpen() && c.acceptance == notAccepted && (isOld || isCut)
+	isOld := k.IsOld() && (c.isRestored || missesAddress)
+	return !k.IsOpen() && c.acceptance == notAccepted && (isOld || k.IsCut())
+}
+
+// callRoll tells the roll call whom the replica needs. It returns the number of other addresses that are not reached yet.
+func (c *catchUp) callRoll() (unreached int) {
+	n, roll := c.node, c.roll
+	var given []op.Key
+	unreachedGiven := 0
+	if c.floor.IsOpen() {
+		c.asked = nil
+	} else if n.mesh != nil {
+		given, unreachedGiven = n.mesh.GivenKeys()
+		given = slices.DeleteFunc(given, func(k op.Key) bool { return c.asked[k] || n.isRevoked(k) })
+	}
+	if roll.setOld(c.waitsAsCopy(unreachedGiven > 0 && len(given) > 0)); roll.isOver() {
+		return 0
+	}
+	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(), given...)
+	if roll.isOld {
+		return max(n.unreached()-unreachedGiven, 0)
+	}
+	return n.unreached()
+}
+
+// noteAsked takes in the peers from which the log has saved all that they have. A peer that waits may have lost
+// something that it will get back, so that peer counts only once nobody within reach misses a peer.
+// A peer that will not let this device read, though a working member does, has none of its grants, and so none of its writes.
+func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
+	k, isVouchedFor := c.floor, slices.ContainsFunc(peers, isCaughtUp)
+	for _, p := range peers {
+		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
+		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0)
+		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor
+		if !hasGivenAll && !hasNothing {
+			continue
+		}
+		k.NoteAsked(p.Key)
+		if c.asked == nil {
+			c.asked = map[op.Key]bool{}
+		}
+		if slices.Contains(c.roll.needed, p.Key) {
+			c.asked[p.Key] = true
+		}
+	}
 }
 
 // review lets the floor give way as far as the peers allow. It returns how ready the replica then is, and when to review again at the latest, or zero.
 func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyState) (next readyState, again time.Time) {
 	n, k, roll := c.node, c.floor, c.roll
 	c.hear(peers)
-	unreached := 0
-	if roll.setOld(c.waitsAsCopy()); !roll.isOver() {
-		unreached, roll.keepers = n.unreached(), slices.DeleteFunc(roll.keepers, n.isRevoked)
-	}
+	unreached := c.callRoll()
 	due := roll.review(now, peers, unreached, k.following.Groups)
+	c.noteAsked(peers)
 	c.deliveries.review(now, peers, k.following.Groups)
 	deliveringUntil := c.deliveries.until(now)
 	isQuiet, isSure := !roll.isStarting() && deliveringUntil.IsZero(), !roll.holdsBack()
 	c.seeker.review(peers, isQuiet, isSure)
 	mayGiveWay := isQuiet && isSure && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
 
-	isPending := c.settle(peers, mayGiveWay && (k.IsOpen() || !k.IsCut() || c.seeker.hasSought))
+	isPending := c.settle(peers, mayGiveWay)
 	again = c.open(now, peers, mayGiveWay)
 	if c.revision != k.Revision() {
 		k.refresh()
@@ -219,11 +235,11 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 		}
 		for _, part := range p.Statement.Parts {
 			name := part.Partition
-			if !p.CaughtUpIn.Has(name) || k.IsWhole(name) {
+			if !p.CaughtUpIn.Has(name) || k.IsWhole(name) && !k.IsDoubted(name) {
 				continue
 			}
 			if mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name)) {
-				k.Settle(part)
+				k.Settle(p.Key, part)
 			}
 		}
 	}
@@ -237,10 +253,9 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 		return time.Time{}
 	}
 	if mayGiveWay && (c.acceptance == toBeAccepted || c.acceptance == accepted && !k.IsOpen()) {
-		k.Accept()
-		c.acceptance = accepted
+		c.accept()
 	}
-	if k.IsOpen() || !k.MayOpen() || n.isRevoked(n.key) || k.IsCut() && slices.Contains(k.excused, coverage.Cut) {
+	if k.IsOpen() || !k.MayOpen() || n.isRevoked(n.key) {
 		return time.Time{}
 	}
 	// An empty replica learns its groups from the root, so the search for their members may begin only now.
@@ -259,8 +274,8 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 
 // answers reports whether the floor, the start and a repair all let the replica answer.
 func (c *catchUp) answers(peers []engine.PeerStatus) bool {
-	n, k, wasExcused := c.node, c.floor, c.wasExcused
-	switch c.wasExcused = false; {
+	n, k := c.node, c.floor
+	switch {
 	case n.history.Logged() == 0 || c.roll.isStarting() && !c.isToldRevoked(peers):
 		return false
 	case !c.seeker.hasTriedSalvage() && !c.seeker.awaitsRoom() || c.acceptance == toBeAccepted:
@@ -270,10 +285,7 @@ func (c *catchUp) answers(peers []engine.PeerStatus) bool {
 	case n.isRevoked(n.key): // It will be brought no more. It opens nothing, so it waits again if it is reinstated.
 		return n.readiness.get().waited || n.mesh == nil || c.isToldRevoked(peers)
 	}
-	isExcusedWait := k.IsOld() && slices.Contains(k.excused, coverage.Old) || k.IsCut() && slices.Contains(k.excused, coverage.Cut)
-	// The floor may open a while after the last missing operation has come. To lack less must not stop the answers.
-	c.wasExcused = (isExcusedWait || wasExcused) && k.ToOpening(k.excused...).Cause == coverage.None && !c.waitsAsCopy()
-	return c.wasExcused
+	return false
 }
 
 // isToldRevoked reports whether a folder that is not open has read a peer's list up to the device's revocation.
@@ -286,20 +298,21 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	n, k := c.node, c.floor
 	s.waited = c.answers(peers)
 	isMending := c.seeker.isRepairing() && !c.seeker.hasSought // What a list has brought may free what is stranded.
-	s.inTouch = s.waited && !c.waits() && k.IsSynced(schema.Root) && !isLagging && !isMending && slices.ContainsFunc(peers, isCaughtUp)
+	s.inTouch = s.waited && !c.waits() && k.IsWhole(schema.Root) && !isLagging && !isMending && slices.ContainsFunc(peers, isCaughtUp)
 	s.damaged, s.lacksOwn, s.strandedOwn = c.damage()
 	if s.waited {
-		s.awaited = c.whyUnsynced()
+		s.awaited = c.whyUnsynced(peers)
 		if o := k.SureLack(); o.Cause != coverage.None {
 			s.sureLack = describe(o)
 		}
+		s.doubt = k.FirstDoubt()
 		return s
 	}
-	s.refusal, s.awaited = errBehind, c.whyWaiting(peers, unreached)
+	s.refusal, s.awaited = errBehind, c.whyWaiting(peers)+c.whyWordIsStale()
 	switch {
 	case !c.seeker.hasTriedSalvage() || !k.IsOpen() && k.IsCut():
 		s.refusal = errRepairing
-	case !k.IsOpen() && k.IsOld() && c.isRestored && !slices.Contains(k.excused, coverage.Old):
+	case !k.IsOpen() && k.IsOld() && c.isRestored:
 		s.refusal = errCopied
 	}
 	s.ownChain = n.history.Logged() > 0 && s.refusal == errBehind && c.roll.knowsOwnChain(peers, unreached)
@@ -329,10 +342,11 @@ func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 	waitsIn := slices.DeleteFunc(slices.Clone(k.following.Groups), func(group string) bool { return k.ToSyncing(group).Cause == coverage.None })
 	listen := wire.Listen{IsOn: true, Scope: wire.Everything}
 	if k.IsOpen() {
-		// To be whole is all that a statement can lead to. Only the owner's word or an arrival ends a loss that is no longer waited for.
-		listen.Scope = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(k.following.Groups), func(group string) bool { return !k.IsListening(group) })}
+		// To be whole, or rid of a doubt, is all that a statement can lead to. Only the owner's word or an arrival ends a loss that is no longer waited for.
+		isDeaf := func(partition string) bool { return !k.IsListening(partition) && !k.IsDoubted(partition) }
+		listen.Scope = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(k.following.Groups), isDeaf)}
 		listen.Scope.Groups = listen.Scope.Groups[:min(len(listen.Scope.Groups), wire.MaxGroups)]
-		listen.IsOn = k.IsListening(schema.Root) || !listen.Scope.IsRoot()
+		listen.IsOn = !isDeaf(schema.Root) || !listen.Scope.IsRoot()
 	}
 	changes := []bool{
 		e.SetRollCall(isBusy, absence), e.SetWaiting(c.waits(), waitsIn), e.SetListening(listen),
@@ -342,37 +356,55 @@ func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 }
 
 // whyUnsynced says what a replica that answers is known to lack, or is empty. A hub only names the groups whose members are away.
-func (c *catchUp) whyUnsynced() string {
+func (c *catchUp) whyUnsynced(peers []engine.PeerStatus) string {
 	k := c.floor
 	if !k.IsOpen() && c.node.isRevoked(c.node.key) {
 		return "its key has been revoked, so no peer will bring it up to date unless that is withdrawn"
 	}
 	for _, partition := range k.following.Partitions() {
 		o := k.ToSyncing(partition)
-		isExcused := o.Cause == coverage.Old && !c.knowsPeers && k.WasAccepted()
-		if o.Cause != coverage.None && !isExcused && (partition == schema.Root || !k.following.IsHub) {
+		if o.Cause != coverage.None && (partition == schema.Root || !k.following.IsHub) {
 			return describe(o)
 		}
+		if !k.IsWhole(partition) && !k.following.IsHub && hasOnlyPartialFollowers(peers, partition) {
+			return fmt.Sprintf("it has met no member who is known to have all of %s; if none is left, give --give-up-lost-work once", ledger.DescribePartition(partition))
+		}
+	}
+	if o := k.FirstDoubt(); o.Cause != coverage.None {
+		return describe(o)
 	}
 	return ""
 }
 
+// hasOnlyPartialFollowers reports whether some peers follow a partition, and none of those is whole there.
+func hasOnlyPartialFollowers(peers []engine.PeerStatus, partition string) bool {
+	follows := func(p engine.PeerStatus) bool { return p.Statement.Part(partition).Follows }
+	isWhole := func(p engine.PeerStatus) bool { return p.Statement.Part(partition).IsWhole }
+	return slices.ContainsFunc(peers, follows) && !slices.ContainsFunc(peers, isWhole)
+}
+
 // whyWaiting says what keeps the replica from answering, for an owner who has to decide whether to go on without it.
-func (c *catchUp) whyWaiting(peers []engine.PeerStatus, unreached int) string {
+func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 	if c.floor.IsOpen() {
 		return ""
 	}
-	o, awaitsPeers := c.floor.ToOpening(c.floor.excused...), c.roll.isOld && c.roll.absence > 0
-	switch missing := c.roll.absent(peers); {
+	o, awaitsPeers := c.floor.ToOpening(), c.roll.isOld && c.roll.absence > 0
+	unasked, absent := c.floor.Unasked(), c.roll.absent(peers)
+	named := slices.DeleteFunc(slices.Clone(absent), func(k op.Key) bool { return k == op.Key{} })
+	switch {
 	case o.Cause == coverage.Proved:
 		return describe(o) + "; to go on without it, and so fork the key, start with --accept-old-disk"
-	case awaitsPeers && len(missing) > 0:
-		return "it has yet to catch up with " + someOf(missing)
-	case awaitsPeers && unreached > 0:
-		return "it has yet to reach an address that it was given"
+	case awaitsPeers && len(named) > 0:
+		return "it has yet to catch up with " + someOf(named)
+	case o.Cause == coverage.Old && slices.Contains(unasked, coverage.Unlisted):
+		return "it has had more peers than it can remember, so only its owner can end the wait"
+	case awaitsPeers && len(absent) > 0:
+		return "it has yet to reach an address that it was given; if nobody is there any more, leave the address out, or give --accept-old-disk"
 	case awaitsPeers && len(peers) > 0:
 		return fmt.Sprintf("its peers (%s) have yet to catch up with peers of their own, which may have its later writes; "+
 			"a peer that is no copy gives up on those after %s", someOf(unheard(peers)), limit.PeerMemory)
+	case o.Cause == coverage.Old && len(unasked) > 0:
+		return "it has yet to catch up with " + someOf(unasked)
 	case o.Cause == coverage.Partial:
 		return describe(o) + "; to go on with that, start with --accept-old-disk"
 	case awaitsPeers:
@@ -387,9 +419,13 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus, unreached int) string {
 func someOf(keys []op.Key) string {
 	const most = 4
 	slices.SortFunc(keys, op.Key.Compare)
+	keys = slices.Compact(keys)
 	var names []string
 	for _, k := range keys[:min(len(keys), most)] {
 		names = append(names, k.Short())
+	}
+	if len(keys) > most {
+		names = append(names, fmt.Sprintf("and %d more", len(keys)-most))
 	}
 	return strings.Join(names, ", ")
 }
@@ -413,7 +449,11 @@ func (c *catchUp) checkBackup() error {
 	if k.IsOpen() || c.node.isRevoked(c.node.key) {
 		return nil
 	}
-	switch k.ToOpening(k.excused...).Cause {
+	var excused []coverage.Cause
+	if c.node.config.ExportOldDisk {
+		excused = append(excused, coverage.Old)
+	}
+	switch k.ToOpening(excused...).Cause {
 	case coverage.None:
 		return nil
 	case coverage.Old, coverage.Proved:

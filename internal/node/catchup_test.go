@@ -38,9 +38,10 @@ func hubAndPhone(t *testing.T) (hub, phone *host) {
 func playStart(h *host, remembered ...op.Key) *playedStart {
 	h.mu.Lock()
 	h.t.Cleanup(h.mu.Unlock)
-	h.floor.excused, h.saves.heard = nil, time.Time{}
+	h.saves.heard = time.Time{}
+	h.floor.InheritKeepers(remembered)
 	h.catchUp = &catchUp{
-		node: h.Node, floor: h.floor, seeker: h.catchUp.seeker, knowsPeers: true, isRestored: true,
+		node: h.Node, floor: h.floor, seeker: h.catchUp.seeker, isRestored: true,
 		roll: newRollCall(gateStart.Add(limit.StartPatience), remembered, remembered),
 	}
 	return &playedStart{host: h}
@@ -140,19 +141,19 @@ func TestACopyThatFollowsEveryGroupWaitsForAPeerThatStalls(t *testing.T) {
 			if answers = s.answersDuring(100, 200, peers...) || answers; answers == test.waits {
 				t.Errorf("the copy answers: %t", answers)
 			}
-			if s.floor.CheckWrite("north") == nil || s.floor.IsSynced("north") {
+			if s.floor.CheckWrite("north") == nil || s.floor.IsWhole("north") {
 				t.Error("it would write in the north, or takes that for synced")
 			}
 			s.floor.Hear(stalled, s.whole(2, "north").Statement.Parts)
-			if !s.answersDuring(200, 202, s.whole(1), s.whole(2, "north")) {
-				t.Error("the copy still waits when that peer has delivered")
+			if answers := s.answersDuring(200, 202, s.whole(1), s.whole(2, "north")); answers == (test.peer.ProvedOwn && test.peer.Member) {
+				t.Errorf("when that peer has delivered all but a write that it has proved, the copy answers: %t", answers)
 			}
 		})
 	}
 }
 
 // Nothing else says that the disk is old. The member that has the write goes away for a long time, and another vouches for everything.
-func TestAProofKeepsAReplicaWaitingUntilItsMemberIsCaughtUpWith(t *testing.T) {
+func TestAProofKeepsAReplicaWaitingUntilItsOwnerAcceptsTheLoss(t *testing.T) {
 	for name, test := range map[string]struct {
 		isMember, isAccepted, waits bool
 		refusal                     string
@@ -173,12 +174,15 @@ func TestAProofKeepsAReplicaWaitingUntilItsMemberIsCaughtUpWith(t *testing.T) {
 			prover.Refusal = test.refusal
 			s.review(1, s.whole(1, "north"), prover)
 			answers := s.answersDuring(3600, 3700, s.whole(1, "north"))
-			if writes := s.floor.CheckWrite(schema.Root) == nil; answers == test.waits || writes == test.waits || s.vouches() == test.waits {
+			if writes := s.floor.CheckWrite(schema.Root) == nil; answers == test.waits || writes == test.waits || s.vouches() == test.isMember {
 				t.Errorf("it answers: %t, and would write: %t", answers, writes)
 			}
 			s.floor.Hear(prover.Key, s.whole(2, "north").Statement.Parts)
-			if !s.answersDuring(3700, 3702, s.whole(1, "north"), s.whole(2, "north")) {
-				t.Error("it waits though the member has no more to give")
+			if answers := s.answersDuring(3700, 3702, s.whole(1, "north"), s.whole(2, "north")); answers == test.waits {
+				t.Errorf("when the member has lost the write too, it answers: %t", answers)
+			}
+			if s.catchUp.accept(); !s.answersDuring(3702, 3704, s.whole(1, "north")) {
+				t.Error("it waits though its owner has accepted the loss")
 			}
 		})
 	}
@@ -307,21 +311,25 @@ func TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved(t *testing.T) {
 }
 
 // The floor opens only once no peer is delivering, and a liar can put that off for a minute.
-func TestACutLogThatHasAnsweredAloneGoesOnWhenTheRestIsBack(t *testing.T) {
+func TestACutLogWaitsForItsOwnerAndThenGoesOnWhenTheRestIsBack(t *testing.T) {
 	_, phone := hubAndPhone(t)
 	s := playStart(phone)
-	s.floor.excused = []coverage.Cause{coverage.Cut}
 	s.floor.NoteCut([]coverage.Had{{Partition: "north", ID: op.ID{9}}})
-	if !s.review(5).waited {
-		t.Fatal("it does not answer, though it knows of no peer")
+	if s.answersDuring(0, 5) || s.answersDuring(5, 1000, s.whole(1, "north"), s.whole(2, "north")) {
+		t.Fatal("it answers without what it had, alone or on the word of members who lack that too")
+	}
+	s.catchUp.accept()
+	if state := s.review(1000, s.whole(1, "north")); !state.waited || s.floor.IsWhole("north") {
+		t.Fatalf("once its owner has accepted the loss, its state is %+v", state)
 	}
 	s.floor.GiveUp() // That leaves the floor as the operation's arrival would.
-	for second := 6; second < 30; second++ {
+	for second := 1001; second < 1030; second++ {
 		if !s.review(second, delivering(second, 1, 1000)).waited {
 			t.Fatalf("it has stopped answering after %d s", second)
 		}
 	}
-	if s.floor.MarkCopied(); s.answersDuring(30, 100) {
+	s.catchUp.acceptance = notAccepted // as in the next run
+	if s.floor.MarkCopied(); s.answersDuring(1030, 1100) {
 		t.Error("it answers, though it has turned out to be old")
 	}
 }

@@ -128,7 +128,7 @@ func (d *disaster) start() error {
 	d.stop()
 	sayIfNew(d.fs, d.signer)
 	n, err := Start(Config{
-		Folder: d.fs, Scratch: d.t.TempDir(), Signer: d.signer, Offline: true, TrustOldDisk: true, Follow: d.follow,
+		Folder: d.fs, Scratch: d.t.TempDir(), Signer: d.signer, Offline: true, AcceptOldDisk: true, Follow: d.follow,
 		Listen: []string{"127.0.0.1:0"}, Logger: slog.New(slog.NewTextHandler(d.t.Output(), nil)),
 	})
 	if err == nil {

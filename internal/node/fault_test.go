@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -269,7 +270,7 @@ func TestADamagedLogIsFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestADamagedLogWithNoPeerIsServedAsNotSynced(t *testing.T) {
+func TestADamagedLogWithNoPeerIsServedOnlyOnItsOwnersWord(t *testing.T) {
 	a := foundHost(t)
 	a.note("a")
 	start := a.size(logFile)
@@ -277,6 +278,14 @@ func TestADamagedLogWithNoPeerIsServedAsNotSynced(t *testing.T) {
 	a.Close()
 	a.fs.Flip(logFile, start+10, 3)
 	a.Node = must(a.Restart())
+	a.eventually("the salvage file has been tried", func() bool {
+		return must(locked(a.Node, func() (bool, error) { return a.catchUp.seeker.hasTriedSalvage(), nil }))
+	})
+	time.Sleep(500 * time.Millisecond) // for a wrong answer
+	if err := a.CatchingUp(); !errors.Is(err, errRepairing) {
+		t.Fatalf("a log that is cut gives %v", err)
+	}
+	must(0, GoOn(a.ctx(), a.Node, coverage.Accepts))
 	must(0, a.WaitReady(a.ctx()))
 	for _, id := range "xyz" { // which make it as long as it was
 		a.note(string(id))

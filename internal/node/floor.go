@@ -28,8 +28,6 @@ type floorKeeper struct {
 
 	// wasEmpty is set if the folder held nothing at the start.
 	wasEmpty bool
-	// excused is the causes that keep this run from neither reading nor writing. They stay in the floor.
-	excused []coverage.Cause
 	// following is what Refresh was last told, in that generation of the ledger.
 	following  coverage.Following
 	generation uint64
@@ -111,7 +109,7 @@ func (k *floorKeeper) recall(r *repair) {
 	k.afterFirstSave = append(k.afterFirstSave, journal.ForgetMissing, journal.ForgetIncomplete)
 }
 
-// Has, Holds, IsRevoked and IsSuperior make the keeper the floor's log.
+// Has, Holds, IsRevoked, IsMember and IsSuperior make the keeper the floor's log.
 
 func (k *floorKeeper) Has(id op.ID) bool {
 	if id == coverage.Unnamed {
@@ -124,6 +122,10 @@ func (k *floorKeeper) Has(id op.ID) bool {
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }
 func (k *floorKeeper) IsRevoked(key op.Key) bool   { return k.node.isRevoked(key) }
 
+func (k *floorKeeper) IsMember(key op.Key) bool {
+	return k.node.history.Logged() == 0 || k.node.replica.Ledger.Membership(key).Member // An empty log cannot tell yet.
+}
+
 func (k *floorKeeper) IsSuperior(key op.Key, partition string) bool {
 	return k.node.replica.Ledger.IsSuperior(key, partition)
 }
@@ -131,7 +133,7 @@ func (k *floorKeeper) IsSuperior(key op.Key, partition string) bool {
 // CheckWrite and Unsettled make the keeper the ledger's floor.
 
 func (k *floorKeeper) CheckWrite(partition string) error {
-	if o := k.ToWriting(partition, k.excused...); o.Cause != coverage.None {
+	if o := k.ToWriting(partition); o.Cause != coverage.None {
 		return fmt.Errorf("%w: a write might fork this device's key, since %s; sync with a member first, or start with --accept-old-disk", ErrCatchingUp, describe(o))
 	}
 	return nil
@@ -153,6 +155,10 @@ func describe(o coverage.Obstacle) string {
 		return fmt.Sprintf("what was dropped of %s is not back", where)
 	case o.Cause == coverage.Lost:
 		return fmt.Sprintf("something that it once had in %s has not come back, so new devices wait for that too", where)
+	case o.Cause == coverage.Doubted:
+		return fmt.Sprintf("%s has told of operations in %s that have not come", o.Source.Short(), where)
+	case o.Cause == coverage.Relayed:
+		return fmt.Sprintf("%s has heard from another member of operations in %s that have not come", o.Source.Short(), where)
 	case o.Cause == coverage.Old:
 		return fmt.Sprintf("it has yet to catch up in %s with a member who follows that, since the folder was copied or restored", where)
 	case o.Source != op.Key{}:
@@ -337,9 +343,8 @@ func (n *Node) IsPartlyRestored() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	k := n.floor
-	isOld := k.IsOld() && (n.catchUp.knowsPeers || !k.WasAccepted())
 	isUnfinished := n.history.Logged() > 0 && !k.IsOpen() && k.ToOpening(coverage.Old, coverage.Cut).Cause != coverage.None
-	return (isOld || isUnfinished) && !n.isRevoked(n.key)
+	return (k.IsOld() || isUnfinished) && !n.isRevoked(n.key)
 }
 
 // NoteFounding gives a folder in which a database has just been founded the floor of one that has had everything.

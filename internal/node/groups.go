@@ -29,6 +29,8 @@ type following struct {
 	groups []string
 	// unsynced is those of them that no linked peer has brought up to date.
 	unsynced []string
+	// doubted is those in which a member has told of operations that have not come. Only what users are told goes by that.
+	doubted []string
 	// mayLackGroups is set while a hub may lack a group of which it has not even heard: see hubGrants.
 	mayLackGroups bool
 }
@@ -60,7 +62,7 @@ func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) bool {
 		return false
 	}
 	n.groups.generation = l.Generation()
-	next := &following{Interest: peering.Interest{Partitioned: true}, mayLackGroups: was.mayLackGroups}
+	next := &following{Interest: peering.Interest{Partitioned: true}, doubted: was.doubted, mayLackGroups: was.mayLackGroups}
 	next.Groups, next.All = l.Followed()
 	next.groups = next.Groups
 	if next.All { // The log may know nothing any more of a group that it has lost whole.
@@ -82,6 +84,10 @@ func (f *following) isSynced(group string) bool {
 	return f.has(group) && !unsynced
 }
 
+func (f *following) isSyncedBeyondDoubt(group string) bool {
+	return f.isSynced(group) && !slices.Contains(f.doubted, group)
+}
+
 // lacksCarrier reports whether a followed group is on no peer's list.
 func (f *following) lacksCarrier(peers []engine.PeerStatus) bool {
 	return slices.ContainsFunc(f.groups, func(group string) bool {
@@ -96,7 +102,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	isFed := func(group string) bool {
-		return isVouchedIn(group, peers) && n.floor.IsSynced(group)
+		return isVouchedIn(group, peers) && n.floor.IsWhole(group)
 	}
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })
@@ -113,6 +119,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	next.unsynced = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool {
 		return isFed(group) && (was.isSynced(group) || slices.Contains(shown, group))
 	})
+	next.doubted = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool { return !n.floor.IsDoubted(group) })
 	isHub := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.All }
 	next.mayLackGroups = was.All && !slices.ContainsFunc(peers, isHub) && w.ended.anyIn(n.replica.Ledger)
 	n.following.Store(&next)
@@ -203,9 +210,11 @@ func (c Coverage) lack() string {
 
 func (n *Node) coverage() Coverage {
 	f := n.following.Load()
-	c := Coverage{Groups: f.Groups, Unsynced: f.unsynced, Synced: n.rootSynced()}
+	c := Coverage{Groups: f.Groups, Unsynced: f.unsynced, Synced: n.rootSynced() && !n.readiness.get().doubtsRoot()}
 	if !c.Synced {
 		c.Unsynced = f.groups
+	} else if len(f.doubted) > 0 {
+		c.Unsynced = slices.DeleteFunc(slices.Clone(f.groups), f.isSyncedBeyondDoubt)
 	}
 	switch {
 	case f.All:
@@ -215,7 +224,7 @@ func (n *Node) coverage() Coverage {
 		}
 	case f.Partitioned:
 		c.Groups = append([]string{}, f.Groups...)
-		c.Synced = c.Synced && len(f.unsynced) == 0
+		c.Synced = c.Synced && len(c.Unsynced) == 0
 	}
 	return c
 }
@@ -251,11 +260,11 @@ func (n *Node) partitions(s *replica.Snapshot) (partitions []apitype.Partition) 
 		groups = shown.Groups
 	}
 	names := append([]string{schema.Root}, groups...)
-	sizes, synced := n.sizes.of(s.Log(), names), n.rootSynced()
+	sizes, synced := n.sizes.of(s.Log(), names), n.rootSynced() && !n.readiness.get().doubtsRoot()
 	for i, name := range names {
 		p := apitype.Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced}
 		if name != schema.Root {
-			p.Group, p.Synced = &name, synced && f.isSynced(name)
+			p.Group, p.Synced = &name, synced && f.isSyncedBeyondDoubt(name)
 		}
 		partitions = append(partitions, p)
 	}

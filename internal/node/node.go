@@ -104,14 +104,15 @@ type Config struct {
 	AfterOwnSave  func() // see oplog.Options
 	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
-	TrustOldDisk bool // answer and write in this run though the folder is old, which it stays
+	ExportOldDisk bool // export everything though the folder is old
 
 	GiveUpLostWork bool // see Floor.GiveUp and Author.WaiveMarks
 
 	syncSaveGap   time.Duration // in place of lastSyncSaveGap, for a test
 	rebuildTables bool
-	isRestart     bool // The owner did not begin this run, and has given up nothing that it finds missing.
-	leaf          bool // as SetLeaf last said
+	log           oplog.Options // Only tests set the sizes of the log's caches.
+	isRestart     bool          // The owner did not begin this run, and has given up nothing that it finds missing.
+	leaf          bool          // as SetLeaf last said
 	inviter       []transport.Addr
 	enrolments    []invite.Enrolment
 	answered      map[transport.Addr]op.Key // at each of Peers, in earlier meshes
@@ -199,7 +200,7 @@ type Node struct {
 func Start(c Config) (*Node, error) {
 	joined := enrol.ReadJoined(c.Folder)
 	c.DB, c.inviter, c.enrolments = cmp.Or(c.DB, joined.DB), joined.Inviter, joined.Enrolments
-	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow}
+	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow, Log: c.log}
 	o.Log.AfterOwnSave = c.AfterOwnSave
 	o.Log.NowMs = time.Now().UnixMilli()
 	r, snapshot, err := replica.Open(c.Folder, c.Signer, o)
@@ -213,9 +214,6 @@ func Start(c Config) (*Node, error) {
 		}
 		c.Follow = groups
 		return Start(c)
-	}
-	if c.GiveUpLostWork {
-		r.Author.WaiveMarks()
 	}
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {

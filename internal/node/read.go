@@ -39,7 +39,11 @@ func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 	})
 }
 
-func (n *Node) synced() bool { return n.coverage().Synced }
+// synced is Coverage.Synced by the links alone, so no member's unproved word changes it.
+func (n *Node) synced() bool {
+	f := n.following.Load()
+	return n.rootSynced() && (f.All || len(f.unsynced) == 0)
+}
 
 // rootSynced is synced for the root alone, which is all of a database without groups.
 func (n *Node) rootSynced() bool {

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -20,9 +21,9 @@ var (
 	errBehind     = fmt.Errorf(`%w with the peers; try again, or read with "stale"`, ErrCatchingUp)
 	errOwnChain   = fmt.Errorf("%w: the peers may hold writes of this device that it has lost; try again in a moment", ErrCatchingUp)
 	errCopied     = fmt.Errorf(`%w: the folder is a copy or has been restored, and may lack what this device wrote later, so it waits for its peers; `+
-		`read with "stale", or start it with --accept-old-disk if the copy is the latest`, ErrCatchingUp)
+		`run serve or sync, or read with "stale". If the copy is the latest, or those peers are gone for good, give --accept-old-disk once`, ErrCatchingUp)
 	errRepairing = fmt.Errorf("%w: the log was damaged, and what was lost is being fetched again; "+
-		"if no peer can be reached, start it with --accept-old-disk", ErrCatchingUp)
+		"if no peer and no backup has it, give --accept-old-disk once", ErrCatchingUp)
 	errDamaged = errors.New("the log was damaged, and what was lost has to come from a peer or an import; " +
 		"to accept the loss, start it once with --give-up-lost-work")
 )
@@ -36,12 +37,14 @@ type readyState struct {
 	awaited string
 	// sureLack says what a replica that answers lacks beyond doubt, or is empty.
 	sureLack string
+	// doubt is a member's unproved word that a replica which answers lacks something, or zero.
+	doubt coverage.Obstacle
 
 	ownChain bool // The replica holds all that its peers have of its own key, so a write will not fork that.
 	inTouch  bool // It is level with a linked member, and neither of the two waits.
 	caughtUp bool // It has been in touch at some time in this run.
 
-	damaged     bool // Something that was cut from the log is still missing, and no whole follower lacks it too.
+	damaged     bool // Something that was cut from the log is still missing.
 	lacksOwn    bool // Some of the device's own operations that were cut from the log are not back.
 	strandedOwn int  // So many of those wait in the salvage file for a parent.
 }
@@ -49,8 +52,16 @@ type readyState struct {
 // isCut reports whether the log lacks something that it had, and that a backup may be the only one to have.
 func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
 
-// addTo returns a report that also has the alert for a sure lack, if there is one. It does not change the report that it is given.
+// doubtsRoot reports whether a member has told of operations in the root that have not come.
+func (s readyState) doubtsRoot() bool {
+	return s.doubt.Cause != coverage.None && s.doubt.Partition == coverage.Root
+}
+
+// addTo returns a report that also has the alerts for a sure lack and for a doubt, if there are any. It does not change the report that it is given.
 func (s readyState) addTo(report alert.Report, own op.Key) alert.Report {
+	if s.doubt.Cause != coverage.None {
+		report.Alerts = append([]apitype.Alert{alert.Doubted(s.doubt.Source, describe(s.doubt))}, report.Alerts...)
+	}
 	if s.sureLack != "" {
 		report.Alerts = append([]apitype.Alert{alert.Lacking(own, s.sureLack)}, report.Alerts...)
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -260,7 +261,8 @@ func TestADestroyedWriteThatNoIndexNamesKeepsTheBackupFromBeingReplaced(t *testi
 	decay(left, "decays")
 
 	b = startHost(t, left, Config{Signer: b.config.Signer, Peers: must(a.Status()).Addrs})
-	b.eventually("it is synced", b.synced)
+	b.eventually("it is level with its peer", b.isLevelWithAPeer)
+	must(0, GoOn(b.ctx(), b.Node, coverage.Accepts))
 	if err := b.Export(b.ctx(), io.Discard, apitype.Holdings{}); !errors.Is(err, ErrCatchingUp) {
 		t.Fatalf("the write is lost, and an export gave %v", err)
 	}
@@ -474,4 +476,9 @@ func TestAWriteWhoseFsyncFailsIsNotToldThatNothingWasSaved(t *testing.T) {
 	if _, err := h.tryNote("a"); err == nil || errors.Is(err, ErrStopped) || errors.Is(err, ErrCatchingUp) {
 		t.Errorf("the write gave %v", err)
 	}
+}
+
+func (h *host) isLevelWithAPeer() bool {
+	s, err := h.Status()
+	return err == nil && len(s.Peers) > 0 && s.Peers[0].CaughtUp
 }

@@ -19,6 +19,7 @@ import (
 //
 // Peers do leave for good, so others can take their place. For an ordinary replica, those are working members who state zero
 // and cover its groups, or any two working members. An old folder must not go by a single liar, so it needs two, for oldPatience.
+// Nobody takes the place of a peer that an old folder needs.
 type rollCall struct {
 	phase    startPhase
 	deadline time.Time // when the start ends at the latest
@@ -26,6 +27,8 @@ type rollCall struct {
 	expected map[op.Key]bool
 	// keepers has the peers of the last run that had acknowledged something, and so may have the device's later writes.
 	keepers []op.Key
+	// needed has the peers that an old folder has yet to ask. The zero key stands for any that cannot be named.
+	needed []op.Key
 	// isAlone is set if the replica has no reason to think that it has any peer.
 	isAlone bool
 
@@ -84,6 +87,8 @@ func (r *rollCall) review(now time.Time, peers []engine.PeerStatus, unreached in
 	working := slices.DeleteFunc(slices.Clone(peers), func(p engine.PeerStatus) bool { return !isCaughtUp(p) })
 	sure := slices.DeleteFunc(slices.Clone(working), func(p engine.PeerStatus) bool { return p.Absence > 0 })
 	greatest, _, isCovered := absencesAmong(peers, sure, groups)
+	neededAbsence := r.absenceOfNeeded(peers)
+	greatest = max(greatest, neededAbsence)
 	hasMember := slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Member })
 	missesPeer := unreached > 0 || len(r.absent(peers)) > 0 || !hasMember && !r.isAlone
 	if r.absence = max(greatest-1, 0); missesPeer && (r.isOld || !isCovered) {
@@ -103,6 +108,9 @@ func (r *rollCall) review(now time.Time, peers []engine.PeerStatus, unreached in
 	}
 	if due = r.givesUpAt(now, peers); r.isStarting() {
 		return r.deadline
+	}
+	if r.isOld && (neededAbsence > 0 || len(r.absent(peers)) > 0) {
+		return time.Time{}
 	}
 	if r.absence == 0 || !due.IsZero() && !now.Before(due) {
 		r.absence, due = 0, time.Time{}
@@ -164,11 +172,25 @@ func (r *rollCall) givesUpAt(now time.Time, peers []engine.PeerStatus) time.Time
 	return now
 }
 
-// absent is the keepers with which the replica is not level.
+// absent is the peers that the replica misses. A linked peer that is no member has nothing for it.
 func (r *rollCall) absent(peers []engine.PeerStatus) []op.Key {
-	return slices.DeleteFunc(slices.Clone(r.keepers), func(k op.Key) bool {
-		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == k && isLevel(p) })
+	expected := r.keepers
+	if r.isOld {
+		expected = r.needed
+	}
+	return slices.DeleteFunc(slices.Clone(expected), func(k op.Key) bool {
+		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == k && (isLevel(p) || r.isOld && !p.Member) })
 	})
+}
+
+// absenceOfNeeded is the greatest absence of the needed peers that wait themselves. Such a peer may have lost this device's write, and have left it with another.
+func (r *rollCall) absenceOfNeeded(peers []engine.PeerStatus) (greatest int) {
+	for _, p := range peers {
+		if r.isOld && p.Member && p.Waits && slices.Contains(r.needed, p.Key) {
+			greatest = max(greatest, p.Absence)
+		}
+	}
+	return greatest
 }
 
 // awaits reports whether a peer must not be forgotten, or a restart would end the wait for it.

@@ -13,7 +13,7 @@ import (
 
 // started is a roll call whose start has run out of time.
 func started(isOld bool, keepers ...op.Key) rollCall {
-	return rollCall{phase: givenUp, absence: wire.MaxAbsence, isOld: isOld, keepers: keepers}
+	return rollCall{phase: givenUp, absence: wire.MaxAbsence, isOld: isOld, keepers: keepers, needed: keepers}
 }
 
 func TestWhoTakesThePlaceOfAnAbsentPeer(t *testing.T) {
@@ -41,10 +41,10 @@ func TestWhoTakesThePlaceOfAnAbsentPeer(t *testing.T) {
 		"a copy has both, and both are in doubt": {isCopy: true, peers: peers{waitingCopy, member(2, 5, 0)}, sure: never},
 		"a copy has two who have given up":       {isCopy: true, peers: peers{member(1, wire.MaxAbsence, 0), member(2, wire.MaxAbsence, 0)}, sure: time.Minute},
 		"a copy that waits only for it":          {peers: peers{member(1, wire.MaxAbsence-1, 1)}, sure: forgotten},
-		"a copy has two who wait only for it":    {isCopy: true, peers: peers{member(1, wire.MaxAbsence-1, 1), member(3, wire.MaxAbsence-1, 1)}, sure: forgotten},
+		"a copy has two who wait only for it":    {isCopy: true, peers: peers{member(1, wire.MaxAbsence-1, 1), member(3, wire.MaxAbsence-1, 1)}, sure: never},
 		"a copy has one who waits only for it":   {isCopy: true, peers: peers{member(1, wire.MaxAbsence-1, 0)}, sure: never},
 		"a copy has one of them":                 {isCopy: true, peers: peers{member(1, 0, 0)}, sure: never},
-		"a copy has one, and another member":     {isCopy: true, peers: peers{member(1, 0, 0), member(3, 0, 0)}, sure: time.Minute},
+		"a copy has one, and another member":     {isCopy: true, peers: peers{member(1, 0, 0), member(3, 0, 0)}, sure: never},
 	} {
 		d := started(test.isCopy, op.Key{1}, op.Key{2})
 		var elapsed time.Duration
@@ -126,11 +126,11 @@ func TestAnIdleReplicaReviewsItsRollCallWhenThatIsDue(t *testing.T) {
 	}
 }
 
-func TestACopyWaitsTenSecondsForAnAbsentPeerBesideTwoWorkingMembers(t *testing.T) {
+func TestACopyWaitsTenSecondsForTheAbsentPeersOfTwoWorkingMembers(t *testing.T) {
 	working := func(k byte) engine.PeerStatus {
 		return engine.PeerStatus{Key: op.Key{k}, Member: true, CaughtUp: true, Absence: wire.MaxAbsence}
 	}
-	r := started(true, op.Key{3})
+	r := started(true)
 	for second := range 17 {
 		peers := []engine.PeerStatus{working(1), working(2)}
 		if second == 5 { // The wait begins again when the second member is back.

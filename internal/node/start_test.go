@@ -22,10 +22,11 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
-// startOffline starts the host's device on another disk, as a command does.
+// startOffline starts the host's device on another disk, as a command does. Its owner accepts a disk that is empty.
 func (h *host) startOffline(fs *disktest.FS) (*host, error) {
+	names := must(fs.Kill().List())
 	n, err := Start(Config{
-		Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Follow: h.config.Follow, Offline: true, TrustOldDisk: true, Logger: slog.New(slog.DiscardHandler),
+		Folder: fs, Scratch: h.t.TempDir(), Signer: h.config.Signer, Follow: h.config.Follow, Offline: true, AcceptOldDisk: len(names) == 0, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return nil, err
@@ -106,6 +107,7 @@ func TestTheFirstStartRepairsALargeLog(t *testing.T) {
 			t.Fatalf("with damage at %q, the start failed: %v", text, err)
 		}
 		if text != "CREATE ROLE" {
+			must(0, GoOn(a.ctx(), started.Node, coverage.Accepts))
 			must(0, started.WaitReady(a.ctx()))
 		}
 		started.Close()

@@ -73,6 +73,10 @@ func NewReplica(node Node, program Program) (*Replica, error) {
 	if err := os.MkdirAll(node.Dir, 0o700); err != nil {
 		return nil, err
 	}
+	// Otherwise the key would pass for a restored one, and the replica would wait for every address that it is given.
+	if err := os.WriteFile(r.path("new-key"), []byte(node.Signer.Key().String()), 0o600); err != nil {
+		return nil, err
+	}
 	seed := node.Signer.Seed()
 	return r, os.WriteFile(r.path("key"), []byte(hex.EncodeToString(seed[:])+"\n"), 0o600)
 }

@@ -90,7 +90,7 @@ func compareWithReplica(t *testing.T, dir string, key *op.Signer, births Births,
 }
 
 func execute(t *testing.T, dir string, writes []flood.Write) (ids []op.ID) {
-	db, err := tidewatch.Open(dir, tidewatch.Options{Offline: true, TrustOldDisk: true})
+	db, err := tidewatch.Open(dir, tidewatch.Options{Offline: true, AcceptOldDisk: true})
 	if err != nil {
 		t.Fatal(err)
 	}

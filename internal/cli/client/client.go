@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
 	"strings"
 	"time"
 
@@ -31,9 +30,6 @@ type Client struct {
 	Patience time.Duration
 	// Local is the replica, if Attach had to open it in this process.
 	Local *tidewatch.DB
-
-	// BeforeWrite, if set, is asked before each call that could sign an operation, and may forbid it.
-	BeforeWrite func(context.Context) error
 
 	http        *http.Client
 	addr, token string
@@ -116,15 +112,7 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (_ io.Re
 	}
 }
 
-// signing matches the calls that may add to this device's chain.
-var signing = regexp.MustCompile(`^/v1/(execute|grants|top-ups|names|revocations|replacements|schema|founders|proposals|settlements|import/csv)`)
-
 func (c *Client) send(ctx context.Context, method, path string, body io.Reader, size int64) (io.ReadCloser, error) {
-	if c.BeforeWrite != nil && method != http.MethodGet && signing.MatchString(path) {
-		if err := c.BeforeWrite(ctx); err != nil {
-			return nil, err
-		}
-	}
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.addr+path, body)
 	if err != nil {
 		return nil, err

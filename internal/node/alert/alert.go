@@ -83,6 +83,11 @@ func Lacking(own op.Key, what string) apitype.Alert {
 	return apitype.Alert{Kind: Incomplete, Key: own, Message: fmt.Sprintf("is known to lack operations: %s. Link it to a member that has them, or import that member's export. If they are gone for good, start it once with --give-up-lost-work", what)}
 }
 
+// Doubted is the alert for a member whose unproved word keeps this replica from being synced.
+func Doubted(member op.Key, what string) apitype.Alert {
+	return apitype.Alert{Kind: Incomplete, Key: member, Message: fmt.Sprintf("keeps this replica from being synced: %s. Link the two, or revoke that key if it lies. If the operations are gone for good, give --give-up-lost-work once", what)}
+}
+
 // Add puts an alert among those of its kind.
 func (r *Report) Add(a apitype.Alert) {
 	r.Alerts = append(r.Alerts, a)

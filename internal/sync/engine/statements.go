@@ -15,7 +15,7 @@ import (
 // This file carries statements, which package coverage makes and judges.
 //
 // A replica that is not complete listens. Each sender then states its heads and its missing operations ahead of
-// each list, so the reader knows what it lacks even if the list is cut off. A complete replica is sent nothing.
+// each list, so the reader knows what it lacks even if the list is cut off. A complete replica listens only to a peer that says that it waits.
 
 // restateGap is the least time between two statements that the reader has not asked for.
 const restateGap = 200 * time.Millisecond
@@ -32,6 +32,7 @@ type telling struct {
 // listening is a reader's part.
 type listening struct {
 	listenSent     wire.Listen
+	hasWaited      bool // The peer has said on this link that it waits, so we listen to all that it states.
 	statementsSeen uint64
 	statement      coverage.Statement // the latest, unless we have asked for another since
 	unheeded       []coverage.Part    // those of its parts that TakeHeard has yet to give
@@ -53,6 +54,9 @@ func (e *Engine) SetListening(listen wire.Listen) (changed bool) {
 	e.listen = listen
 	for _, l := range e.links {
 		l.statement, l.statedUpTo = coverage.Statement{}, 0
+		if l.hasWaited {
+			l.listenSent = wire.Listen{} // so that it is asked anew
+		}
 	}
 	return true
 }
@@ -103,8 +107,13 @@ func (l *link) maySpeakOf(partition string) bool {
 }
 
 func (l *link) sendListen() {
-	if !l.engine.listen.Equal(l.listenSent) {
-		l.listenSent = l.engine.listen
+	listen := l.engine.listen
+	l.hasWaited = l.hasWaited || l.permit.member && (l.believed.Waits || !l.believed.WaitsIn.IsRoot())
+	if l.hasWaited {
+		listen = wire.Listen{IsOn: true, Scope: wire.Everything}
+	}
+	if !listen.Equal(l.listenSent) {
+		l.listenSent = listen
 		l.out.add(&l.listenSent)
 	}
 }

@@ -99,12 +99,12 @@ func Slowly(t *testing.T, db *tidewatch.DB) string {
 // and opens a copy of its folder as it is now, which is then given all that the hub has.
 func ADeviceWithABackup(t *testing.T) (hub, device *tidewatch.DB, restore func() *tidewatch.DB) {
 	hub, _ = TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	dir, backup := t.TempDir(), t.TempDir()
 	open := func(dir string) *tidewatch.DB {
-		db := must(tidewatch.Open(dir, tidewatch.Options{DB: must(hub.Status()).DB, Offline: true, AcceptOldDisk: true}))
+		db := must(tidewatch.Open(dir, tidewatch.Options{DB: must(hub.Status()).DB, Offline: true, AcceptOldDisk: dir == backup}))
 		t.Cleanup(func() { db.Close() })
 		return db
 	}
-	dir, backup := t.TempDir(), t.TempDir()
 	device = open(dir)
 	must(hub.Grant(t.Context(), tidewatch.Grant{Key: device.Key(), Role: "member", Scope: "*"}))
 	Carry(t, hub, device)

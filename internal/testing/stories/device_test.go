@@ -14,6 +14,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
@@ -74,7 +75,8 @@ func (d *device) isUp() bool    { return d.run != nil && d.wreck.Load() == nil }
 // start begins a run with the switches of a configuration. The judge sees the folder before any peer does.
 func (w *world) start(d *device, c node.Config) {
 	r, port := &run{started: time.Now()}, w.network.newPort(d.id)
-	r.facts.isAccepted, r.facts.wasGivenPeers = c.AcceptOldDisk, d.given != 0
+	r.facts.isAccepted = c.AcceptOldDisk
+	isStanding := c.AcceptOldDisk && d.truth.wasAccepted
 	w.watchDisk(d, r)
 	c.Folder, c.Signer, c.DB, c.Carrier, c.Logger = d.disk, signers[d.id], w.beginning.db, port, slog.New(slog.DiscardHandler)
 	if w.isNarrated {
@@ -93,7 +95,13 @@ func (w *world) start(d *device, c node.Config) {
 		}
 		return
 	}
-	d.run = r
+	if d.run = r; isStanding { // The options may count as left over, so the owner gives the words anew.
+		words := coverage.Accepts
+		if c.GiveUpLostWork {
+			words |= coverage.GivesUp
+		}
+		_ = node.GoOn(context.Background(), r.node, words) // A full disk cannot save them.
+	}
 	w.noteLeft(d)
 	w.observe()
 	w.network.setPort(d.id, port)

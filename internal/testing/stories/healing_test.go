@@ -3,6 +3,7 @@ package stories
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -81,8 +82,7 @@ func (w *world) awaitRecovery(patience time.Duration) bool {
 	return w.await(patience, func() bool { return !slices.ContainsFunc(w.members(), w.isStuck) })
 }
 
-// checkWaits judges the members that have not recovered in time. Only an owner can end a wait for what is lost, and an
-// old folder that misses a peer takes no single member's word.
+// checkWaits judges the members that have not recovered in time. Only an owner can end a wait for what is lost, or for a peer that has left.
 func (w *world) checkWaits() {
 	members := w.members()
 	var held, whole set
@@ -95,11 +95,18 @@ func (w *world) checkWaits() {
 	}
 	isAnythingLost := held.count() < len(w.ids)
 	isAnyoneAway := w.devices[liar].id == liar || len(members) < len(w.cast)
-	// Only a whole follower can outweigh a lie, or a loss that has no name. None can outweigh ben's lying superior.
+	// Only a whole follower can fill a partition, or end a loss that has no name. A lie keeps a device from being synced until the liar is revoked.
 	isUnserved := func(d *device) bool { return d.view.followed&^whole != 0 }
 	isMisled := (w.hasLied || w.hasLostName) && slices.ContainsFunc(members, isUnserved) || w.hasLied && slices.Contains(members, &w.devices[ben])
+	var rooted set
+	for _, d := range members {
+		rooted |= d.view.followed &^ d.truth.unrooted
+	}
+	isMisled = isMisled || slices.ContainsFunc(members, func(d *device) bool {
+		return w.shared(d)&^rooted != 0 || d.view.answers && w.shared(d)&^whole != 0 || w.awaitsAbsentPeer(d, members)
+	})
 	mustRecover := func(d *device) bool {
-		return w.isStuck(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
+		return w.isStuck(d) && !w.doubtsLiar(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
 	}
 	late := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !mustRecover(d) })
 	if len(late) > 0 {
@@ -113,6 +120,19 @@ func (w *world) checkWaits() {
 			w.find(waitsLong, d, root)
 		}
 	}
+}
+
+// awaitsAbsentPeer reports whether a device that has had another disk refuses to answer, and names a peer that it has met and that has left.
+func (w *world) awaitsAbsentPeer(d *device, members []*device) bool {
+	return w.epochs[d.id] > 0 && !d.view.answers && slices.ContainsFunc(slices.Collect((d.truth.met|d.given).all()), func(peer int) bool {
+		isNamed := strings.Contains(d.view.reason, signers[peer].Key().Short()) || d.given.has(peer) && strings.Contains(d.view.reason, "an address")
+		return isNamed && !slices.Contains(members, &w.devices[peer]) && !w.isRevoked(d.view.held, peer)
+	})
+}
+
+// doubtsLiar reports whether a device answers, and is unsynced on word that may be the liar's.
+func (w *world) doubtsLiar(d *device) bool {
+	return w.hasLied && !w.isRevoked(d.view.held, liar) && d.view.answers && strings.Contains(d.view.reason, "that have not come")
 }
 
 func (w *world) giveUpWhereStuck() {

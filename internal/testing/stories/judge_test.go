@@ -55,7 +55,7 @@ type truth struct {
 	nameless    set // it has lost its record of what it had shown there
 
 	isDamaged   bool // Its log has decayed, and has not had all that it had shown since.
-	knowsPeers  bool
+	met         set  // the devices that it has ever been linked to
 	wasHub      bool // It has answered as a hub, since it was last old or damaged.
 	wasAccepted bool
 	epoch       int // how often its device had been given another disk when the folder was last in use
@@ -74,9 +74,8 @@ func (t *truth) heardOf() (heard set) {
 
 // runFacts is what has really happened in one run.
 type runFacts struct {
-	isAccepted    bool
-	wasGivenPeers bool
-	isDoomed      bool // It will crash at some call of the disk.
+	isAccepted bool
+	isDoomed   bool // It will crash at some call of the disk.
 	// isWorking is set once the device answers, has saved that, and has nothing in its past for which a peer could stop it.
 	// wasWorking says the same of the run before an ordinary restart.
 	isWorking, wasWorking      bool
@@ -301,7 +300,7 @@ func (w *world) noteContacts() {
 			w.tally("links", i == 0)
 			w.tally("hears the liar", s.id == liar)
 			f, t := &d.facts, &d.truth
-			if f.met == 0 {
+			if t.met |= 1 << s.id; f.met == 0 {
 				f.told = c.said
 			}
 			f.met, f.told.has, f.told.lacks = f.met|1<<s.id, f.told.has&c.said.has, f.told.lacks&c.said.lacks
@@ -380,8 +379,8 @@ func (w *world) noteSource(d *device, source int, said testimony) {
 	}
 }
 
-// noteLevel has the one excuse that is allowed. A device cannot tell an absent equal from a liar, or what
-// is lost from what is away. So it may go by a follower who seems to have it all, unless a superior has had more.
+// noteLevel has the one excuse that is allowed. A device cannot tell an absent equal from a liar.
+// So it may answer by a follower who seems to have it all, unless a superior has had more.
 func (w *world) noteLevel(c *contact) {
 	d, s, t := c.reader, c.source, &c.reader.truth
 	c.mayVouch = c.mayVouch || s.id == liar || !s.isUp() || !s.facts.isBehind
@@ -418,7 +417,6 @@ func (w *world) noteWholeFollower(d *device, p int) {
 		return
 	}
 	t.unrooted &^= 1 << p
-	t.excused |= t.shown & w.in[p] &^ d.view.held
 	if t.nameless.has(p) {
 		t.shown, t.nameless = t.shown&^(w.in[p]&^d.view.held), t.nameless&^(1<<p)
 	}
@@ -459,7 +457,6 @@ func (w *world) notePutBack(d *device, isNoticed bool) (holders set) {
 
 func (w *world) noteCleanStop(d *device) {
 	w.noteLeft(d)
-	d.truth.knowsPeers = d.truth.knowsPeers || d.facts.hasBeenSynced && d.hasRoom()
 }
 
 func (w *world) noteDamage(d *device) { d.truth.isDamaged, d.truth.wasHub = true, false }
@@ -486,7 +483,7 @@ func (w *world) noteOpened(d *device) {
 }
 
 func (w *world) noteGivenUp(d *device) {
-	d.truth = truth{knowsPeers: d.truth.knowsPeers, nameless: d.truth.nameless, epoch: d.truth.epoch}
+	d.truth = truth{met: d.truth.met, nameless: d.truth.nameless, epoch: d.truth.epoch}
 }
 
 // noteDrop judges a drop that the node has allowed.
@@ -517,16 +514,14 @@ func (w *world) checkAnswers(d *device) {
 	if !d.view.answers {
 		return
 	}
-	// A damaged folder that knows of no peer serves what it holds, and says why.
-	knowsPeers := d.facts.wasGivenPeers && t.knowsPeers || t.knowsPeers && len(w.revocations) == 0
-	isAlone := t.isDamaged && !knowsPeers && d.view.reason != ""
 	for p := range d.view.followed.all() {
 		switch {
 		case t.unanswered.has(p) && w.lacks(d, p, t.heardOf()) != 0:
 			w.find(answersPart, d, p)
 		case (d.needed() & t.unconsulted).has(p):
 			w.find(answersUnasked, d, p)
-		case (d.needed().has(p) || !t.isDamaged) && !isAlone && w.lacks(d, p, t.shown&^t.excused&^t.dropped) != 0:
+		case (d.needed().has(p) || !t.isDamaged) && w.lacks(d, p, t.shown&^t.excused&^t.dropped) != 0,
+			w.lacks(d, p, t.shown&w.by[d.id]&^t.excused&^t.dropped) != 0 && !t.nameless.has(p):
 			w.find(goesBack, d, p)
 		}
 	}
@@ -540,7 +535,7 @@ func (w *world) checkSynced(d *device) {
 			follows := c.source.id == liar || c.said.followed.has(p)
 			return c.run == d.run && follows && c.mayVouch && w.lacks(d, p, c.said.has) == 0
 		})
-		if !isLevel || d.facts.isBehind || w.lacks(d, p, t.shown&^t.excused|t.heardOf()) != 0 {
+		if !isLevel || d.facts.isBehind || w.lacks(d, p, t.shown|t.heardOf()) != 0 {
 			w.find(falselySynced, d, p)
 		}
 	}
@@ -594,8 +589,7 @@ func (w *world) checkCut(d *device, over set) {
 // checkWrite judges a write that a device has just taken.
 func (w *world) checkWrite(d *device, p int) {
 	t, lost := &d.truth, w.lacks(d, p, w.by[d.id])
-	isAlone := t.isDamaged && (!t.knowsPeers || len(w.revocations) > 0)
-	if lost != 0 && t.unconsulted.has(p) || lost&t.shown&^t.excused != 0 && !isAlone {
+	if lost != 0 && t.unconsulted.has(p) || lost&t.shown&^t.excused != 0 {
 		w.find(forks, d, p)
 	}
 }

@@ -495,7 +495,7 @@ func TestASyncIsNotDoneWhileOwnWritesAreCutFromTheLog(t *testing.T) {
 	var state tidewatch.SyncState
 	Eventually(t, "the phone is level with the hub", func() bool {
 		s, err := phone.Status()
-		if err != nil || !s.Synced {
+		if err != nil || len(s.Peers) == 0 || phone.AcceptOldDisk(t.Context()) != nil || !s.Synced {
 			return false
 		}
 		state = must(phone.CheckSync(t.Context(), state.Since))
@@ -671,7 +671,7 @@ func TestAFileThatFinishesTheDownloadOfAUsedKeyIsARestore(t *testing.T) {
 }
 
 // The device trades only by files. After its restore has been accepted, one brings back its later write.
-func TestADeviceWithNoPeerHasToAcceptItsRestoreOnlyOnce(t *testing.T) {
+func TestAFileThatBeliesAnAcceptedRestoreNeedsTheOwnersWordAgain(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	dir := newClerk(c, "*")
 	must(0, importInto(c, dir, exportOf(t, c.Hub)))
@@ -686,13 +686,15 @@ func TestADeviceWithNoPeerHasToAcceptItsRestoreOnlyOnce(t *testing.T) {
 	wantAnswer(t, phone)
 	must(0, phone.Close())
 	must(0, importInto(c, dir, exportOf(t, c.Hub)))
+
+	// A peer that it is given may have more of its writes.
+	phone = c.Open(dir, tidewatch.Options{Peers: []string{"127.0.0.1:1"}})
+	wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
+	must(0, errors.Join(phone.AcceptOldDisk(t.Context()), phone.Close()))
+	must(0, importInto(c, dir, exportOf(t, c.Hub)))
 	phone = c.Open(dir, tidewatch.Options{})
 	wantAnswer(t, phone)
 	if phone.IsPartlyRestored() {
-		t.Error("its commands would warn")
+		t.Error("a file with nothing new has made it old again")
 	}
-	must(0, phone.Close())
-
-	// A peer that it is given may have more of its writes.
-	wantNoAnswer(t, c.Open(dir, tidewatch.Options{Peers: []string{"127.0.0.1:1"}}), limit.CatchUpPatience+2*time.Second)
 }

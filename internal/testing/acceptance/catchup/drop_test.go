@@ -278,8 +278,7 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 				dir = t.TempDir()
 				must(0, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
 			}
-			founder = c.Open(dir, tidewatch.Options{Offline: true, TrustOldDisk: true})
-			must(founder.Import(t.Context(), &backup, 0, nil))
+			founder = reopenWith(c, dir, &backup, strings.HasSuffix(how, "restored"))
 			if strings.Contains(how, "newcomer") {
 				// The newcomer is told that the south has more, and would wait for that.
 				newcomer := c.Open(t.TempDir(), tidewatch.Options{Offline: true, AcceptOldDisk: true})
@@ -393,7 +392,7 @@ func TestADeviceKeepsToItsOwnBranchInAGroupThatItHasDropped(t *testing.T) {
 	must(AddTask(t, laptop, "south", "common"))
 	thiefDir := t.TempDir()
 	must(0, os.WriteFile(filepath.Join(thiefDir, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
-	thief := c.Open(thiefDir, tidewatch.Options{DB: must(laptop.Status()).DB, Offline: true, TrustOldDisk: true})
+	thief := c.Open(thiefDir, tidewatch.Options{DB: must(laptop.Status()).DB, Offline: true, AcceptOldDisk: true})
 	Carry(t, laptop, thief)
 	must(0, thief.Ready(t.Context()))
 	must(AddTask(t, laptop, "south", "honest"))
@@ -505,8 +504,7 @@ func TestAGroupThatWasLeftOutStaysSoWithoutTheListOfPeers(t *testing.T) {
 				dir = t.TempDir()
 				must(0, os.WriteFile(filepath.Join(dir, "key"), key, 0o600))
 			}
-			founder = c.Open(dir, tidewatch.Options{Offline: true, TrustOldDisk: true})
-			must(founder.Import(t.Context(), &backup, 0, nil))
+			founder = reopenWith(c, dir, &backup, strings.HasSuffix(how, "restored"))
 			revocation := tidewatch.Revocation{Key: lead.Key(), KeepAll: true}
 			_, err := founder.Revoke(t.Context(), revocation)
 			WantCode(t, tidewatch.ErrForbidden, err)
@@ -846,4 +844,12 @@ func TestAcceptOldDiskDoesNotChangeWhatAnExportSaysItLacks(t *testing.T) {
 	Carry(t, other, c.Hub)
 	_, err := c.Hub.Do(t.Context(), tidewatch.Action{Schema: `DROP POLICY manage ON tasks`})
 	WantCode(t, tidewatch.ErrForbidden, err)
+}
+
+// reopenWith imports a backup into a folder, whose owner accepts it if it is restored, and opens the folder for an ordinary run.
+func reopenWith(c *County, dir string, backup *bytes.Buffer, isRestored bool) *tidewatch.DB {
+	db := c.Open(dir, tidewatch.Options{Offline: true, AcceptOldDisk: isRestored})
+	must(db.Import(c.T.Context(), backup, 0, nil))
+	must(0, db.Close())
+	return c.Open(dir, tidewatch.Options{Offline: true})
 }

@@ -414,6 +414,9 @@ func TestAFounderThatPassesByLeavesAGroupAsItWas(t *testing.T) {
 	phone := c.Open(newDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
 	wantAnswer(t, phone)
 	WantRows(t, `[["north" 200]]`, TasksOf(t, phone))
+	// The founder opened the north, and may have had more of it.
+	Eventually(t, "it says why it is not synced", func() bool { return strings.Contains(must(phone.Status()).Reason, "--give-up-lost-work") })
+	must(0, c.Hub.GiveUpLostWork(t.Context()))
 	Eventually(t, "it is synced", func() bool { return must(phone.Status()).Synced })
 }
 

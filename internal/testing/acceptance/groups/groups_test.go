@@ -459,7 +459,8 @@ func TestOnlyItsOwnOptionGivesUpWorkThatAPolicyChangeHasKept(t *testing.T) {
 	Carry(t, northerner, founder)
 	for _, givesUp := range []bool{false, true} {
 		must(0, founder.Close())
-		founder = c.Open(dir, tidewatch.Options{Offline: true, AcceptOldDisk: true, GiveUpLostWork: givesUp})
+		founder = c.Open(dir, tidewatch.Options{Offline: true, GiveUpLostWork: givesUp})
+		must(0, founder.AcceptOldDisk(t.Context()))
 		_, err := founder.Exec(t.Context(), `DROP POLICY extra ON shelters`)
 		if givesUp && err != nil || !givesUp && !errors.Is(err, tidewatch.ErrConstraint) {
 			t.Errorf("with GiveUpLostWork %v, the change gives %v", givesUp, err)

@@ -283,7 +283,8 @@ func TestARestoredInviterListsAUseThatOnlyTheHistoryShows(t *testing.T) {
 // Only the first device has its grant, and the copy has never heard of that device.
 func TestAKnownCopyLetsInNobodyByATicketThatItHasInherited(t *testing.T) {
 	backup, old, _ := restoredInviter(t)
-	must(0, onLoopback(t, backup, tidewatch.Options{Copied: true}).Close())
+	restored := onLoopback(t, backup, tidewatch.Options{Copied: true})
+	must(0, errors.Join(restored.AcceptOldDisk(t.Context()), restored.Close()))
 	inviter := onLoopback(t, backup, tidewatch.Options{}) // Only the first run is told that it is a copy.
 	old.Addrs = addrsOf(t, inviter)
 	second := onLoopback(t, t.TempDir(), tidewatch.Options{DB: old.DB})

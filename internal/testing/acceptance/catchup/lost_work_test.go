@@ -2,7 +2,6 @@ package catchup_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,38 +11,6 @@ import (
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
-
-// These tests hold what is safe about some of the limits in docs/guarantees.md: nothing is erased, and whoever is affected is told.
-
-// Two members were cut off when the phone wrote. The hub, which has that write, is away when the phone's copy starts.
-func TestACopyThatWritesWithoutAnAbsentPeersPartLosesNothingAndIsTold(t *testing.T) {
-	c := NewCounty(t)
-	phone, dir := c.Enrol("lead", "*")
-	one, _ := c.Enrol("lead", "*")
-	other, _ := c.Enrol("lead", "*")
-	earlier := must(AddTask(t, phone, "north", "earlier"))
-	Eventually(t, "the hub acknowledges a write", func() bool { return len(must(phone.Op(t.Context(), *earlier.Op)).AckedBy) > 0 })
-	Await(t, one, earlier)
-	Await(t, other, earlier)
-	must(0, errors.Join(phone.Close(), one.Pause(), other.Pause()))
-	backup := BackUp(t, dir)
-	phone = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
-	must(0, phone.Ready(t.Context()))
-	Await(t, c.Hub, must(AddTask(t, phone, "north", "original")))
-	must(0, errors.Join(phone.Close(), c.Hub.Pause(), one.Resume(), other.Resume()))
-
-	phone = c.Open(backup, tidewatch.Options{Copied: true, Peers: slices.Concat(must(one.Status()).Addrs, must(other.Status()).Addrs)})
-	Eventually(t, "the copy writes", func() bool { return second(AddTask(t, phone, "north", "copy")) == nil })
-	Link(c.Hub, phone)
-	for _, db := range []*tidewatch.DB{phone, c.Hub} {
-		Eventually(t, "both writes show", func() bool {
-			return len(must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT id FROM tasks WHERE id IN ('original', 'copy')`, Stale: true})).Rows) == 2
-		})
-	}
-	Eventually(t, "the phone says that it has forked", func() bool {
-		return slices.ContainsFunc(must(phone.Status()).Alerts, func(a tidewatch.Alert) bool { return a.Kind == "forked" && a.Key == phone.Key() })
-	})
-}
 
 // The only whole copy is lost during a first download, so the device holds all that there still is.
 func TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts(t *testing.T) {
@@ -89,7 +56,7 @@ func TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack(t *
 	carry := func(file []byte, to *tidewatch.DB) (warning string) {
 		return must(to.Import(t.Context(), bytes.NewReader(file), 0, nil)).Warning
 	}
-	member = c.Open(memberDir, offline)
+	member = c.Open(memberDir, tidewatch.Options{Offline: true, AcceptOldDisk: true})
 	Eventually(t, "the member says what it lacks", func() bool {
 		return slices.ContainsFunc(must(member.Status()).Alerts, func(a tidewatch.Alert) bool {
 			return a.Kind == "incomplete" && strings.Contains(a.Message, `"north"`)
@@ -104,10 +71,16 @@ func TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack(t *
 	carry(stick(c.Hub, newDir), newcomer)
 	wantAnswer(t, newcomer)
 	WantRows(t, `[["north" 4]]`, TasksOf(t, newcomer))
+	if !doubts(c.Hub, member.Key()) || !doubts(newcomer, c.Hub.Key()) {
+		t.Errorf("the hub's alerts are %v, and the newcomer's %v", must(c.Hub.Status()).Alerts, must(newcomer.Status()).Alerts)
+	}
 
 	carry(backup, c.Hub)
 	carry(stick(c.Hub, newDir), newcomer)
 	WantRows(t, `[["north" 6]]`, TasksOf(t, newcomer))
+	if doubts(c.Hub, member.Key()) || doubts(newcomer, c.Hub.Key()) {
+		t.Error("an alert outlasts the loss")
+	}
 	if warning := carry(part, c.Hub); warning != "" {
 		t.Errorf("the hub has the lost tasks, and the import warns %q", warning)
 	}

@@ -1,0 +1,87 @@
+package local
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/replica"
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// This file plays the owners. The manual has them end a wait for a device that is gone for good, or for work that no disk has any more.
+// They act only on what the check knows to be so. Any other wait must end by itself, or it breaks a promise.
+
+// ownersPatience is how long an owner watches the same wait, with every replica up, before ending it.
+const ownersPatience = 3 * time.Second
+
+// A vigil is an owner's watch over one wait.
+type vigil struct {
+	reason string
+	since  time.Time
+}
+
+// attend plays the owners until the context ends.
+func (r *run) attend(ctx context.Context) {
+	vigils := make([]vigil, len(r.agents))
+	for ; ctx.Err() == nil; pause(ctx, 250*time.Millisecond) {
+		statuses, areAllUp := make([]replica.Status, len(r.agents)), true
+		for i, a := range r.agents {
+			var isUp bool
+			statuses[i], isUp = a.Look(ctx)
+			areAllUp = areAllUp && isUp
+		}
+		for i, a := range r.agents {
+			reason := statuses[i].Reason
+			if !areAllUp || reason == "" || reason != vigils[i].reason || !r.hasHeardAll(i, statuses) {
+				vigils[i] = vigil{reason, time.Now()}
+			}
+			if time.Since(vigils[i].since) < ownersPatience {
+				continue
+			}
+			vigils[i] = vigil{}
+			if isLost := r.awaitsLostWork(ctx, a, reason); isLost || awaitsDestroyedDevice(reason) {
+				r.logf("the owner of replica %d ends its wait: %s", i, reason)
+				a.GoOn(ctx, reason, isLost)
+			}
+		}
+	}
+}
+
+// awaitedPeers is the words with which a reason names the peers that a replica waits for.
+const awaitedPeers = "it has yet to catch up with "
+
+// hasHeardAll reports whether a replica has caught up with the others of its group, and does not say that it waits for any replica.
+func (r *run) hasHeardAll(i int, statuses []replica.Status) bool {
+	own := statuses[i]
+	_, awaited, _ := strings.Cut(own.Reason, awaitedPeers)
+	for j, other := range statuses {
+		isLevel := slices.ContainsFunc(own.Peers, func(p replica.Peer) bool { return p.Key == other.Key && p.CaughtUp })
+		isNeeded := r.group(j) == r.group(i) && slices.Contains(agent.Neighbours(i, r.Replicas), j)
+		if isNeeded && !isLevel || strings.Contains(awaited, other.Key[:12]) {
+			return false
+		}
+	}
+	return !strings.Contains(own.Reason, "an address") && !strings.Contains(own.Reason, "peers of their own")
+}
+
+// awaitsDestroyedDevice is for a reason that names no replica. Any other member is a guest or a former key, whose folder the check has destroyed.
+func awaitsDestroyedDevice(reason string) bool { return strings.Contains(reason, awaitedPeers) }
+
+// wordsOfLoss are those by which a reason says that operations are missing.
+var wordsOfLoss = []string{"damaged", "has shown a write", "only a part", "not come"}
+
+// awaitsLostWork reports whether a replica says that it lacks something, and something has indeed been lost with its only disk.
+// If every follower of a group has lost its disk at once, so has all knowledge of what the group had.
+func (r *run) awaitsLostWork(ctx context.Context, waiter *agent.Agent, reason string) bool {
+	if strings.Contains(reason, "with a member who follows that") {
+		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return r.group(a.Index) == r.group(waiter.Index) && !a.IsFilling() })
+	}
+	isLost := func(head wire.ID) bool {
+		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return a.Shows(ctx, head) })
+	}
+	tellsOfLoss := slices.ContainsFunc(wordsOfLoss, func(words string) bool { return strings.Contains(reason, words) })
+	return tellsOfLoss && slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return slices.ContainsFunc(a.Endangered(), isLost) })
+}

@@ -1,0 +1,99 @@
+package catchup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// doubts reports whether a replica has an alert that names a member as the reason why it is not synced.
+func doubts(db *tidewatch.DB, member tidewatch.Key) bool {
+	return slices.ContainsFunc(must(db.Status()).Alerts, func(a tidewatch.Alert) bool { return a.Kind == "incomplete" && a.Key == member })
+}
+
+// The member's log is cut at a write that it had not sent. A thief can do the same on purpose.
+func TestAMembersWordOfALossClearsSyncedAndStopsNothing(t *testing.T) {
+	for _, end := range []string{"the member gives the write up", "the member is revoked", "the hub gives it up"} {
+		t.Run(end, func(t *testing.T) {
+			c := newHub(t, clerksNotes)
+			member, dir := c.Enrol("clerk", "*")
+			must(0, member.Pause())
+			addNote(t, member, 1, decaying)
+			must(0, member.Close())
+			decay(dir, decaying)
+			must(0, os.Remove(filepath.Join(dir, "tables.db"))) // so that the start reads the whole log
+			member = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+			Eventually(t, "the hub names the member", func() bool { return doubts(c.Hub, member.Key()) })
+
+			newcomer := c.Open(newClerk(c, "*"), tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+			wantAnswer(t, newcomer)
+			awaitOp(t, c.Hub, addNote(t, newcomer, 2, "by the newcomer"))
+			awaitOp(t, newcomer, addNote(t, c.Hub, 3, "by the hub"))
+			for _, db := range []*tidewatch.DB{c.Hub, newcomer} {
+				if must(db.Query(t.Context(), `SELECT * FROM notes`)).Synced || must(db.Status()).Synced {
+					t.Error("a replica that has heard of the loss says that it is synced")
+				}
+			}
+
+			switch end {
+			case "the member gives the write up":
+				must(0, member.GiveUpLostWork(t.Context()))
+			case "the member is revoked":
+				must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: member.Key(), KeepAll: true}))
+			default:
+				must(0, c.Hub.GiveUpLostWork(t.Context()))
+			}
+			Eventually(t, "both are synced", func() bool { return must(c.Hub.Status()).Synced && must(newcomer.Status()).Synced })
+		})
+	}
+}
+
+// The source of the first download is no superior, and leaves half-way. The only other member was switched off before the bulk.
+func TestAHalfFilledDiskIsNotSyncedOnAStaleMembersWord(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	halfDir := newClerk(c, "*")
+	source, _ := c.Enrol("clerk", "*")
+	stale, _ := c.Enrol("clerk", "*")
+	must(0, stale.Pause())
+	addBulk(c)
+	awaitOp(t, source, addNote(t, c.Hub, -1, "last"))
+	must(0, c.Hub.Close())
+	c.Hub = source
+	must(0, errors.Join(halfFill(c, halfDir).Close(), source.Pause(), stale.Resume()))
+
+	phone := c.Open(halfDir, tidewatch.Options{Peers: must(stale.Status()).Addrs})
+	wantAnswer(t, phone)
+	time.Sleep(2 * time.Second) // for a wrong word
+	if s := must(phone.Status()); s.Synced || !doubts(phone, source.Key()) {
+		t.Fatalf("with %d operations, synced is %t, and the alerts are %v", s.Position, s.Synced, s.Alerts)
+	}
+	Link(source, phone)
+	Eventually(t, "the phone is synced", func() bool { return must(phone.Status()).Synced })
+	WantRows(t, `[[201]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
+
+// The second hub has the root through a member of the north. The phone has all that it knows of the south from that hub.
+func TestANewcomerDoesNotVouchForAGroupThatItsHubLacks(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	hubDir, phoneDir := newClerk(c, "*"), newClerk(c, "south")
+	must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1, 'settled')`))
+	northerner, _ := c.Enrol("clerk", "north")
+	hub := c.Open(hubDir, tidewatch.Options{Peers: must(northerner.Status()).Addrs})
+	wantAnswer(t, hub)
+	phone := c.Open(phoneDir, tidewatch.Options{Peers: must(hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		if !slices.Contains(TasksOf(t, hub).UnsyncedGroups, "south") || TasksOf(t, phone).Synced {
+			t.Fatal("the south counts as synced without its task")
+		}
+	}
+	Link(hub, c.Hub)
+	Eventually(t, "the phone is synced", func() bool { return TasksOf(t, phone).Synced })
+	WantRows(t, `[["south" 1]]`, TasksOf(t, phone))
+}

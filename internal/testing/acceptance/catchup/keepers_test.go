@@ -1,0 +1,92 @@
+package catchup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// restoreBesideTwoMembers restores a phone that has one note, and has written a second that only the hub has. The hub is away.
+// The copy has lost its list of recent peers, as if the hub had long been away when the copy was made.
+func restoreBesideTwoMembers(c *County) (phone *tidewatch.DB) {
+	t := c.T
+	phone, dir := c.Enrol("clerk", "*")
+	one, _ := c.Enrol("clerk", "*")
+	other, _ := c.Enrol("clerk", "*")
+	earlier := addNote(t, phone, 1, "earlier")
+	awaitAck(t, phone)
+	awaitOp(t, one, earlier)
+	awaitOp(t, other, earlier)
+	must(0, errors.Join(phone.Close(), one.Pause(), other.Pause()))
+	backup := BackUp(t, dir)
+	must(0, os.Remove(filepath.Join(backup, "peers.json")))
+	phone = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	wantAnswer(t, phone)
+	addNote(t, phone, 2, "later")
+	awaitAck(t, phone)
+	must(0, errors.Join(phone.Close(), c.Hub.Pause(), one.Resume(), other.Resume()))
+
+	phone = c.Open(backup, tidewatch.Options{Copied: true, Peers: slices.Concat(must(one.Status()).Addrs, must(other.Status()).Addrs)})
+	wantNoAnswer(t, phone, 4*limit.CatchUpPatience)
+	if reason := must(phone.Status()).Reason; !strings.Contains(reason, c.Hub.Key().Short()) || !strings.Contains(reason, "--accept-old-disk") {
+		t.Errorf("the refusal does not name the hub and the way out: %s", reason)
+	}
+	return phone
+}
+
+func TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone := restoreBesideTwoMembers(c)
+	Link(c.Hub, phone)
+	wantAnswer(t, phone)
+	WantRows(t, `[[2]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
+
+func TestACopyThatItsOwnerAcceptsWithoutAnAbsentPeerLosesNothingAndIsTold(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone := restoreBesideTwoMembers(c)
+	must(0, phone.AcceptOldDisk(t.Context()))
+	wantAnswer(t, phone)
+	addNote(t, phone, 3, "by the copy")
+	Link(c.Hub, phone)
+	for _, db := range []*tidewatch.DB{phone, c.Hub} {
+		Eventually(t, "all the writes show", func() bool {
+			return len(must(db.Read(t.Context(), tidewatch.Query{SQL: `SELECT id FROM notes`, Stale: true})).Rows) == 3
+		})
+	}
+	Eventually(t, "the phone says that it has forked", func() bool {
+		return slices.ContainsFunc(must(phone.Status()).Alerts, func(a tidewatch.Alert) bool { return a.Kind == "forked" && a.Key == phone.Key() })
+	})
+}
+
+// The option is left in a service's file after one restore. A command runs before each backup.
+func TestAnOptionThatIsLeftOnAcceptsNoLaterRestore(t *testing.T) {
+	for name, standing := range map[string]tidewatch.Options{
+		"accepts":      {AcceptOldDisk: true, Copied: true},
+		"gives up too": {AcceptOldDisk: true, Copied: true, GiveUpLostWork: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newHub(t, clerksNotes)
+			must(0, c.Hub.Close())
+			hub := c.Open(c.Dir, standing)
+			wantAnswer(t, hub)
+			must(0, errors.Join(hub.Close(), OpenOffline(t, c.Dir).Close()))
+
+			hub = c.Open(BackUp(t, c.Dir), standing)
+			wantNoAnswer(t, hub, limit.StartPatience+2*time.Second)
+			if reason := must(hub.Status()).Reason; !strings.Contains(reason, "give it anew") {
+				t.Errorf("the refusal does not say why the option is ignored: %s", reason)
+			}
+			must(0, hub.AcceptOldDisk(t.Context()))
+			wantAnswer(t, hub)
+		})
+	}
+}
