@@ -77,8 +77,12 @@ type Cut struct {
 	// LastSyncMs is the time of the key's latest operation here, in Unix milliseconds, or zero if there is none.
 	// Unless Linked is set, the device may have done more since, and every cut cancels that.
 	LastSyncMs int64 `json:"last_sync_ms"`
-	// Linked says that this replica has a link to the device now, and has had all its work.
+	// Linked says that the device has answered during this dry run, and that all its work is here, with its values.
+	// It is never set for a key that has lost a grant, since no link carries cancelled work.
 	Linked bool `json:"linked"`
+	// Bystanders lists the other keys that stay members and yet lose work, since they have used a grant from beyond the cut.
+	// If there are any, the revocation is refused unless it gives [Revocation.Tips].
+	Bystanders []op.Key `json:"bystanders,omitempty"`
 }
 
 // A Rename gives a device a name, under each of its grants that this device outranks.

@@ -245,3 +245,9 @@ That assumes that a real device has other links which keep it busy. It makes the
 | Four cases of two tests in `netting_test.go` | A count of 400 that a thief had moved or deleted was in no row after the revocation, and not listed | It must be listed, as in those tests' other cases |
 | `valid-taken` in check/judge | A shelter's delete was never refused, though it split another organisation's task | It may be refused, if the error names a row that has several lives and that the replica may be unable to tie. The workload is the same |
 | `hasChanges` in check/judge | An operation could begin with ties | It must have exactly its transaction's changes |
+
+## Tests that the confirming of cuts replaced
+
+| test | what it expected | now |
+| --- | --- | --- |
+| The story "a grant from a new granter waits to be accepted" | The bug planted-grant-chosen: `keep_none` of a lead at once cancelled work of a volunteer who stayed a member | That call must be refused. The same cut is then given by `tips`, and the same rows are demanded |

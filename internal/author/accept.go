@@ -116,12 +116,16 @@ func (own acceptance) hasUsed(g authority.Grant) bool {
 
 // isEnrolment reports whether the first operation to arrive with a grant for the key counts as its first. Concurrent operations
 // arrive in any order, so it does not if the device knows of another beginning that lacks it: a ticket, or work in an earlier folder.
+// Without a ticket, nor does it if an earlier grant has been cancelled.
 func (own acceptance) isEnrolment(maker, firstWork Pos) bool {
 	a := own.a
 	if firstWork != 0 && !a.isLocal(firstWork) && !a.precedes(maker, firstWork) {
 		return false
 	}
 	if len(a.consent.Tickets) == 0 {
+		for range a.desk.CancelledGrantsBut(own.key, func(other Pos) bool { return other > maker }) {
+			return false
+		}
 		return true
 	}
 	return a.precedes(maker, a.desk.Find(a.consent.Tickets[0]))

@@ -30,9 +30,10 @@ type Keep struct {
 	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work that may have
 	// been written before those that are named: in a partition with none of them, or on a branch that a guess passed over.
 	CancelUnordered bool
-	// Partial accepts a plan that cannot know of the key's grants in some of the revoker's groups, or cannot pay to name its dead ones.
+	// Partial accepts a plan that cannot know of the key's grants in some of the revoker's groups, cannot pay to name its dead ones,
+	// or lacks work that an earlier revocation keeps.
 	Partial bool
-	// Move also withdraws the key's standing revocations, so that the new cut takes the place of theirs.
+	// Move also withdraws the key's standing revocations, so that the new cut takes the place of theirs. It ends no live grant.
 	Move bool
 }
 
@@ -90,6 +91,7 @@ func (r *revoker) proposeCut(keep Keep) (_ Cut, err error) {
 	for _, g := range theirs {
 		p.cutOf(g)
 	}
+	p.checkAbsentMarks(theirs)
 	tips := slices.Concat(slices.Collect(maps.Values(p.chains))...)
 	slices.Sort(tips)
 	slices.Sort(p.disputed)
@@ -115,6 +117,11 @@ func (p *proposer) warnOfDisputes() {
 
 // keepsAll reports whether the cut is to keep all the key's work that is in the history.
 func (p *proposer) keepsAll() bool { return p.keep.SinceMs == nil && len(p.keep.Through) == 0 }
+
+// keepsEverything is keepsAll, but also holds for a cut that keeps the leftovers too.
+func (p *proposer) keepsEverything() bool {
+	return p.keepsAll() || p.keep.SinceMs != nil && *p.keep.SinceMs == EndOfTime
+}
 
 // cutOf is what to keep of the work under one grant. It raises whatever doubts there are about that.
 func (p *proposer) cutOf(g authority.Grant) cut {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -30,6 +29,8 @@ type Plan struct {
 	Warning     string // if they may not keep just what was asked
 	// Remaining is how many grants that are not revoked yet would be left if only the first were written.
 	Remaining int
+	// Bystanders are the other keys that stay members, and yet lose work.
+	Bystanders []op.Key
 }
 
 // PlanRevocation returns the revocations that end every grant of target's which
@@ -45,13 +46,14 @@ func (a *Author) PlanRevocation(by, target op.Key, keep Keep) (Plan, error) {
 		return Plan{}, ledger.ErrNoDatabase
 	case by == target:
 		return Plan{}, fmt.Errorf("%w: a device cannot revoke itself; ask someone of higher rank", schema.ErrForbidden)
-	case a.desk.IsFounder(by):
-		return a.PlanFoundersRevocation(target, keep)
 	}
 	a.desk.Settle()
+	if a.desk.IsFounder(by) {
+		return a.planRevocation(by, []authority.Grant{ledger.FoundersGrant()}, target, keep)
+	}
 	own := acceptance{a, by}
 	accepted, others := own.sort(a.desk.LiveGrants(by))
-	plan, err := a.planRevocation(accepted, target, keep)
+	plan, err := a.planRevocation(by, accepted, target, keep)
 	if errors.Is(err, schema.ErrForbidden) && len(others) > 0 {
 		err = own.hint(err, others[0])
 	}
@@ -64,22 +66,26 @@ func (a *Author) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 		return Plan{}, ledger.ErrNoDatabase
 	}
 	a.desk.Settle()
-	return a.planRevocation([]authority.Grant{ledger.FoundersGrant()}, target, keep)
+	return a.planRevocation(op.Key{}, []authority.Grant{ledger.FoundersGrant()}, target, keep)
 }
 
 // planRevocation proposes a cut, and then plans from its tips alone. So a
 // caller who hands those tips back gets the cut that was proposed, whatever has arrived since.
-func (a *Author) planRevocation(mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
-	r := &revoker{a: a, mine: mine, target: target, standbyOn: map[authority.Terms][]oplog.Author{}}
-	p := planner{revoker: r, acceptsPartial: keep.Partial, moves: keep.Move}
+func (a *Author) planRevocation(by op.Key, mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
+	r := &revoker{a: a, key: by, mine: mine, target: target, moves: keep.Move, standbyOn: map[authority.Terms][]oplog.Author{}}
+	p := planner{revoker: r, acceptsPartial: keep.Partial}
 	proposed, err := r.proposeCut(keep)
 	if err == nil {
 		err = p.plan(proposed.Tips)
 	}
+	var bystanders []op.Key
+	if err == nil {
+		bystanders = p.bystanders()
+	}
 	if err := cmp.Or(a.desk.Err(), err, r.refusal); err != nil {
 		return Plan{}, err
 	}
-	return Plan{p.revocations, p.withdrawals, proposed, strings.Join(r.warnings, "; "), p.remaining}, nil
+	return Plan{p.revocations, p.withdrawals, proposed, strings.Join(r.warnings, "; "), p.remaining, bystanders}, nil
 }
 
 // WarnOfWithdrawal says if a key would still read nothing once a revocation in a group had been withdrawn.
@@ -95,11 +101,25 @@ func (a *Author) WarnOfWithdrawal(revocation Pos) string {
 	return ""
 }
 
+// HasLostAGrant reports whether one of a key's grants is revoked, cancelled or suspended. Work under that may be only on the key's device.
+func (a *Author) HasLostAGrant(k op.Key) bool {
+	a.desk.Settle()
+	for range a.desk.Authority().RevokedGrants(k) {
+		return true
+	}
+	for range a.desk.CancelledGrants(k) {
+		return true
+	}
+	return slices.ContainsFunc(a.desk.ChainsOf(k), a.desk.IsFlagged)
+}
+
 // A revoker is what proposing a cut and planning its revocations have in common.
 type revoker struct {
 	a      *Author
+	key    op.Key            // the revoker's, or zero for a proposal
 	mine   []authority.Grant // the revoker's
 	target op.Key
+	moves  bool // see Keep.Move
 
 	usedOn    map[oplog.Author][]authority.Grant // see grantsUsedOn; nil until it is needed
 	standbyOn map[authority.Terms][]oplog.Author // what standbyChains has answered
@@ -137,6 +157,10 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 	if len(theirs) == 0 {
 		return nil, nil, a.desk.CheckFollowed(unwritable[0])
 	}
+	theirs = slices.DeleteFunc(theirs, r.leavesAlone)
+	if r.moves && len(r.standingOf(theirs)) == 0 {
+		return nil, nil, fmt.Errorf("%w: key %s has no standing revocation whose cut this device could move; revoke it", ledger.ErrNotFound, r.target.Short())
+	}
 	return theirs, unwritable, nil
 }
 
@@ -144,7 +168,6 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 type planner struct {
 	*revoker
 	acceptsPartial bool  // see Keep.Partial
-	moves          bool  // see Keep.Move
 	given          []Pos // the tips
 	tips           cut   // those that no other follows
 
@@ -172,29 +195,6 @@ func (p *planner) plan(tips []Pos) (err error) {
 		p.endOnlyLive(theirs, "this device's allowance is too small to name")
 	} else if !p.a.desk.CanNameMakers(p.mine, theirs) {
 		p.endOnlyLive(theirs, "were made on more branches of one key than this device may name")
-	}
-	return nil
-}
-
-// withdrawStanding takes back the standing revocations of the grants that the plan ends anew.
-func (p *planner) withdrawStanding(theirs []authority.Grant) error {
-	a, standing := p.a, map[Pos]bool{}
-	for _, g := range theirs {
-		for revocation := range a.desk.Authority().Revocations(g.ID) {
-			standing[revocation] = true
-		}
-	}
-	if len(standing) == 0 {
-		return fmt.Errorf("%w: key %s has no standing revocation whose cut this device could move; revoke it", ledger.ErrNotFound, p.target.Short())
-	}
-	for _, revocation := range slices.Sorted(maps.Keys(standing)) {
-		for _, ended := range a.desk.Act(revocation).Revokes {
-			if ended.Key != p.target {
-				return fmt.Errorf("%w: revocation %s also ends key %s's grants, and to move its cut would let that key back in; revoke that key again, and withdraw it",
-					schema.ErrConstraint, a.log.ID(revocation).Short(), ended.Key.Short())
-			}
-		}
-		p.withdrawals = append(p.withdrawals, op.Withdrawal{Revocation: a.log.ID(revocation)})
 	}
 	return nil
 }
@@ -362,7 +362,7 @@ func (r *revoker) doomed(cutOf func(authority.Grant) cut) func(maker Pos) bool {
 	isBeyondCut := func(o authority.Op, id authority.GrantID) bool {
 		if _, known := cuts[id]; !known {
 			g, found := a.desk.Grant(id)
-			if !found || g.Key != r.target || r.isOutOfReach(g) {
+			if !found || g.Key != r.target || r.isOutOfReach(g) || r.leavesAlone(g) {
 				return false
 			}
 			cuts[id] = cutOf(g)

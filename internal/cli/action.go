@@ -134,10 +134,19 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 	asking := !yes && g.canAsk()
 	// With --json nobody reads the effect, so it is shown only to explain a refusal.
 	unattended := g.json && (yes || level == askIfAble)
-	if level == goAhead || unattended {
+	if level == goAhead || unattended && !(yes && choosesCut(r.body)) {
 		return true, nil
 	}
 	effect, err := r.dryRun(ctx, c)
+	if err == nil && effect.Cut != nil && len(effect.Cut.Bystanders) > 0 && !asking {
+		if !yes {
+			return true, nil // The replica refuses it, and says why.
+		}
+		setCut(r.body, "tips", effect.Cut.Tips)
+	}
+	if unattended {
+		return true, err
+	}
 	if err == nil && effect.Cut != nil {
 		effect, err = g.settleCut(ctx, c, r, effect, asking)
 	}

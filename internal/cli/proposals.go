@@ -248,8 +248,8 @@ func submitCommand(g *globals) *cobra.Command {
 		Use:   "submit FILE...",
 		Short: "Carry out a proposal that enough founders have signed",
 		Long: `Carry out a proposal that enough founders have signed. Without --force, submit refuses a
-new policy that would cancel writes which its drafter had not seen, and a proposal that
-names operations which this replica lacks.`,
+policy, a revocation or a withdrawal that would cancel work which its drafter may not have
+seen, and a proposal that names operations which this replica lacks.`,
 		Example: "  tidewatch submit steward.proposal\n  tidewatch submit policy.proposal --dry-run",
 		Args:    takes(1, mostProposals),
 		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {

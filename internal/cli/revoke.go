@@ -33,6 +33,9 @@ Choose the cut with a flag. Without one, on a terminal, the command asks whether
 was stolen or is leaving. It shows what would be cancelled, and signs just that. With no
 terminal it does not ask before signing, so scripts should use --dry-run first.
 
+If the cut would cancel the work of other members too, because they have used a grant from
+beyond it, the command needs your answer or --yes.
+
 Work that has not reached this device is always cancelled, so have a device that is leaving
 sync first.
 
@@ -60,9 +63,12 @@ func recutAction() action {
 	cmd := &cobra.Command{
 		Use:   "recut DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
 		Short: "Change which of a revoked device's operations stay",
-		Long: `Choose again which of a revoked device's operations stay. The device stays revoked
-throughout. Give its key, which devices --all lists. To confirm a cut that has raised the
-alert disputed_cut, give the same time again.
+		Long: `Choose again which of a revoked device's operations stay. Its revoked grants stay
+revoked throughout, and a grant that it has been given since is left alone. If this device
+and another have both revoked it, the other's cut goes on standing where that is tighter.
+
+Give its key, which devices --all lists. To confirm a cut that has raised the alert
+disputed_cut, give the same time again.
 
 No peer passes on cancelled work. To keep cancelled work that only another device has,
 first import that device's export.`,
@@ -185,6 +191,11 @@ func (g *globals) settleCut(ctx context.Context, c *client.Client, r request, pr
 	}
 	setCut(r.body, "tips", proposed.Cut.Tips)
 	return proposed, nil
+}
+
+// choosesCut reports whether a request is a revocation's or a replacement's that may cancel work which is here.
+func choosesCut(body client.Object) bool {
+	return body["since"] != nil || body["keep_through"] != nil || body["keep_none"] != nil
 }
 
 // setCut replaces a revocation's way of choosing its cut.

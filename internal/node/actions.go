@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
@@ -15,7 +14,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
-	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // Do carries out an action.
@@ -98,6 +96,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, er
 		if _, err := n.vet(ctx, a); err != nil {
 			return apitype.Effect{}, err
 		}
+		hasAllWork := a.Revoke != nil && fetchAllWork(ctx, n, a.Revoke)
 		effect, err := locked(n, func() (apitype.Effect, error) {
 			n.replica.Postpones = true
 			effect, err := n.replica.DryRun(time.Now(), a)
@@ -106,8 +105,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, er
 				effect.Warning = raiseWarning(n.engine.Peers(), rules)
 			}
 			if effect.Cut != nil {
-				isLevel := func(p engine.PeerStatus) bool { return p.Key == a.Revoke.Key && p.CaughtUp && p.Behind == 0 }
-				effect.Cut.Linked = slices.ContainsFunc(n.engine.Peers(), isLevel)
+				effect.Cut.Linked = hasAllWork
 			}
 			return effect, err
 		})

@@ -1,6 +1,6 @@
 # planted-grant-chosen: a device uses a grant from a thief who has its own granter's key
 
-**Status:** a stated limit.
+**Status:** fixed as far as the loss goes. Which grant the device uses is a stated limit.
 
 **How it showed.** In four cases. (1) A volunteer uses a planted grant before a top-up from a coordinator who did not enrol her. (2) She does so too if the thief has her enroller's key. (3) A restored steward that fetched a lower planted grant first used it.
 In each, the thief's revocation cancels honest work. (4) A renewer that fetched a back-dated planted grant first took it for the enrolment, and renewed it.
@@ -16,6 +16,10 @@ In each, the thief's revocation cancels honest work. (4) A renewer that fetched 
 Nor can any rule of liveness save all her work. With nobody stolen she may spend two granters' top-ups, so let her write both allowances while offline, and then let either key be revoked.
 One grant is left, and P89 lets it carry one allowance. While she has written less than one, the other grant could take over the writes, as a [standby](promoted-writer-barred.md) does against a policy.
 That was not built. Her later writes under that grant would overspend it, and a peer could no longer tell from an operation's own grants whether to take it, on which P118 rests.
+
+**The loss needs the revoker's word.** The planner lists the *bystanders*: other keys that stay members and yet lose work. A revocation that has any is refused unless it gives the `tips` of a dry run, and the command needs an answer or `--yes`.
+A thief with two keys can so make an unattended script's revocation fail once, with an error that says what to add. A proposal only warns, since its signers see its dry run.
+`TestACutThatCancelsAnotherMembersWorkMustBeConfirmed` in internal/node and `TestHonestWorkIsCancelledOnlyWhenSomeoneAsksForThat` in internal/core/ledger hold that.
 
 The dry run of the thief's revocation lists the work that would be cancelled. A cut that keeps the planted grant saves it, and `recut` can move the cut there later.
 

@@ -192,6 +192,8 @@ export interface ProposedCut {
   /** The time of the key's latest operation here, or 0. Unless `linked`, the device may have done more, which is cancelled. */
   last_sync_ms: number;
   linked: boolean;
+  /** Other keys that stay members and yet lose work. If there are any, the revocation must give `tips`. */
+  bystanders?: Key[];
 }
 
 /** The Go package's `Revocation` says what each switch here gains, why it is off and when to turn it on, and names its journal entry. */

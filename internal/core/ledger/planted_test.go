@@ -397,3 +397,16 @@ func TestPlantedGrantsDoNotAddUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrangersGrantDoesNotTakeThePlaceOfAFirstThatIsCancelled(t *testing.T) {
+	g := newGroup()
+	stranger := g.enrol(g.lead, "stranger", "coordinator", "a")
+	g.enrol(stranger, "volunteer", "volunteer", "a")
+	planted := g.last()
+	g.add(g.lead.Revoke(g.coordinator))
+	r := g.replica(t)
+	_, err := r.Write(g.volunteer.Signer, r.Now, report("a", "gym", 1))
+	wantErr(t, err, schema.ErrForbidden)
+	r.Accept(planted)
+	wantUses(t, r.Do(g.volunteer.Signer, report("a", "gym", 1)), planted)
+}

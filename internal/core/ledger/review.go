@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -98,7 +99,7 @@ func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
 			len(absent), absent[0].ID.Short(), DescribePartition(absent[0].Partition), effect))
 	}
 	if a.Kind != op.KindSchema {
-		return doubts
+		return append(doubts, r.unforeseenLosses(a, before)...)
 	}
 	schemas := &l.source.schemas
 	change := schemas.all[len(schemas.all)-1]
@@ -112,6 +113,21 @@ func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
 		doubts = append(doubts, "this device does not follow every group, and cannot tell what it would cancel in the others")
 	}
 	return doubts
+}
+
+// unforeseenLosses doubts an act that cancels work here, and none of the work that it descends from. Its signers may have
+// meant to cancel nothing, as for someone who is leaving. An act in the root descends from no work in a group.
+func (r Reviewer) unforeseenLosses(a *act, before *View) []string {
+	lost, _ := bitmap.Diff(before.Cancelled, r.l.now.Cancelled)
+	if len(lost) == 0 {
+		return nil
+	}
+	unseen := r.l.Desk().Unseen(a.Pos, lost, []Pos{a.Pos})
+	if slices.ContainsFunc(lost, func(p Pos) bool { return !unseen.Has(p) }) {
+		return nil
+	}
+	return []string{fmt.Sprintf("it would cancel %d operations that it does not descend from, such as %s, and that its signers may not have seen",
+		len(lost), r.l.log.ID(lost[0]).Short())}
 }
 
 // unseenSpares warns of the writes that a schema change spares and that the log lacks. Its drafter may have signed

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -65,6 +66,9 @@ type plan struct {
 	warning string
 	// unfinished says what is left undone if only the first body is written, as by a proposal.
 	unfinished string
+	bystanders []op.Key // see author.Plan
+	// unconfirmed, if set, refuses the action but not its dry run.
+	unconfirmed error
 }
 
 // An actor is who will carry out a plan.
@@ -239,13 +243,13 @@ func (r *Replica) Positions(ids []op.ID) (positions []Pos, err error) {
 }
 
 // StageAction stages all of an action or none, unless its request id has been
-// answered. Nothing else may be staged. The result names the last operation.
+// answered. Nothing else may be staged.
 func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	if result, ok := r.Answered(a.RequestID); ok {
 		return result, nil
 	}
 	plan, err := r.planFor(now, a, byThisDevice)
-	if err != nil {
+	if err := cmp.Or(err, plan.unconfirmed); err != nil {
 		return Result{}, err
 	}
 	if err := r.postponeCostly(plan.bodies...); err != nil {
@@ -277,8 +281,23 @@ func (r *Replica) StageAction(now time.Time, a Action) (Result, error) {
 	}
 	warning := strings.Trim(plan.warning+"; "+a.Warning, "; ")
 	result := r.answer(a.RequestID, last, isAction|int64(len(staged)), nil, warning)
-	result.Ops = mapped(staged, r.Log.ID)
-	return result, nil
+	return r.withOps(result, mapped(staged, r.Log.ID)), nil
+}
+
+// withOps gives an action's result its operations. If some of those make grants, the last such is the result's Op,
+// though a name in a group may have followed it.
+func (r *Replica) withOps(result Result, ops []op.ID) Result {
+	result.Ops = ops
+	for _, id := range slices.Backward(ops) {
+		kind := r.Log.Entry(r.Log.Find(id)).Kind
+		if kind == op.KindGrants {
+			result.Op = &id
+		}
+		if kind != op.KindRows {
+			break
+		}
+	}
+	return result
 }
 
 // A PostponedError means that nothing was staged, since it would make or unmake too many grants, or read too many rows.
@@ -321,7 +340,7 @@ func (r *Replica) stageAll(now time.Time, p plan, requestID string) ([]Pos, erro
 // Try returns the error that StageAction would, and stages nothing. Nothing may be staged.
 func (r *Replica) Try(now time.Time, a Action) error {
 	plan, err := r.planFor(now, a, byThisDevice)
-	if err != nil {
+	if err := cmp.Or(err, plan.unconfirmed); err != nil {
 		return err
 	}
 	defer r.Ledger.Abort()
@@ -362,7 +381,7 @@ func (r *Replica) DryRun(now time.Time, a Action) (apitype.Effect, error) {
 	if err != nil && !errors.Is(err, author.ErrQuorum) {
 		return apitype.Effect{}, err
 	}
-	cut, err := r.describeCut(plan.cut)
+	cut, err := r.describeCut(plan)
 	if err != nil {
 		return apitype.Effect{}, err
 	}

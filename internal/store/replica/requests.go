@@ -62,7 +62,7 @@ func (r *Replica) Answered(requestID string) (Result, bool) {
 	}
 	result := resultOf(a)
 	if a.Outcome&isAction != 0 {
-		result.Ops = r.opsOf(a)
+		result = r.withOps(result, r.opsOf(a))
 	} else {
 		result.Results = readResults(r.resultsOf(a))
 	}

@@ -3,12 +3,14 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // checkCut refuses a revocation that does not choose its cut in exactly one way.
@@ -67,6 +69,15 @@ func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, by actor
 		planned, err = r.Author.PlanRevocation(r.Signer.Key(), rev.Key, keep)
 	}
 	p := plan{bodies: slices.Concat(bodiesOf(planned.Revocations), bodiesOf(planned.Withdrawals)), cut: &planned.Cut, warning: planned.Warning}
+	if p.bystanders = planned.Bystanders; len(p.bystanders) > 0 {
+		loss := fmt.Sprintf("the cut also cancels work by %d other members, such as key %s, who have used a grant from beyond it",
+			len(p.bystanders), p.bystanders[0].Short())
+		p.warning = strings.Trim(p.warning+"; "+loss, "; ")
+		if rev.Tips == nil {
+			p.unconfirmed = fmt.Errorf("%w: nothing was revoked, since %s. To keep that work, choose a cut that keeps the grant. "+
+				"To cancel it, give the tips of a dry run (--yes)", schema.ErrConstraint, loss)
+		}
+	}
 	if planned.Remaining > 0 {
 		p.unfinished = fmt.Sprintf("the key has more grants than one proposal can end, and this leaves %d, live or cancelled; "+
 			"after submitting it, propose again for as long as a proposal says so", planned.Remaining)
@@ -80,11 +91,12 @@ func bodiesOf[B op.Body](bodies []B) []op.Body {
 	return mapped(bodies, func(body B) op.Body { return body })
 }
 
-func (r *Replica) describeCut(proposed *author.Cut) (*apitype.Cut, error) {
+func (r *Replica) describeCut(planned plan) (*apitype.Cut, error) {
+	proposed := planned.cut
 	if proposed == nil {
 		return nil, nil
 	}
-	c := &apitype.Cut{Tips: mapped(proposed.Tips, r.Log.ID), Disputed: []apitype.Entry{}, LastSyncMs: proposed.LatestMs}
+	c := &apitype.Cut{Tips: mapped(proposed.Tips, r.Log.ID), Disputed: []apitype.Entry{}, LastSyncMs: proposed.LatestMs, Bystanders: planned.bystanders}
 	saved := &Snapshot{view: r.Ledger.View(), log: r.Log.Snapshot()}
 	for _, p := range proposed.Disputed {
 		e, err := saved.describe(p)

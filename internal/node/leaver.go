@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/values"
+)
+
+// A dry run waits this long for a linked device to answer. A thief need not answer, and so gets less.
+const (
+	leaverPatience = 5 * time.Second
+	thiefPatience  = time.Second
+)
+
+// fetchAllWork asks the device that a revocation names for all that it has now, and reports whether all its work, with its
+// values, is then here. What a link has last heard may be old, and a device never lists work that is cancelled.
+func fetchAllWork(ctx context.Context, n *Node, r *apitype.Revocation) bool {
+	patience := thiefPatience
+	if r.KeepAll || r.KeepLive || r.KeepCancelled {
+		patience = leaverPatience
+	}
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	heads, hasAnswered := probe(brief, n, r.Key)
+	if !hasAnswered || n.waitVisible(brief, heads) != nil {
+		return false
+	}
+	if mayHide, _ := locked(n, func() (bool, error) { return n.replica.Author.HasLostAGrant(r.Key), nil }); mayHide {
+		return false
+	}
+	var missing int
+	err := n.values.use(func(k *values.Keeper) (err error) {
+		missing, err = k.MissingOf(ctx, r.Key)
+		return err
+	})
+	return err == nil && missing == 0
+}
+
+// probe waits until a linked member has listed all that it has now, and that is admitted. It returns the heads as they then are.
+func probe(ctx context.Context, n *Node, member op.Key) (heads []op.ID, hasAnswered bool) {
+	const gap = 10 * time.Millisecond
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for number := uint64(0); ctx.Err() == nil; {
+		peers := n.engine.Peers()
+		at := slices.IndexFunc(peers, func(p engine.PeerStatus) bool { return p.Key == member && p.Member && p.Refusal == "" })
+		switch {
+		case at < 0:
+			return nil, false
+		case number == 0:
+			number = n.engine.Probe()
+			n.inbox.wake()
+		case peers[at].Probed >= number:
+			return n.history.AppendIDs(nil, n.history.Heads()), true
+		}
+		n.mu.Unlock()
+		sleep(ctx, gap)
+		n.mu.Lock()
+	}
+	return nil, false
+}

@@ -1,0 +1,15 @@
+# recut-ends-later-grant: a move of an old cut also revoked a grant that the key had been given since
+
+**Status:** fixed.
+
+**Found by.** An independent check of revocations, on real processes.
+
+**How it showed.** A volunteer was revoked in north with too tight a cut, and granted a role in south. `recut` brought the old row back, revoked the new grant and cancelled the work under it.
+
+**Cause.** A move was planned like a revocation, over every grant that the key ever had.
+
+**Fix.** A move names the revoked grants, and those cancelled grants that rest on the key's own operations, which a wider cut could revive. It warns if the key holds a live grant.
+
+**Test.** `TestHonestWorkIsCancelledOnlyWhenSomeoneAsksForThat`, in internal/core/ledger, a seeded search of revocations, moves and late proposals by revokers who hear only some groups.
+
+**Cost.** A move no longer ends a live grant that the first revoker had not seen. That takes a revocation, as the warning says.
