@@ -115,6 +115,7 @@ var codes = []struct {
 	{invite.ErrRevoked, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
+	{invite.ErrUnfollowed, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},
 	{enrol.ErrUnreachable, ErrTimeout},
 	{context.DeadlineExceeded, ErrTimeout},

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -67,6 +68,20 @@ func (in *Inviter) handOver(ctx context.Context, from, to op.Key) error {
 	for _, columns := range tied.partition(h.columns) {
 		if err := h.moveColumns(ctx, columns); err != nil {
 			return fmt.Errorf("handing over the rows of %s: %w", columns[len(columns)-1].table.Name, err)
+		}
+	}
+	return nil
+}
+
+// checkFollowsAll fails if this device does not follow a group of some rights. A handover would find no rows there.
+func (in *Inviter) checkFollowsAll(rights []invite.Right) error {
+	latest := in.host.Latest()
+	defer latest.Release()
+	following := latest.View().Following
+	hasOwnedRows := func(t *schema.Table) bool { return t.PartitionColumn() >= 0 && len(t.OwnerColumns()) > 0 }
+	for _, right := range rights {
+		if !following.Has(right.Scope) && slices.ContainsFunc(latest.View().Catalog.Tables, hasOwnedRows) {
+			return invite.ErrUnfollowed
 		}
 	}
 	return nil
@@ -182,6 +197,9 @@ func (h *handover) update(c keyColumn, row []op.Value, fellows []keyColumn) sand
 		Params: []op.Value{h.to, h.from},
 
 		MovesCounts: true,
+	}
+	for _, moved := range h.columns {
+		s.MovesWith = append(s.MovesWith, moved.table.Name)
 	}
 	for place, value := range row {
 		moved := value

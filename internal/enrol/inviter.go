@@ -186,6 +186,10 @@ func (in *Inviter) Answer(peer op.Key, request []byte) []byte {
 // Honour is the book's Granter.
 func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	isLive := true
+	var unfollowed error
+	if c.Replaces != (op.Key{}) {
+		unfollowed = in.checkFollowsAll(c.Rights)
+	}
 	err = in.host.Save(func(r *replica.Replica) error {
 		for _, g := range r.Ledger.Roster().GrantsBy(in.key) {
 			if c.SettledBy(g.Time, g.Key) && to != c.Key { // the claimant's own grant counts before another's
@@ -204,6 +208,9 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		if c.Restored {
 			return invite.ErrVoid
 		}
+		if unfollowed != nil {
+			return unfollowed
+		}
 		result, err := in.host.StageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
 		if err == nil {
 			made, to = *result.Op, c.Key
@@ -213,7 +220,7 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	// No rows go to a key that has been revoked since its join was cut, or by a ticket that has been voided.
 	mayHandOver := to == c.Key && isLive && !errors.Is(c.Lapsed, invite.ErrVoid)
 	if err == nil && mayHandOver && c.Replaces != (op.Key{}) {
-		err = in.handOver(in.host.Life(), c.Replaces, c.Key)
+		err = errors.Join(unfollowed, in.handOver(in.host.Life(), c.Replaces, c.Key))
 	}
 	switch {
 	case errors.Is(err, schema.ErrForbidden):

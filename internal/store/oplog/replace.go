@@ -16,6 +16,8 @@ const (
 	draftPrefix = "draft."
 	// replacingFile lists the files of a finished draft, one a line. Writing it is the
 	// commit point: until then the old log stands, and from then on the draft does.
+	// It also has the size of each part of both logs. A backup that deletes nothing can keep
+	// it beside a later log, so the commit counts only while every part has one of those sizes.
 	replacingFile = "replacing"
 )
 
@@ -42,10 +44,41 @@ func Replace(folder disk.FS, o Options, fill func(old, fresh *Log) error) error 
 		err = old.journal.Rewind(local.Rewind{})
 	}
 	err = errors.Join(err, old.Close())
+	var sizes []string
+	for _, log := range []disk.FS{folder, draftFolder{folder}} {
+		if err == nil {
+			sizes, err = appendSizes(sizes, log)
+		}
+	}
 	if err == nil {
-		err = disk.WriteFile(folder, replacingFile, []byte(strings.Join(names, "\n")))
+		err = disk.WriteFile(folder, replacingFile, []byte(strings.Join(append(names, sizes...), "\n")))
 	}
 	return errors.Join(err, settleDraft(folder))
+}
+
+// appendSizes appends a line of replacingFile for each part of a folder's log.
+func appendSizes(lines []string, folder disk.FS) ([]string, error) {
+	names, err := folder.List()
+	for _, name := range names {
+		if err != nil || !ownName.MatchString(name) || !strings.HasPrefix(name, logFile) {
+			continue
+		}
+		var file disk.File
+		if file, err = folder.Open(name); err == nil {
+			size, sizing := file.Size()
+			lines, err = append(lines, fmt.Sprint(name, " ", size)), errors.Join(sizing, file.Close())
+		}
+	}
+	return lines, err
+}
+
+// isOutdated reports whether the log has been written to since a commit, which was then carried out. A commit of d1b82ab3 has no sizes.
+func isOutdated(folder disk.FS, commit []string) (bool, error) {
+	if !strings.Contains(commit[len(commit)-1], " ") {
+		return false, nil
+	}
+	sizes, err := appendSizes(nil, folder)
+	return slices.ContainsFunc(sizes, func(line string) bool { return !slices.Contains(commit, line) }), err
 }
 
 // writeDraft makes a durable log, and returns the names of its files.
@@ -118,8 +151,15 @@ func adoptDraft(folder disk.FS, present []string) error {
 	if !slices.Contains(wanted, logFile) {
 		return fmt.Errorf("the file %q is damaged; rename each file %sops.* to ops.*, and remove it", replacingFile, draftPrefix)
 	}
+	isOutdated, err := isOutdated(folder, wanted)
+	if err != nil {
+		return err
+	}
 	for _, name := range present {
 		switch {
+		case isOutdated && isDraft(name):
+			err = folder.Remove(name)
+		case isOutdated:
 		case isDraft(name):
 			err = folder.Rename(name, strings.TrimPrefix(name, draftPrefix))
 		case ownName.MatchString(name) && !slices.Contains(wanted, name):

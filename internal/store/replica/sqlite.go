@@ -13,6 +13,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -74,6 +75,7 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, scratch disk.FS, lack string
 			return err
 		}
 	}
+	omissions = append(omissions, beyondSQLite(db, catalog)...)
 	if lack != "" {
 		omissions = append(omissions, schema.Omission{Definition: schema.Definition{Name: OmittedGroups}, Reason: lack})
 	}
@@ -81,6 +83,25 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, scratch disk.FS, lack string
 		return err
 	}
 	return db.Exec("COMMIT")
+}
+
+// beyondSQLite lists what an export holds and a plain SQLite cannot use: the handles of values, and views that need a replica's own functions or tables.
+func beyondSQLite(db *sqlite3.Conn, catalog *schema.Catalog) (omissions []schema.Omission) {
+	for _, t := range catalog.Tables {
+		for _, c := range t.Columns {
+			if value.IsErasable(c) {
+				omissions = append(omissions, schema.Omission{Definition: schema.Definition{Name: t.Name + "." + c.Name}, Reason: "it has the handles of erasable values, and not the values"})
+			}
+		}
+	}
+	for _, v := range catalog.Views {
+		query, _, err := db.Prepare("SELECT * FROM " + sandbox.Quote(v.Name))
+		_ = query.Close()
+		if err != nil && !strings.HasSuffix(err.Error(), "no such table: "+v.Name) {
+			omissions = append(omissions, schema.Omission{Definition: schema.Definition{Name: v.Name}, Reason: "only a replica can read it: " + err.Error()})
+		}
+	}
+	return omissions
 }
 
 // writeOmissions lists in the file what it lacks, if it lacks anything.

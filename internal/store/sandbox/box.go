@@ -38,6 +38,9 @@ type Statement struct {
 	// MovesCounts lets the statement change the key of a row that has a counter, which is then recounted under the new key.
 	// Only the replacement of a lost device sets it, and no client can.
 	MovesCounts bool
+	// MovesWith names the tables whose rows other such statements move. If a trigger of this statement's
+	// table writes one of those, no trigger fires, since the trigger's own rows are moved as they are.
+	MovesWith []string
 }
 
 // A Result is what one statement returned and did.

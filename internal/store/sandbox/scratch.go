@@ -211,6 +211,9 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	before := s.changes.mark()
 	s.changes.began, s.movesCounts = s.changes.now, st.MovesCounts
 	err = s.conn.guarded(ctx, func() (err error) {
+		if err := s.conn.silenceTriggers(s.wouldDisturbMove(st)); err != nil {
+			return err
+		}
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
 		}

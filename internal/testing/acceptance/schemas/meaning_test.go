@@ -1,8 +1,12 @@
 package schemas_test
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"testing"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
@@ -75,4 +79,22 @@ func TestAnInsertsJSONStaysJSON(t *testing.T) {
 func TestBugJSONFromASelectReachesAnUpsertAsText(t *testing.T) {
 	knownbug.Expect(t, "upsert-quotes-json")
 	checkJSONOfInsert(t, `SELECT n, json_object('a', n) FROM one WHERE 1`, `SELECT 1, json_array() UNION ALL SELECT 2, json_array()`)
+}
+
+func TestAnExportListsWhatAPlainSQLiteCannotUse(t *testing.T) {
+	t.Parallel()
+	db := Found(t, `CREATE TABLE t (who TEXT, photo ERASABLE TEXT); CREATE VIEW mine AS SELECT * FROM t WHERE who = author(); CREATE VIEW every AS SELECT * FROM t`)
+	file := must(os.Create(filepath.Join(t.TempDir(), "export.db")))
+	defer file.Close()
+	must(0, db.ExportSQLite(t.Context(), file))
+	exported := must(sqlite3.Open(file.Name()))
+	defer exported.Close()
+	listing, _, err := exported.Prepare(`SELECT group_concat(name ORDER BY name) FROM tidewatch_omitted`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listing.Close()
+	if !listing.Step() || listing.ColumnText(0) != "mine,t.photo" {
+		t.Errorf("the export lists %q", listing.ColumnText(0))
+	}
 }

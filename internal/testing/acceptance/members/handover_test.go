@@ -1,0 +1,77 @@
+package members_test
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
+)
+
+const shifts = `CREATE ROLE member GRANTED BY founder;
+	CREATE TABLE shifts (id TEXT, who TEXT, hours INTEGER, PRIMARY KEY (id, who));
+	CREATE TABLE totals (who TEXT PRIMARY KEY, hours COUNTER);
+	CREATE POLICY own ON shifts USING (who = author());
+	CREATE POLICY own ON totals USING (who = author());`
+
+func foundWithHub(t *testing.T, schema string) *County {
+	dir := t.TempDir()
+	c := &County{T: t, Id: must(tidewatch.Init(dir, schema))}
+	c.Hub = c.Open(dir, tidewatch.Options{})
+	return c
+}
+
+// replaceKeepingAll replaces a key, and gives the phone that has joined in its place.
+func replaceKeepingAll(c *County, lost tidewatch.Key) *tidewatch.DB {
+	_, ticket, err := c.Hub.Replace(c.T.Context(), tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
+	phone := c.Open(c.T.TempDir(), tidewatch.Options{})
+	must(phone.Join(c.T.Context(), must(ticket, err)))
+	return phone
+}
+
+func TestAHandoverKeepsATotalThatATriggerKeeps(t *testing.T) {
+	c, ctx, lost := foundWithHub(t, shifts+`CREATE TRIGGER adding AFTER UPDATE ON shifts BEGIN
+		UPDATE totals SET hours = hours - old.hours WHERE who = old.who;
+		UPDATE totals SET hours = hours + new.hours WHERE who = new.who; END`), t.Context(), must(tidewatch.DeviceKey(t.TempDir()))
+	c.Grant(lost, "member", "north")
+	must(c.Hub.Exec(ctx, `INSERT INTO shifts VALUES ('monday', ?, 9)`, lost))
+	must(c.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 9)`, lost))
+	phone := replaceKeepingAll(c, lost)
+	WantRows(t, `[[9]]`, must(c.Hub.Query(ctx, `SELECT hours FROM totals WHERE who = ?`, phone.Key())))
+	Play(t, c.Hub, "UPDATE shifts SET hours = 10\nSELECT hours FROM totals => [[10]]")
+}
+
+func TestAnInviterHandsOverOnlyWhileItFollowsTheGroup(t *testing.T) {
+	ctx, dir, lost := t.Context(), t.TempDir(), must(tidewatch.DeviceKey(t.TempDir()))
+	c := &County{T: t, Id: must(tidewatch.Init(dir, `CREATE ROLE member GRANTED BY founder;
+		CREATE TABLE shifts (org TEXT, who TEXT, PRIMARY KEY (org, who)) PARTITION BY (org);
+		CREATE POLICY own ON shifts USING (who = author())`))}
+	c.Hub = c.Open(dir, tidewatch.Options{})
+	c.Grant(lost, "member", "north")
+	must(c.Hub.Exec(ctx, `INSERT INTO shifts VALUES ('north', ?)`, lost))
+	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
+	must(0, err)
+	phone := c.Open(t.TempDir(), tidewatch.Options{})
+	joinWhileFollowing := func(groups ...string) error {
+		must(0, c.Hub.Close())
+		c.Hub = c.Open(dir, tidewatch.Options{Follow: groups})
+		must(0, c.Hub.Ready(ctx))
+		ticket.Addrs = must(c.Hub.Status()).Addrs
+		_, err := phone.Join(ctx, ticket)
+		return err
+	}
+	WantCode(t, tidewatch.ErrCatchingUp, joinWhileFollowing("south"))
+	must(0, joinWhileFollowing())
+	WantRows(t, `[[1]]`, must(c.Hub.Query(ctx, `SELECT count(*) FROM shifts WHERE who = ?`, phone.Key())))
+}
+
+func TestBugAHandoverMakesAThiefsValueLast(t *testing.T) {
+	knownbug.Expect(t, "replace-launders-thiefs-write")
+	c, ctx := foundWithHub(t, shifts), t.Context()
+	stolen, _ := c.Enrol("member", "north")
+	honest := must(stolen.Exec(ctx, `INSERT INTO shifts VALUES ('monday', author(), 9)`))
+	Await(t, c.Hub, must(stolen.Exec(ctx, `UPDATE shifts SET hours = 99`)))
+	replaceKeepingAll(c, stolen.Key())
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepThrough: []tidewatch.ID{*honest.Op}}))
+	Play(t, c.Hub, `SELECT hours = 9 OR EXISTS (SELECT 1 FROM tidewatch_conflicts) FROM shifts => [[1]]`)
+}

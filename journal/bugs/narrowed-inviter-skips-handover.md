@@ -1,0 +1,15 @@
+# narrowed-inviter-skips-handover: an inviter that leaves out a group lets a replacement join without its rows
+
+**Status:** fixed.
+
+**Found by.** An independent check of the operator's tools.
+
+**How it showed.** The join succeeded, and the assignments stayed with the revoked key.
+
+**Cause.** A group that is not followed reads as empty, so the handover changed nothing.
+
+**Fix.** The join is refused, with its cause, until the inviter follows the ticket's groups. The ticket stays good.
+
+**Cost.** One more refusal on the wire.
+
+**Test.** `TestAnInviterHandsOverOnlyWhileItFollowsTheGroup` in internal/testing/acceptance/members.

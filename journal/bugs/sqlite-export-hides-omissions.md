@@ -1,0 +1,15 @@
+# sqlite-export-hides-omissions: `export --sqlite` does not list the values that it lacks, or views that only a replica can read
+
+**Status:** fixed.
+
+**Found by.** An independent check of the operator's tools.
+
+**How it showed.** The file had no `tidewatch_omitted`.
+
+**Cause.** Only definitions that SQLite refused were listed, and `CREATE VIEW` resolves nothing.
+
+**Fix.** Each erasable column is listed, and each view that the export's own connection cannot compile.
+
+**Cost.** None.
+
+**Test.** `TestAnExportListsWhatAPlainSQLiteCannotUse` in internal/testing/acceptance/schemas.
