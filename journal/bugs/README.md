@@ -17,6 +17,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
+- [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
@@ -862,6 +863,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [generated-json-is-quoted-twice](generated-json-is-quoted-twice.md): a generated column's JSON goes into `json_object` as a string
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
+- [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
 - [keep-all-recuts-old-group](keep-all-recuts-old-group.md): retiring a member cancelled the work that an earlier revocation had kept in its old group
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
@@ -876,6 +878,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
+- [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
@@ -885,6 +888,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [plain-column-erases-value](plain-column-erases-value.md): a handle in a column that is not erasable named nothing, so its value was erased
 - [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [pool-hides-abandoned-transaction](pool-hides-abandoned-transaction.md): half of a transaction that SQL left open on a pool was saved alone
+- [race-detector-slows-sqlite](race-detector-slows-sqlite.md): under the race detector, a statement of 7,000 rows passed the product's ten seconds
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
@@ -900,7 +904,9 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota
+- [sqlite-export-hides-omissions](sqlite-export-hides-omissions.md): `export --sqlite` does not list the values that it lacks, or views that only a replica can read
 - [stale-drafts-destroy-backup](stale-drafts-destroy-backup.md): unlocking a backup overwrites its key and log with the drafts of an earlier, killed `encrypt`
+- [stale-drop-rewinds-backup](stale-drop-rewinds-backup.md): opening a backup replaces its log with the draft of an earlier, killed `drop`
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
