@@ -47,9 +47,7 @@ func (c *Conflict) Others() []*Write {
 // In lists the conflicts that are not settled among the wanted writes of a row, in the order of writes.
 func (s *Scan) In(r *Row, isWanted func(*Write) bool) (conflicts []Conflict) {
 	f := finder{Scan: s, row: r}
-	if r.IsRestorable {
-		f.hidden = r.lastConstrainedWrite()
-	}
+	f.hidden = f.hiddenWrite()
 	for place, w := range r.Writes {
 		if w.Verb == op.Delete || w.IsApplication || !isWanted(w) {
 			continue
@@ -89,6 +87,14 @@ func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
 		f.addSavedCounts(&c, place)
 	}
 	return c, found || len(c.Recounts) > 0
+}
+
+// hiddenWrite is the write that stands for a restorable row, or nil. A row that a cascade has removed is no conflict when it loses a value.
+func (f *finder) hiddenWrite() *Write {
+	if w := f.row.lastConstrainedWrite(); f.row.IsRestorable && w != nil && !f.isRemoved(w) {
+		return w
+	}
+	return nil
 }
 
 // lastConstrainedWrite is the last that is an insert or sets a constrained cell, or nil.

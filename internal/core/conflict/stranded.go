@@ -1,6 +1,8 @@
 package conflict
 
 import (
+	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -26,7 +28,7 @@ func (f *finder) isRemoved(w *Write) bool {
 		return true
 	}
 	if f.above == nil {
-		f.above = f.keysAbove(func(_ *Write, fk *schema.ForeignKey) bool { return fk.OnDelete == schema.Cascade })
+		f.above = f.keysAbove(math.MaxInt, cascades)
 	}
 	for _, above := range f.above {
 		removals := above.removals
@@ -40,6 +42,28 @@ func (f *finder) isRemoved(w *Write) bool {
 		}
 	}
 	return false
+}
+
+func cascades(_ *Write, fk *schema.ForeignKey) bool { return fk.OnDelete == schema.Cascade }
+
+// GroundsOfRemoval yields a row's key and the keys above it, if there are at most so many, and if all the row's writes have been removed
+// on purpose. The row then has no conflict until one of those keys is written, a witness comes, or the verdicts or the schema change.
+func (s *Scan) GroundsOfRemoval(r *Row, most int) iter.Seq2[schema.TableID, []op.Value] {
+	return func(yield func(schema.TableID, []op.Value) bool) {
+		f := finder{Scan: s, row: r}
+		if slices.ContainsFunc(r.Writes, func(w *Write) bool { return w.Fate != InNoRow }) {
+			return
+		}
+		above := f.keysAbove(most, cascades)
+		if len(above) > most || slices.ContainsFunc(r.Writes, func(w *Write) bool { return w.Verb != op.Delete && !f.isRemoved(w) }) {
+			return
+		}
+		for _, key := range above {
+			if !yield(key.table.ID, key.key) {
+				return
+			}
+		}
+	}
 }
 
 // A remover is a live operation that has a delete or a REPLACE, with what its writer's tables showed before and after it.
@@ -164,8 +188,9 @@ type restoration struct {
 
 func (s *Scan) restorationOf(t *trail) *restoration {
 	r := s.wholeRow(t)
-	found, listed := &restoration{isPossible: r.IsRestorable}, r.lastConstrainedWrite()
-	if !r.IsRestorable || listed == nil {
+	listed := (&finder{Scan: s, row: r}).hiddenWrite()
+	found := &restoration{isPossible: listed != nil}
+	if listed == nil {
 		return found
 	}
 	if settlement := r.settlementOf(s.source, listed); settlement != nil {
@@ -177,7 +202,7 @@ func (s *Scan) restorationOf(t *trail) *restoration {
 // removalsUnseenBy lists the removals that can have taken a stranded write, and that the write had not seen.
 func (f *finder) removalsUnseenBy(w *Write) (removals []*Write) {
 	if f.hiders == nil {
-		f.hiders = f.keysAbove(func(w *Write, fk *schema.ForeignKey) bool { return w.Fate == InNoRow && !fk.Nulls() })
+		f.hiders = f.keysAbove(math.MaxInt, func(w *Write, fk *schema.ForeignKey) bool { return w.Fate == InNoRow && !fk.Nulls() })
 	}
 	for _, above := range f.hiders {
 		for _, by := range slices.Backward(above.removals) {
@@ -196,8 +221,8 @@ type keyAbove struct {
 }
 
 // keysAbove lists the finder's key, and each key at which a write points from one of those, by a
-// foreign key that it follows. That may be one of the present catalog, or of the write's own.
-func (f *finder) keysAbove(follows func(*Write, *schema.ForeignKey) bool) []*keyAbove {
+// foreign key that it follows. That may be one of the present catalog, or of the write's own. It stops once it has more than most.
+func (f *finder) keysAbove(most int, follows func(*Write, *schema.ForeignKey) bool) []*keyAbove {
 	type name struct {
 		table schema.TableID
 		key   string
@@ -220,7 +245,7 @@ func (f *finder) keysAbove(follows func(*Write, *schema.ForeignKey) bool) []*key
 			known[parent].isCascading = known[parent].isCascading || fk.OnDelete == schema.Cascade
 		}
 	}
-	for i := 0; i < len(above); i++ {
+	for i := 0; i < len(above) && len(above) <= most; i++ {
 		for _, w := range above[i].writes {
 			if meet(w, f.catalog); w.Catalog != f.catalog {
 				meet(w, w.Catalog)

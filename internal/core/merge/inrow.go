@@ -5,12 +5,15 @@ import "tidewatch.example/tidewatch/internal/core/op"
 // HasPlainPast reports whether the key has had one insert, which was its first use, and no delete.
 // Every live write of such a row is in it, if it shows.
 func (r *Row) HasPlainPast(a Archive, log Log) (bool, error) {
-	if r.divided || r.reused {
+	if !r.IsFirstUse() {
 		return false, nil
 	}
 	inserts, err := r.Inserts(a, log)
 	return len(inserts) == 1, err
 }
+
+// IsFirstUse reports whether the key has had one life, which is not reused.
+func (r *Row) IsFirstUse() bool { return !r.divided && !r.reused }
 
 // IsInRow reports whether an insert or an update belongs to a life that shows.
 // If it writes a counter, that life must not have started afresh since, or ended the write.

@@ -15,7 +15,7 @@ import (
 )
 
 // Unsettled visits a table's conflicts, in an order that is the same on every replica, until visit returns false.
-// It reads the merge state of every row, and the writes of each whose past is not plain.
+// It reads the writes of each row whose past is not plain.
 // S must come from Flush. It is safe on any goroutine.
 func Unsettled(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(conflict.Conflict) bool) error {
 	if s.Catalog == nil || s.Catalog.TableByID(id) == nil {
@@ -23,7 +23,7 @@ func Unsettled(ctx context.Context, s *State, log *oplog.Reader, id schema.Table
 	}
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		source, t := newConflictSource(f), f.tableOf(s.Catalog.TableByID(id))
-		for _, key := range source.conflictingKeys(ctx, t) {
+		for _, key := range source.conflictingKeys(ctx, t, s.cleared) {
 			for _, c := range source.conflictsAt(t, key, anyWrite) {
 				if !f.db.ok(log.Err()) || !visit(c) {
 					return

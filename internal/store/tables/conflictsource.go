@@ -2,8 +2,6 @@ package tables
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"math"
 	"slices"
 	"unsafe"
@@ -68,37 +66,6 @@ func (s *conflictSource) HasSeen(later, earlier Pos) bool {
 		s.seen[asked] = hasSeen
 	}
 	return hasSeen
-}
-
-// conflictingKeys lists, in order, the keys of a table that have conflicts. It examines them in the
-// order of their first inserts, so that a large operation is decoded once for all its rows.
-func (s *conflictSource) conflictingKeys(ctx context.Context, t *table) (keys []string) {
-	type suspect struct {
-		key   string
-		first Pos
-	}
-	f := s.fold
-	var suspects []suspect
-	f.scanRows(t, func(primary []op.Value, row *merge.Row) {
-		if key := string(t.layout.appendKey(nil, primary)); !f.hides(t, primary) && s.isSuspect(key, row) {
-			inserts, err := row.Inserts(&f.own.archive, f.own)
-			f.db.ok(asDamage(err))
-			first := f.position
-			for _, insert := range inserts {
-				first = min(first, insert.Pos)
-			}
-			suspects = append(suspects, suspect{key, first})
-		}
-	})
-	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Compare(a.first, b.first) })
-	for i := 0; i < len(suspects) && f.db.ok(ctx.Err()); i++ {
-		if len(s.conflictsAt(t, suspects[i].key, anyWrite)) > 0 {
-			keys = append(keys, suspects[i].key)
-		}
-		s.trim()
-	}
-	slices.Sort(keys)
-	return keys
 }
 
 func anyWrite(*conflict.Write) bool { return true }

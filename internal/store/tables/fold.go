@@ -65,6 +65,7 @@ type fold struct {
 
 	settlements  settlements
 	disturbances Disturbances
+	cleared      *clearedKeys
 
 	provisional *provisionalOp // or nil
 	hasResting  bool           // _tw_resting may have entries
@@ -89,7 +90,7 @@ type fold struct {
 
 func newFold(conn *pages.Conn, o Options) *fold {
 	d := newDB(conn)
-	f := &fold{options: o, db: d, rows: rowCache{db: d}, referenced: new(parentFilter)}
+	f := &fold{options: o, db: d, rows: rowCache{db: d}, referenced: new(parentFilter), cleared: newClearedKeys()}
 	f.own, f.disturbances.origin = newMerger(f, d), new(int)
 	return f
 }
@@ -218,6 +219,7 @@ func (f *fold) judge(v ledger.View) (cancelled, revived []Pos) {
 	f.view = v
 	if v.Catalog != nil && f.catalog != nil && v.Catalog.Hash() != f.catalog.Hash() {
 		f.settlements.wake(f)
+		f.cleared.touchAll(v.Len)
 	}
 	if v.Catalog != nil {
 		f.adopt(v.Catalog, forwards)
@@ -241,6 +243,7 @@ func (f *fold) changeVerdicts(next bitmap.Set, cancelled, revived []Pos) {
 		return
 	}
 	f.settlements.wake(f)
+	f.cleared.touchAll(f.view.Len)
 	f.next, f.edits = next, slices.Grow(f.edits, min(len(positions)*17/16, f.options.StepChanges))
 	causes := causeCursor{fold: f}
 	f.readEach(positions, func(o *rowsOp) bool {
@@ -278,6 +281,9 @@ func (f *fold) append(o *rowsOp) {
 		f.enqueue(o, record|apply)
 	}
 	f.position = o.pos
+	if len(o.rows) == 0 && f.catalog.Partitioned() && f.log.Entry(o.pos).Kind == op.KindMerge {
+		f.cleared.touchAll(f.view.Len) // It may be a witness.
+	}
 	if f.awaits {
 		f.arrive(o.pos)
 	}

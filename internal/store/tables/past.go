@@ -128,7 +128,7 @@ func (f *fold) empty() {
 	}
 	f.db.script(`DELETE FROM _tw_runs; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
 	f.db.script(`DELETE FROM _tw_retyped; DELETE FROM _tw_causes; DELETE FROM _tw_awaited; DELETE FROM _tw_resting`)
-	f.db.script(`DELETE FROM _tw_markers; DELETE FROM _tw_saved`)
+	f.db.script(`DELETE FROM _tw_markers; DELETE FROM _tw_saved; DELETE FROM _tw_suspects`)
 	f.rows.open(lsm.Index{}, f.options)
 	f.clearHash()
 	f.position, f.cancelled, f.layouts, f.catalog = 0, bitmap.Set{}, nil, nil

@@ -275,11 +275,20 @@ func (f *fold) commit(t *table, o *outcome) {
 			if o.isDisturbing(shows, row.IsDivided()) {
 				f.disturb(o.key)
 			}
+			if shows && !f.hasPlainPast(o, row) {
+				f.suspect(o.key)
+			}
+			if len(o.stored) > 0 {
+				f.cleared.touch(o.key, f.view.Len)
+			}
 		}
 		if o.tail > f.options.TailBytes {
 			f.db.ok(row.Spill(&f.own.archive))
 		}
 		o.state = row.Append(o.state[:0])
+	}
+	if !shows {
+		f.suspect(o.key)
 	}
 	if (o.showed != shows || shows && o.changed != 0) && !f.hides(t, o.primary) {
 		f.show(t, o, shows)

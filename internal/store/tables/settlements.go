@@ -17,6 +17,7 @@ import (
 const (
 	createConflictIndexes = `
 	CREATE TABLE _tw_markers (key BLOB, position INTEGER, PRIMARY KEY (key, position)) WITHOUT ROWID;
+	CREATE TABLE _tw_suspects (key BLOB PRIMARY KEY) WITHOUT ROWID;
 	CREATE TABLE _tw_saved (key BLOB PRIMARY KEY) WITHOUT ROWID;`
 
 	addMarker     literal = `INSERT OR IGNORE INTO _tw_markers VALUES (?, ?)`
@@ -57,6 +58,7 @@ func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
 	key := string(append(layout.appendKey(nil, nil), c.Key...))
 	if c.Settles == 0 {
 		f.db.exec(addSaved, blobOf(key))
+		f.suspect(key)
 		return
 	}
 	f.disturb(key)

@@ -114,6 +114,7 @@ type State struct {
 	referenced *parentFilter
 	numbered   map[uint16]*table
 	parents    map[schema.TableID]*table
+	cleared    *clearedKeys
 	awaits     bool
 	lastCause  Pos
 
@@ -347,7 +348,7 @@ func (f *fold) state(snap *pages.Snapshot) *State {
 	return &State{
 		Position: f.position, Catalog: f.catalog, Snapshot: snap,
 		Disturbances: f.disturbances, view: f.view, states: f.rows.tree.Index(), referenced: f.referenced, numbered: f.numbered, parents: f.parents,
-		awaits: f.awaits, lastCause: f.lastCause,
+		cleared: f.cleared, awaits: f.awaits, lastCause: f.lastCause,
 		partitions: hash.partitions, sums: sync.OnceValue(hash.sums),
 	}
 }

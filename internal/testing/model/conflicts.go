@@ -66,9 +66,10 @@ func (db *database) isSettled(w write) bool {
 	})
 }
 
-// isRestorable holds for a key that does not show, and has a life that exists and hides itself.
+// isRestorable holds for a key that does not show, and has a life that exists and hides itself,
+// unless its last constrained write has been removed on purpose.
 func (db *database) isRestorable(r *row) bool {
-	return !r.shows() && slices.ContainsFunc(r.lives, func(l *life) bool { return l.exists && db.hidesItself(l) })
+	return !r.shows() && slices.ContainsFunc(r.lives, func(l *life) bool { return l.exists && db.hidesItself(l) }) && !db.isRemoved(r.lastConstrainedWrite())
 }
 
 // lastConstrainedWrite is the last that is an insert, or sets a constrained cell.

@@ -11,8 +11,11 @@ import (
 // isStranded holds for a person's write that is in no row, unless it was removed on purpose or awaits a restore.
 func (db *database) isStranded(r *row, w write) bool {
 	isAdjustment := w.Verb == op.Update && w.by.Time+w.Lift == 0 && len(w.Anchors) > 0
-	hasRemoved := func(n *node) bool { return db.hasRemoved(n, w) }
-	return !r.isInRow(w) && !isAdjustment && !slices.ContainsFunc(db.live, hasRemoved) && !db.awaitsRestore(r, w)
+	return !r.isInRow(w) && !isAdjustment && !db.isRemoved(w) && !db.awaitsRestore(r, w)
+}
+
+func (db *database) isRemoved(w write) bool {
+	return slices.ContainsFunc(db.live, func(n *node) bool { return db.hasRemoved(n, w) })
 }
 
 // A sight is what an operation knows, and the tables before and after the operation.

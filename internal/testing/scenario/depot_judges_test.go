@@ -16,6 +16,7 @@ import (
 
 func TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt(t *testing.T) {
 	searchDepots(t, func(d *depot) {
+		d.afterTurn = func() { d.conflictsOn(d.witness) } // so that the last list rests on what the earlier ones have cleared
 		d.play((*depot).dismiss, (*depot).dismiss, (*depot).suspect, (*depot).regroup, (*depot).migrate)
 		d.judgeAmounts()
 	})

@@ -109,3 +109,13 @@ func TestARowThatACascadeRemovedIsNoConflictOnceItsParentsTableIsDropped(t *test
 	p.write(p.founder, `ALTER TABLE t DROP FOREIGN KEY (shelter)`, `DROP TABLE shelters`)
 	p.want(`[[7]]`, `SELECT amounts ->> 'hours' FROM tidewatch_conflicts`)
 }
+
+func TestARowThatACascadeRemovedIsNoConflictOnceItsValueIsTaken(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, tasksAtShelters, `
+		INSERT INTO shelters VALUES ('gym', NULL)
+		INSERT INTO t VALUES ('sweep', 'gym', 'a', 400)
+		DELETE FROM shelters
+		INSERT INTO t VALUES ('mop', NULL, 'a', 0)`)
+	p.want(`[]`, `SELECT kind FROM tidewatch_conflicts`)
+}

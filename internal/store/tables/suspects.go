@@ -1,0 +1,90 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// _tw_suspects lists the keys that may have conflicts, so that a list of those need not read the others. A key is
+// added once it has been hidden, deleted or inserted twice, or a change has saved its counter back. None is taken out.
+const (
+	addSuspect  literal = `INSERT OR IGNORE INTO _tw_suspects VALUES (?)`
+	getSuspects literal = `SELECT key FROM _tw_suspects WHERE key > ? AND key < ?`
+)
+
+var suspectsTable = &ownTable{"_tw_suspects", addSuspect}
+
+func (f *fold) suspect(key string) {
+	f.emit(suspectsTable, nil, []op.Value{blobOf(key)})
+	f.cleared.touch(key, f.view.Len)
+}
+
+// hasPlainPast is merge.Row.HasPlainPast for an outcome's row, if that had one before. It reads no history, and may wrongly say no.
+func (f *fold) hasPlainPast(o *outcome, row *merge.Row) bool {
+	inserts := min(len(o.stored), 1)
+	for n := o.first; n != 0; n = f.edits[n-1].next {
+		if f.edits[n-1].verb == op.Insert {
+			inserts++
+		}
+	}
+	return inserts == 1 && row.IsFirstUse()
+}
+
+// suspectsIn lists a table's suspects.
+func (f *fold) suspectsIn(t *table) (keys []string) {
+	prefix := string(t.layout.appendKey(nil, nil))
+	const beyondAnyValue = "\xff\xff\xff\xff\xff"
+	f.db.each(getSuspects, func(row *sqlite3.Stmt) { keys = append(keys, string(row.ColumnRawBlob(0))) }, blobOf(prefix), blobOf(prefix+beyondAnyValue))
+	return keys
+}
+
+// conflictingKeys lists, in order, the keys of a table that have conflicts.
+func (s *conflictSource) conflictingKeys(ctx context.Context, t *table, cleared *clearedKeys) (keys []string) {
+	const batch = 1 << 17 // so that some keys are cleared, however many there are to sort
+	f := s.fold
+	suspects := slices.DeleteFunc(f.suspectsIn(t), func(key string) bool { return cleared.has(key, f.position) })
+	for some := range slices.Chunk(suspects, batch) {
+		for _, key := range s.byFirstInsert(t, some) {
+			if !f.db.ok(ctx.Err()) {
+				return nil
+			}
+			row := s.rowWith(t, key)
+			var restsOn []string
+			for table, primary := range s.scan.GroundsOfRemoval(row, mostKeysCleared) {
+				restsOn = append(restsOn, string(f.layoutFor(table).appendKey(nil, primary)))
+			}
+			if len(restsOn) > 0 && f.db.ok(f.log.Err()) {
+				cleared.add(restsOn, f.position)
+			} else if len(s.scan.In(row, anyWrite)) > 0 {
+				keys = append(keys, key)
+			}
+			s.trim()
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// byFirstInsert sorts those of some keys that may have conflicts, so that a large operation is decoded once for all its rows.
+func (s *conflictSource) byFirstInsert(t *table, keys []string) []string {
+	f, first := s.fold, map[string]Pos{}
+	for _, key := range keys {
+		if row := s.rowAt(key); !f.hides(t, decodeKey(nil, []byte(key))) && s.isSuspect(key, row) {
+			inserts, err := row.Inserts(&f.own.archive, f.own)
+			f.db.ok(asDamage(err))
+			first[key] = f.position
+			for _, insert := range inserts {
+				first[key] = min(first[key], insert.Pos)
+			}
+		}
+	}
+	keys = slices.DeleteFunc(keys, func(key string) bool { return first[key] == 0 })
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Compare(first[a], first[b]) })
+	return keys
+}

@@ -1,0 +1,48 @@
+package tables
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// withReadings is a replica with so many readings on each of some days, and a function that lists the readings' conflicts.
+func withReadings(t testing.TB, days, each int, isRemoved bool) (list func()) {
+	r := founded(t, `CREATE TABLE days (id INTEGER PRIMARY KEY);
+		CREATE TABLE readings (id INTEGER PRIMARY KEY, day INTEGER REFERENCES days ON DELETE CASCADE);`)
+	for day := range int64(days) {
+		key := []op.Value{op.Int(day)}
+		r.write(founder, 1, op.Rows{{Verb: op.Insert, Key: key}})
+		var readings op.Rows
+		for i := range int64(each) {
+			readings = append(readings, op.Change{Table: 1, Verb: op.Insert, Key: []op.Value{op.Int(day<<32 | i)}, Sets: []op.Set{{Column: 1, Value: key[0]}}})
+		}
+		r.write(founder, 1, readings)
+		if r.commit(); isRemoved {
+			r.write(founder, 1, op.Rows{{Verb: op.Delete, Key: key}})
+			r.commit()
+		}
+	}
+	s := r.flushed()
+	return func() {
+		check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.Table("readings").ID, func(c conflict.Conflict) bool {
+			t.Errorf("%v is listed", c.Write.ID)
+			return false
+		}))
+	}
+}
+
+func TestListingConflictsReadsNoRowWithAPlainPast(t *testing.T) {
+	few, many := testing.AllocsPerRun(1, withReadings(t, 1, 10, false)), testing.AllocsPerRun(1, withReadings(t, 4, 5000, false))
+	if many > few+5000 {
+		t.Errorf("the list takes %.0f allocations with 10 rows, and %.0f with 20,000", few, many)
+	}
+}
+
+func TestListingConflictsAgainExaminesNoRemovedRowAgain(t *testing.T) {
+	const rows = 5000
+	if again := testing.AllocsPerRun(1, withReadings(t, 1, rows, true)); again > 5*rows { // That runs it twice.
+		t.Errorf("the second list takes %.0f allocations for %d rows", again, rows)
+	}
+}
