@@ -8,16 +8,22 @@ A † marks a fix that has had no independent check yet.
 
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
+- [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
+- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 cannot pass on its later writes
+- [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
+- [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
+- [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
+- [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
@@ -781,7 +787,6 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [crowded-witness-lets-revoked-read](crowded-witness-lets-revoked-read.md): a witness whose room for notices is full says nothing of later revocations
 - [early-press-withdraws-nothing](early-press-withdraws-nothing.md): the app's button that lets a phone back in can do nothing †
 - [false-notice-locks-out](false-notice-locks-out.md): a lying superior can keep a live member from reading the root at other groups' devices
-- [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one †
 - [handover-drops-concurrent-edit](handover-drops-concurrent-edit.md): a replacement loses another member's concurrent edit to a row whose key it changes
 - [holdings-files-leave-empty-group-unmet](holdings-files-leave-empty-group-unmet.md): files that are made for a device's holdings never tell it that a new group is empty
 - [lost-group-passes-for-empty](lost-group-passes-for-empty.md): a new member takes a group that its hub has lost whole for an empty one
@@ -794,10 +799,8 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [reads-to-later-revocation](reads-to-later-revocation.md): a former member can read up to a later revocation, if its first was undone by someone who had not seen that
 - [reinstated-empty-disk-forks](reinstated-empty-disk-forks.md): a revoked device that was restored from its key forks it when it is reinstated
 - [renewed-key-reads-by-old-grant](renewed-key-reads-by-old-grant.md): a renewed member that is revoked reads the root by its old grant, from a follower that has only the root's half of that †
-- [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation †
 - [rowid-join-refused](rowid-join-refused.md): a write that only joins or picks rows by a full-text index's rowid can be refused
-- [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md): under rules 1, a follower that lacks a grant and its revocation serves the root to the revoked key †
@@ -894,6 +897,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
+- [removed-row-listed-as-hidden](removed-row-listed-as-hidden.md): a row that a cascade had removed became a conflict when its `UNIQUE` value was used again
 - [replace-beside-dropped-key-keeps-children](replace-beside-dropped-key-keeps-children.md): a `REPLACE` in the transaction that dropped a foreign key did not cascade
 - [replace-buries-revived-work](replace-buries-revived-work.md): work that a mended cut brought back was in no row and in no conflict
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group

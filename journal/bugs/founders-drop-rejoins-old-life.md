@@ -1,6 +1,6 @@
 # founders-drop-rejoins-old-life: a constraint that several founders drop brings an old row's counts back into a new one
 
-**Status:** fixed.
+**Status:** open.
 
 **Found by.** Reading, while lives were built.
 
@@ -36,3 +36,6 @@ The rehearsal could not replace the sole founder's search for what a dropped con
 Like a sole founder's purge, it misses what an offline device has entered again, and that stays listed as `entered_again`. So does a life that only a later revocation lets return.
 
 **Test.** rejoin_test.go in internal/testing/acceptance/rows, with a search in which no row that shows may change by the drop.
+
+**What is left.** The submitter's writes are now [adjustments](../adjustments.md), but a replica that gets the drop before them still shows the sum meanwhile: `TestBugADropThatArrivesBeforeItsAdjustmentsAddsNoOldCount`.
+The proposal is signed before they exist, and the root cannot descend from a group, so no writer can prevent that. It takes the second option, and so a new rules number, which has not been built. The offline case is [returning-row-adds-up](returning-row-adds-up.md).

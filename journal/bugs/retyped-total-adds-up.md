@@ -1,6 +1,6 @@
 # retyped-total-adds-up: a total that is typed in again is added to the old count when the thief is revoked
 
-**Status:** fixed, as a conflict that a person settles. The rows are as they were until then.
+**Status:** open. It is listed as a conflict, and the count is wrong until a person settles that. bug_counts_add_up_test.go shows it.
 
 **How it showed.** A shelter has 400 bottles, and a thief deletes it. The founder types in the shelter and its 400 bottles from memory. After the revocation it has 800. Nothing is lost, and a recount mends it.
 docs/guarantees.md had gained a sentence that excused this, which is taken out again.

@@ -1,6 +1,6 @@
 # same-recount: somebody counted 40, and every device showed 44
 
-**Status:** fixed, as a conflict that a person settles. The rows are as they were until then.
+**Status:** open. It is listed as a conflict, and the count is wrong until a person settles that. bug_counts_add_up_test.go shows it.
 
 **How it showed.** A device held 40 cots, counted 40 and saved that. Another device's earlier addition of 4 survived. So did one that arrived while
 the recount's transaction was open, though the operation descended from it.

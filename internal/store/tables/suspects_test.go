@@ -5,6 +5,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // withReadings is a replica with so many readings on each of some days, and a function that lists the readings' conflicts.
@@ -44,5 +45,18 @@ func TestListingConflictsAgainExaminesNoRemovedRowAgain(t *testing.T) {
 	const rows = 5000
 	if again := testing.AllocsPerRun(1, withReadings(t, 1, rows, true)); again > 5*rows { // That runs it twice.
 		t.Errorf("the second list takes %.0f allocations for %d rows", again, rows)
+	}
+}
+
+func TestBugTheFirstListOfConflictsExaminesNoRemovedRow(t *testing.T) {
+	knownbug.Expect(t, "large-database-cannot-list-conflicts")
+	const rows = 5000
+	lists := []func(){func() {}, withReadings(t, 1, rows, true)} // The first run is not counted.
+	first := testing.AllocsPerRun(1, func() {
+		lists[0]()
+		lists = lists[1:]
+	})
+	if first > 5*rows {
+		t.Errorf("the first list takes %.0f allocations for %d rows", first, rows)
 	}
 }
