@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	windows "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
@@ -27,6 +28,15 @@ func (l *laptop) intercept(admit func(*http.Request) bool) {
 	}))
 	l.t.Cleanup(site.Close)
 	l.site = site.URL
+}
+
+// enrolIn is enrol for a browser with some settings of its own.
+func (l *laptop) enrolIn(settings ...chromedp.ExecAllocatorOption) *phone {
+	p := &phone{Tab: browser.Start(l.t, settings...), t: l.t, site: l.site}
+	p.load()
+	p.Eval(`db.join(%s)`, l.ticket("north"))
+	l.agreeWith(p)
+	return p
 }
 
 func (p *phone) setLifecycle(state page.SetWebLifecycleStateState) {
@@ -77,11 +87,14 @@ func TestATabClosesOnlyItsOwnWorker(t *testing.T) {
 	l.agreeWith(other)
 }
 
-// Chromium all but stops a chain of setTimeout in a tab that has been hidden for five minutes. Here the page's setTimeout never fires.
-func TestAStuckWorkerIsStoppedByATabWhoseTimersSleep(t *testing.T) {
-	hidden := newLaptop(t).enrol("websocket")
-	hidden.Eval(`void (window.setTimeout = () => 0)`)
+// Chromium all but stops the timers of a tab that has been hidden for five minutes. Here it does so after one second.
+func TestAHiddenTabStopsItsStuckWorker(t *testing.T) {
+	hidden := newLaptop(t).enrolIn(chromedp.Flag("enable-features", "IntensiveWakeUpThrottling:grace_period_seconds/1"),
+		chromedp.Flag("disable-background-timer-throttling", false))
 	visible := hidden.secondTab()
+	window := must(chromedp.Call(hidden.Context(), windows.GetWindowForTarget, windows.GetWindowForTargetParams{})).WindowID
+	must(chromedp.Call(hidden.Context(), windows.SetWindowBounds, windows.SetWindowBoundsParams{WindowID: window, Bounds: &windows.Bounds{WindowState: "minimized"}}))
+	hidden.await("hidden", `document.visibilityState`)
 	visible.expect("timeout", `codeOf(one(%s))`, "SELECT instr(printf('%.*c', 3000000, 'a'), printf('%.*c', 1000000, 'a') || 'b')")
 	visible.await("no error", `codeOf(one("SELECT 1"))`)
 }
@@ -100,10 +113,7 @@ func TestAJoinAndAWriteAskForLastingStorage(t *testing.T) {
 }
 
 func TestLocalTimeFollowsSummerTime(t *testing.T) {
-	l := newLaptop(t)
-	p := &phone{Tab: browser.Start(t, chromedp.Env("TZ=America/New_York")), t: t, site: l.site}
-	p.load()
-	p.Eval(`db.join(%s)`, l.ticket("north"))
+	p := newLaptop(t).enrolIn(chromedp.Env("TZ=America/New_York"))
 	p.expect("07:00:00 08:00:00 16:00:00", `one(%s)`,
 		"SELECT concat_ws(' ', time('2026-01-15 12:00', 'localtime'), time('2026-07-15 12:00', 'localtime'), time('2026-07-15 12:00', 'utc'))")
 }

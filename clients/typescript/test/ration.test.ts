@@ -20,3 +20,14 @@ for (const absent of [1, 3, 8]) {
     }
   });
 }
+
+for (const absent of [11, 25, 60]) {
+  test(`a peer that is there has its turn among ${absent} absent ones`, () => {
+    const ration = new Ration();
+    for (let now = 0, isFound = false; !isFound; now += 2000) {
+      assert.ok(now <= Math.floor(absent / 10) * 5 * minute);
+      for (let peer = 0; peer < absent; peer++) ration.begin(`absent ${peer}`, now);
+      isFound = ration.begin("present", now) !== undefined;
+    }
+  });
+}

@@ -1,5 +1,6 @@
 // Keeps one Worker running among all the tabs that have a replica open.
 
+import { sleep } from "../transport.js";
 import { type EngineFiles, listen, type Network, type News, type Order, type Start } from "./messages.js";
 
 /** A hidden tab's timers are woken once a second, so a wait of a whole second would take two. */
@@ -16,13 +17,20 @@ const closeMs = 10_000;
 
 const restMs = (failures: number) => Math.min(2000, 50 * 2 ** failures);
 
-/** Waits for a time, or until the signal aborts. A chain of `setTimeout` would be woken only once a minute in a tab that has long been hidden. */
+/** Sleeps, from a message's task. A timer that is set from another timer's is woken only once a minute in a tab that has long been hidden. */
 function pause(ms: number, signal: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
-    const timeout = AbortSignal.timeout(ms);
-    timeout.addEventListener("abort", () => resolve());
-    signal.addEventListener("abort", () => resolve(), { signal: timeout });
-    if (signal.aborted) resolve();
+    // A tab that is being frozen hears no more messages, and must let go of the lock first.
+    const wake = () => resolve();
+    signal.addEventListener("abort", wake);
+    if (signal.aborted) wake();
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => {
+      port1.close();
+      signal.removeEventListener("abort", wake);
+      resolve(sleep(ms, signal));
+    };
+    port2.postMessage(null);
   });
 }
 
