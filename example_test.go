@@ -51,6 +51,9 @@ func Example() {
 		if err != nil {
 			panic(err)
 		}
+		if !update.Reset && len(update.Added) == 0 {
+			continue // Only update.Answer.Synced has changed, as the phone left or came back.
+		}
 		fmt.Println("eggs:", update.Answer.Rows[0][0].Int())
 		if !update.Reset {
 			break

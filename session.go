@@ -103,7 +103,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	case s.tx != nil:
 		return s.runInside(ctx, kind, st)
 	case kind == sandbox.Savepoint:
-		return s.beginBySavepoint(ctx, st)
+		return s.beginBySavepoint(ctx, node.Deferred, st)
 	case kind == sandbox.Pragma: // which may change the tally
 		if err := s.begin(ctx, node.Deferred); err != nil {
 			return sandbox.Result{}, err
@@ -204,8 +204,8 @@ func (s *Session) begin(ctx context.Context, mode node.TxMode) (err error) {
 	return err
 }
 
-func (s *Session) beginBySavepoint(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
-	if err := s.begin(ctx, node.Deferred); err != nil {
+func (s *Session) beginBySavepoint(ctx context.Context, mode node.TxMode, st sandbox.Statement) (sandbox.Result, error) {
+	if err := s.begin(ctx, mode); err != nil {
 		return sandbox.Result{}, err
 	}
 	s.savepoints = []string{sandbox.SavepointName(st.SQL)}
@@ -236,6 +236,26 @@ func (s *Session) commit() error {
 		s.commits++
 	}
 	return err
+}
+
+// Restart empties the open transaction, and gives it the write lock. It is for a driver that is about to
+// run the transaction's statements again, since its client has seen none of their results yet.
+func (s *Session) Restart(ctx context.Context) (err error) {
+	old, savepoints := s.tx, s.savepoints
+	if old == nil {
+		return errorf(ErrBadRequest, "there is no transaction to run again")
+	}
+	s.Close()
+	s.tally = s.tallyAtBegin
+	if len(savepoints) == 0 {
+		err = s.begin(ctx, node.Immediate)
+	} else {
+		_, err = s.beginBySavepoint(ctx, node.Immediate, sandbox.Statement{SQL: "SAVEPOINT " + sandbox.Quote(savepoints[0]), Tally: s.tally})
+	}
+	if err != nil {
+		s.tx = old // It refuses the later statements, which would otherwise each be saved alone.
+	}
+	return s.db.wrap(err)
 }
 
 // Rerun runs the statements of a transaction whose COMMIT has just failed, as one that is sent whole, which nothing

@@ -173,7 +173,7 @@ func (q Query) bound() (node.Query, error) {
 	return node.Query{Statement: statement, After: q.After, Stale: q.Stale, At: q.At, From: q.From}, err
 }
 
-// Subscribe yields a query's answer at once, and again whenever it changes,
+// Subscribe yields a query's answer at once, and again whenever its rows change or it ceases or begins to be synced,
 // until the loop stops or an error ends it. A slow reader skips answers, and
 // holds nothing up. It fails with [ErrOverloaded] if all live queries' answers
 // together would take more than 256 MB.
@@ -232,11 +232,17 @@ func (db *DB) ChangesFrom(ctx context.Context, after Bookmark) iter.Seq2[[]Chang
 }
 
 func follow[T any](ctx context.Context, db *DB, next func(context.Context) (T, error), yield func(T, error) bool) {
-	for {
-		item, err := next(ctx)
-		if !yield(item, db.wrap(err)) || err != nil {
-			return
+	refusal := node.AsStream(db.node.Load(), func() {
+		for {
+			item, err := next(ctx)
+			if !yield(item, db.wrap(err)) || err != nil {
+				return
+			}
 		}
+	})
+	if refusal != nil {
+		var none T
+		yield(none, db.wrap(refusal))
 	}
 }
 

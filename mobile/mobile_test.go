@@ -62,15 +62,27 @@ func newPair(t *testing.T) (laptop, phone *mobile.Replica) {
 	return laptop, phone
 }
 
-// A screen is a listener that passes on rows, and errors' codes.
+// A screen has the rows that a live query has shown, and errors' codes.
 type screen chan string
 
-func (s screen) OnRows(answer string)   { s <- rowsOf(answer) }
-func (s screen) OnError(code, _ string) { s <- code }
+// A painter is a listener that passes on the rows whenever they differ.
+type painter struct {
+	screen screen
+	shown  string
+}
+
+func (p *painter) OnRows(answer string) {
+	if rows := rowsOf(answer); rows != p.shown {
+		p.shown = rows
+		p.screen <- rows
+	}
+}
+
+func (p *painter) OnError(code, _ string) { p.screen <- code }
 
 func watch(r *mobile.Replica, query string) (screen, *mobile.Subscription) {
 	s := make(screen, 16)
-	return s, must(r.Subscribe(query, "", s))
+	return s, must(r.Subscribe(query, "", &painter{screen: s}))
 }
 
 func (s screen) shows(t *testing.T, want string) {
@@ -333,4 +345,26 @@ func TestARestartedPhoneWorksWhileItCatchesUp(t *testing.T) {
 	if got := rowsOf(must(phone.Query(stock, ""))); got != `[["tea",2]]` {
 		t.Errorf("after the write: %s", got)
 	}
+}
+
+func TestAStaleQueryWaitsForItsTable(t *testing.T) {
+	laptop, _ := newPair(t)
+	dir := t.TempDir()
+	must(laptop.Grant(must(mobile.DeviceKey(dir)), "cook", "home"))
+	options := &mobile.Options{Database: statusOf(laptop).DB, Peers: statusOf(laptop).Addrs[0], NoDiscovery: true, Stale: true}
+	phone := must(mobile.Open(dir, options))
+	must(0, errors.Join(phone.AwaitReady(60_000), phone.Close(), laptop.Pause()))
+	must(laptop.Execute(`CREATE TABLE later (id INTEGER PRIMARY KEY)`, ""))
+
+	options.Copied = true // So it is catching up for as long as the laptop is away.
+	phone = must(mobile.Open(dir, options))
+	defer phone.Close()
+	onPhone, _ := watch(phone, `SELECT count(*) FROM later`)
+	for query, code := range map[string]string{`SELECT * FROM later`: "catching_up: ", `SELECT price FROM items`: "catching_up: ", `SELEC 1`: "syntax: "} {
+		if _, err := phone.Query(query, ""); err == nil || !strings.HasPrefix(err.Error(), code) {
+			t.Errorf("%s gave %v, want %s", query, err, code)
+		}
+	}
+	must(0, laptop.Resume())
+	onPhone.shows(t, `[[0]]`)
 }

@@ -102,7 +102,7 @@ func (t *Transaction) Rollback() { t.tx.Rollback() }
 // A Listener hears a live query. Its calls come one at a time, on a background
 // thread, and may use the replica. A slow one skips answers.
 type Listener interface {
-	// OnRows gets the whole answer, as from Query: at first, and when it changes.
+	// OnRows gets the whole answer, as from Query: at first, and when it changes, be it only in "synced".
 	OnRows(answer string)
 	// OnError says why the subscription has ended, unless it was cancelled.
 	OnError(code, message string)

@@ -53,7 +53,7 @@ func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
 	case origin != "" && !isOwnOrigin(origin, r):
 		return errorf(tidewatch.ErrForbidden, "pages from %q may not call the API; to let them, start serve with --allow-origin", origin)
 	}
-	s.mux.ServeHTTP(w, r)
+	s.mux.ServeHTTP(withDeadlines(w, r))
 	return nil
 }
 

@@ -103,7 +103,7 @@ func Patterns() (patterns []string) {
 func (s *server) openRoutes() []route {
 	return []route{
 		{"GET /readyz", s.readyz},
-		{"GET /metrics", plain(metricsHandler(s.db).ServeHTTP)},
+		{"GET /metrics", s.metrics()},
 		{"POST /login", call(s.login)},
 		{"GET " + console.Path, plain(console.Handler().ServeHTTP)},
 		{"GET " + console.ClientPath, plain(console.Handler().ServeHTTP)},

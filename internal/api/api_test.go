@@ -54,6 +54,22 @@ func TestAccess(t *testing.T) {
 	}
 }
 
+func TestOnlyATokenGetsTheMetricsThatNameKeys(t *testing.T) {
+	a := apitest.Found(t)
+	b := a.Enrol("coordinator")
+	b.AddShelter("gym")
+	namesKey := func(token string) bool {
+		req := a.Request("GET /metrics", "")
+		req.Header.Set("Authorization", "Bearer "+token)
+		_, metrics := apitest.Send(req)
+		return strings.Contains(string(metrics), b.Key[:12])
+	}
+	apitest.Eventually(t, "the metrics name the writer", func() bool { return namesKey(apitest.Token) })
+	if namesKey("") || namesKey("wrong") {
+		t.Error("the metrics name a key to a caller with no token")
+	}
+}
+
 func TestValuesKeepTheirTypes(t *testing.T) {
 	a := apitest.Found(t)
 	const values = `9223372036854775807,1.0,"é",{"blob":"AP8="},null`
@@ -166,6 +182,9 @@ func TestATheftAndItsUndoing(t *testing.T) {
 	wantEvent := func(name, data string) {
 		t.Helper()
 		got, want := events()+" "+events(), "event: "+name+" data: "+data
+		for strings.Contains(got, `"added":[],"removed":[],"order":[[0,1]]`) { // The thief's link has ended or is back.
+			got = events() + " " + events()
+		}
 		if name == "change" { // whether it is synced depends on how soon the thief's link ends
 			got, _, _ = strings.Cut(got, `,"synced":`)
 			got += "}"

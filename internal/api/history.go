@@ -4,10 +4,8 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 func (s *server) op(r *http.Request) (any, error) {
@@ -135,12 +133,11 @@ func hasSaved(report any) bool {
 func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {
 	out := newStream(w, jsonLines)
 	out.control.EnableFullDuplex() // where it fails, it is on already
-	body := impatient{r.Body, out.control}
 	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.ImportReport, error) {
-		report, err := s.db.Import(r.Context(), body, max(r.ContentLength, 0), progress)
+		report, err := s.db.Import(r.Context(), r.Body, max(r.ContentLength, 0), progress)
 		// In full duplex, a body that is left unread breaks the connection's next request.
 		// And some clients read no answer until they have sent it all.
-		if _, broken := io.Copy(io.Discard, body); broken != nil {
+		if _, broken := io.Copy(io.Discard, r.Body); broken != nil {
 			w.Header().Set("Connection", "close")
 		}
 		return report, err
@@ -161,20 +158,8 @@ func (s *server) importCSV(w http.ResponseWriter, r *http.Request) error {
 	out := newStream(w, jsonLines)
 	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.CSVReport, error) {
 		o := tidewatch.CSVOptions{Table: r.URL.Query().Get("table"), Update: update, DryRun: dryRun, Progress: progress}
-		return s.db.ImportCSV(r.Context(), impatient{r.Body, out.control}, o)
+		return s.db.ImportCSV(r.Context(), r.Body, o)
 	})
-}
-
-// impatient is a body that fails if the client stops sending for long.
-type impatient struct {
-	body    io.Reader
-	control *http.ResponseController
-}
-
-func (r impatient) Read(b []byte) (int, error) {
-	r.control.SetReadDeadline(time.Now().Add(limit.ClientStall))
-	defer r.control.SetReadDeadline(time.Time{})
-	return r.body.Read(b)
 }
 
 func (s *server) verify(w http.ResponseWriter, r *http.Request) error {

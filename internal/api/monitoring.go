@@ -5,6 +5,7 @@ package api
 import (
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -20,19 +21,41 @@ var profileRoutes = []route{
 	{"/debug/pprof/trace", plain(pprof.Trace)},
 }
 
-func metricsHandler(db *tidewatch.DB) http.Handler {
+// metrics answers anyone. Only the holder of a token gets the series that name devices.
+func (s *server) metrics() handler {
+	public, whole := metricsHandler(collector{db: s.db}), metricsHandler(collector{db: s.db, namesKeys: true})
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if bears(r, s.Token) || bears(r, s.readOnlyToken) {
+			whole.ServeHTTP(w, r)
+		} else {
+			public.ServeHTTP(w, r)
+		}
+		return nil
+	}
+}
+
+func metricsHandler(c collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{db}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(c, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
 }
 
 // collector describes nothing in advance, which Prometheus calls unchecked.
-type collector struct{ db *tidewatch.DB }
+type collector struct {
+	db        *tidewatch.DB
+	namesKeys bool
+}
+
+// keyedMetrics are those whose labels name devices.
+var keyedMetrics = []string{"alert", "top_writer_recent_bytes"}
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, m := range c.db.Metrics() {
+		if !c.namesKeys && slices.Contains(keyedMetrics, m.Name) {
+			continue
+		}
 		kind := prometheus.GaugeValue
 		if m.Counter {
 			kind = prometheus.CounterValue

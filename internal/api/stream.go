@@ -9,10 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 const (
@@ -42,9 +40,6 @@ func (s *stream) Write(b []byte) (int, error) {
 		s.w.Header().Set("Content-Type", s.contentType)
 		s.w.Header().Set("Cache-Control", "no-store")
 	}
-	// Not every ResponseWriter has deadlines, and the connection may be reused.
-	s.control.SetWriteDeadline(time.Now().Add(limit.ClientStall))
-	defer s.control.SetWriteDeadline(time.Time{})
 	n, err := s.w.Write(b)
 	if err == nil {
 		err = s.control.Flush()

@@ -18,20 +18,21 @@ type StoredValue struct {
 }
 
 func (s *server) putValue(w http.ResponseWriter, r *http.Request) error {
-	size := r.ContentLength
-	if size > value.MaxBytes {
+	if r.ContentLength > value.MaxBytes {
 		return errorf(tidewatch.ErrTooLarge, "%v", value.ErrTooLarge)
-	} else if size < 0 {
-		size = value.MaxBytes
 	}
 	share := s.writers.answers.Share()
 	defer share.Release()
-	if !share.Hold(int(size)) {
-		return errManyValues
-	}
-	contents := bytes.NewBuffer(make([]byte, 0, r.ContentLength+bytes.MinRead))
-	if _, err := contents.ReadFrom(io.LimitReader(r.Body, value.MaxBytes+1)); err != nil {
-		return badRequest("reading the value: %v", err)
+	var contents bytes.Buffer
+	for isWhole := false; !isWhole && contents.Len() <= value.MaxBytes; {
+		if !share.Hold(contents.Cap()) { // An upload pays for what has come, so one that stalls holds little.
+			return errManyValues
+		}
+		_, err := io.CopyN(&contents, r.Body, pieceBytes)
+		isWhole = err == io.EOF
+		if err != nil && !isWhole {
+			return badRequest("reading the value: %v", err)
+		}
 	}
 	handle, err := s.db.PutValue(r.Context(), r.URL.Query().Get("group"), contents.Bytes())
 	return answer(w, StoredValue{handle}, err)

@@ -24,6 +24,7 @@ type Subscription struct {
 	last     apitype.Rows
 	share    budget.Share                 // for the query and that answer
 	outdated func(*replica.Snapshot) bool // nil before the first answer
+	covered  Coverage                     // the replica's, from just before the last run
 	rested   time.Time                    // it does not run again before this
 	lastTook time.Duration                // the length of its last run
 	isSlow   bool                         // neither of its last two runs was quick
@@ -54,7 +55,7 @@ func (s *Subscription) holdLast() error {
 	return nil
 }
 
-// Next returns the first answer, or waits for one that differs from the last.
+// Next returns the first answer, or waits for one that differs from the last in its rows or in what it covers. The caller owns the update.
 func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 	n := s.node
 	return call(ctx, n, func(ctx context.Context) (apitype.Update, error) {
@@ -74,14 +75,34 @@ func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 				return apitype.Update{}, err
 			}
 			if first || !slices.Equal(last.Columns, s.last.Columns) {
-				return apitype.Update{Answer: s.last, Reset: true}, nil
+				return apitype.Update{Answer: copyOf(s.last), Reset: true}, nil
 			}
-			if !slices.EqualFunc(last.Rows, s.last.Rows, slices.Equal) {
-				d := watch.Diff(last.Rows, s.last.Rows)
-				return apitype.Update{Answer: s.last, Added: d.Added, Removed: d.Removed, Order: d.Order}, nil
+			if !slices.EqualFunc(last.Rows, s.last.Rows, slices.Equal) || !coverageOf(last).equal(coverageOf(s.last)) {
+				answer := copyOf(s.last)
+				d := watch.Diff(last.Rows, answer.Rows)
+				return apitype.Update{Answer: answer, Added: d.Added, Removed: d.Removed, Order: d.Order}, nil
 			}
 		}
 	})
+}
+
+// copyOf lets a caller sort or change an answer without spoiling the one that the next is compared with.
+func copyOf(answer apitype.Rows) apitype.Rows {
+	answer.Columns, answer.Types = slices.Clone(answer.Columns), slices.Clone(answer.Types)
+	answer.Groups, answer.UnsyncedGroups = slices.Clone(answer.Groups), slices.Clone(answer.UnsyncedGroups)
+	answer.Rows = slices.Clone(answer.Rows)
+	for i, row := range answer.Rows {
+		answer.Rows[i] = slices.Clone(row)
+	}
+	return answer
+}
+
+func coverageOf(answer apitype.Rows) Coverage {
+	return Coverage{Groups: answer.Groups, Unsynced: answer.UnsyncedGroups, Synced: answer.Synced}
+}
+
+func (c Coverage) equal(other Coverage) bool {
+	return c.Synced == other.Synced && slices.Equal(c.Groups, other.Groups) && slices.Equal(c.Unsynced, other.Unsynced)
 }
 
 // run waits for the query's turn, and then answers it. The wait holds no snapshot, and is no part of the query's time.
@@ -92,6 +113,7 @@ func (s *Subscription) run(ctx context.Context) error {
 	}
 	defer func() { <-lane }()
 	began := time.Now()
+	s.covered = s.node.coverage()
 	if s.last, s.outdated, err = s.node.querier.run(ctx, &s.query); err != nil {
 		return err
 	}
@@ -135,9 +157,31 @@ func (s *Subscription) noteRun(began, ended time.Time) {
 	s.lastTook = took
 }
 
+// coverageGap is how often a live query whose rows rest looks whether the replica still covers the same, and still answers.
+// So a link that flaps costs the query one run in this time at most.
+const coverageGap = time.Second
+
+// awaitNews waits until the rows may have changed, or until they can no longer be relied on as they were.
+func (s *Subscription) awaitNews(ctx context.Context) error {
+	for {
+		brief, cancel := context.WithTimeout(ctx, coverageGap)
+		err := s.node.shown.await(brief, s.outdated)
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case err == nil || !s.node.coverage().equal(s.covered):
+			return nil
+		}
+		if err := s.node.prepare(ctx, nil, s.query.Stale); err != nil {
+			return err
+		}
+	}
+}
+
 // awaitChange waits until the answer may have changed, and the query has rested.
 func (s *Subscription) awaitChange(ctx context.Context) error {
-	if err := s.node.shown.follow(ctx, s.outdated); err != nil {
+	if err := s.awaitNews(ctx); err != nil {
 		return err
 	}
 	if rest := time.Until(s.rested); rest <= 0 || sleep(ctx, rest) {

@@ -245,7 +245,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		life: n.life, writeLock: &n.writeLock, replica: r, shown: &n.shown, projector: n.projector, pacer: &n.pacer,
 		stepWith: n.stepWith, asideIfSlow: n.asideIfSlow, turn: make(chan struct{}, 1),
 	}
-	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, lanes: newLiveLanes()}
+	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, catchingUp: n.CatchingUp, lanes: newLiveLanes()}
 	n.querier.past = &pastViews{life: n.life, busy: &n.busy}
 	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
 	r.Aside = n.waitAside

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -19,21 +20,25 @@ import (
 // A querier runs each query on the version of the tables that it asks for. Only a past view
 // or a question about the merge state takes the locks.
 type querier struct {
-	locks     locks
-	replica   *replica.Replica
-	shown     *shown
-	projector *projector
-	coverage  func() Coverage
-	past      *pastViews
-	lanes     liveLanes
+	locks      locks
+	replica    *replica.Replica
+	shown      *shown
+	projector  *projector
+	coverage   func() Coverage
+	catchingUp func() error
+	past       *pastViews
+	lanes      liveLanes
 	// keeper is nil until the node keeps erasable values.
 	keeper atomic.Pointer[values.Keeper]
 }
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replica.Snapshot) bool, error) {
+	wasBehind := q.Stale && r.catchingUp() != nil
 	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
 	switch {
+	case wasBehind && mayNeedLaterSchema(err):
+		return apitype.Rows{}, nil, fmt.Errorf("%w: what has arrived so far does not fit this query (%v); try again", ErrCatchingUp, err)
 	case !errors.Is(err, tables.ErrUnflushed):
 		return rows, outdated, err
 	case q.past():
@@ -41,6 +46,13 @@ func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replic
 	}
 	// It has asked for the merge state, which takes a flush to read.
 	return r.runOn(ctx, q, r.projector.flushed)
+}
+
+// unknownNames matches SQLite's words for a statement that does not fit the schema. SQLite gives those no code of their own.
+var unknownNames = regexp.MustCompile(`no such (table|column|index)|has no column named|values were supplied|ON CONFLICT clause does not match`)
+
+func mayNeedLaterSchema(err error) bool {
+	return errors.Is(err, sandbox.ErrSyntax) && unknownNames.MatchString(err.Error())
 }
 
 // runOn is run with the latest snapshot, as take gives it.

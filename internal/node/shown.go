@@ -19,9 +19,11 @@ type shown struct {
 	latest   *replica.Snapshot
 	watchers map[*watcher]struct{}
 
-	streams atomic.Int64 // how many calls of follow are waiting
+	streams atomic.Int64 // how many live queries and change streams are open
 	// valueChanges counts the times that a small erasable value has come or gone.
 	valueChanges atomic.Uint64
+	// These are the places of Deferred and ReadOnly transactions. An Immediate transaction queues for the write lock instead.
+	deferred, readOnly txPlaces
 }
 
 // A watcher waits for the first snapshot that it wants. The publisher asks, so
@@ -136,13 +138,14 @@ func (s *shown) await(ctx context.Context, wants func(*replica.Snapshot) bool) e
 // reach waits until p is visible.
 func (s *shown) reach(ctx context.Context, p replica.Pos) error { return s.await(ctx, reaches(p)) }
 
-// follow is how a stream waits for a snapshot that concerns it.
-func (s *shown) follow(ctx context.Context, wants func(*replica.Snapshot) bool) error {
-	defer s.streams.Add(-1)
-	if s.streams.Add(1) > limit.Streams {
+// AsStream runs a live query or a change stream, which keeps its place among those until it ends.
+func AsStream(n *Node, follow func()) error {
+	defer n.shown.streams.Add(-1)
+	if n.shown.streams.Add(1) > limit.Streams {
 		return fmt.Errorf("%w: %d streams are open", ErrOverloaded, limit.Streams)
 	}
-	return s.await(ctx, wants)
+	follow()
+	return nil
 }
 
 // newDraft begins a transaction on the latest snapshot.

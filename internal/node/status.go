@@ -171,7 +171,7 @@ func (n *Node) Metrics() []apitype.Metric {
 	gauge("inbox_bytes", n.inbox.queued(), "Received from peers, and waiting for a step.")
 	gauge("unsent_bytes", unsent, "Queued for peers.")
 	gauge("queued_writes", n.writes.len(), "Local writes that are waiting for their turn.")
-	gauge("streams", int(n.shown.streams.Load()), "Live queries and change streams that are waiting.")
+	gauge("streams", int(n.shown.streams.Load()), "Live queries and change streams that are open.")
 	count("steps", float64(n.load.steps), "Steps taken.")
 	count("commits", float64(n.saves.commits), "Saves of operations.")
 	count("commit_failures", float64(n.saves.failures), "Saves that failed.")

@@ -17,8 +17,9 @@ import (
 var (
 	errTxDone     = fmt.Errorf("%w: the transaction has ended", replica.ErrBadRequest)
 	errTxReadOnly = fmt.Errorf("%w: the transaction is read-only", replica.ErrBadRequest)
-	errTxIdle     = fmt.Errorf("%w: the transaction was rolled back, because it was idle for too long after it had begun to write", context.DeadlineExceeded)
-	errTxOutdated = fmt.Errorf("%w: database is locked: another write here has changed what this transaction read; roll back and try again, or use BEGIN IMMEDIATE", ErrOverloaded)
+	errTxIdle     = fmt.Errorf("%w: the transaction was rolled back, because it was idle for too long", context.DeadlineExceeded)
+	// ErrTxOutdated is the error of a first write that comes too late. The transaction stays open.
+	ErrTxOutdated = fmt.Errorf("%w: database is locked: another write here has changed what this transaction read; roll back and try again, or use BEGIN IMMEDIATE", ErrOverloaded)
 )
 
 // A TxMode says when a transaction takes the write lock.
@@ -38,18 +39,18 @@ type Tx struct {
 	mode    TxMode
 	covered Coverage
 
-	mu      sync.Mutex
-	draft   *replica.Draft
-	ended   error // why it can no longer be used, or nil
-	unwatch func()
+	mu       sync.Mutex
+	draft    *replica.Draft
+	ended    error // why it can no longer be used, or nil
+	unwatch  func()
+	places   *txPlaces // where it has a place, or nil
+	idle     *time.Timer
+	lastUsed time.Time
+	hasLock  bool
 
 	// Until it has the write lock, it has these.
 	epoch uint64 // the lock's, from before the draft began
 	reads []read
-
-	// From then on, it has these.
-	idle     *time.Timer
-	lastUsed time.Time
 }
 
 // A read is a statement that ran before its transaction had the write lock.
@@ -85,6 +86,7 @@ func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
 		}
 		t.covered = t.covered.of(t.draft.Following())
 		n.busy.Add(1) // until end
+		t.lastUsed, t.idle = time.Now(), time.AfterFunc(limit.ContestedIdleTime, t.expire)
 		caller, node := context.AfterFunc(life, t.Rollback), context.AfterFunc(n.life, t.Rollback)
 		t.unwatch = func() { caller(); node() }
 		return t, nil
@@ -93,15 +95,22 @@ func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
 
 // open takes the transaction's first draft. One that waits for the write lock holds none meanwhile.
 func (t *Tx) open(ctx context.Context) (err error) {
-	switch t.mode {
-	case Immediate:
+	if t.mode == Immediate {
 		return t.lock(ctx)
-	case ReadOnly:
-		t.draft, err = t.node.shown.newDraft(sandbox.Reader)
-	default:
-		t.draft, err = t.node.shown.newDraft(sandbox.Client)
 	}
-	return err
+	places, user := &t.node.shown.deferred, sandbox.Client
+	if t.mode == ReadOnly {
+		places, user = &t.node.shown.readOnly, sandbox.Reader
+	}
+	if err := places.take(ctx); err != nil {
+		return err
+	}
+	if t.draft, err = t.node.shown.newDraft(user); err != nil {
+		places.leave()
+		return err
+	}
+	t.places = places
+	return nil
 }
 
 // within runs one of the transaction's calls.
@@ -160,7 +169,7 @@ func (t *Tx) vet(ctx context.Context, st sandbox.Statement) error {
 	return flushed.VetStatement(ctx, t.draft)
 }
 
-func (t *Tx) isWriting() bool { return t.idle != nil }
+func (t *Tx) isWriting() bool { return t.hasLock }
 
 // lock takes the write lock. If there have been local writes since the transaction
 // began, it moves to a snapshot that has them, provided that it would have read the same.
@@ -178,8 +187,7 @@ func (t *Tx) lock(ctx context.Context) error {
 			return err
 		}
 	}
-	t.reads, t.lastUsed = nil, time.Now()
-	t.idle = time.AfterFunc(limit.ContestedIdleTime, t.expire)
+	t.reads, t.hasLock = nil, true
 	return nil
 }
 
@@ -194,7 +202,7 @@ func (t *Tx) moveToLatest(ctx context.Context) error {
 		result, err := draft.Run(ctx, r.statement)
 		if err != nil || digestOf(result) != r.digest {
 			draft.Close()
-			return errTxOutdated
+			return ErrTxOutdated
 		}
 	}
 	if t.draft != nil {
@@ -204,12 +212,12 @@ func (t *Tx) moveToLatest(ctx context.Context) error {
 	return nil
 }
 
-// expire rolls the transaction back if it has held the write lock idly for too long.
+// expire rolls the transaction back if it has been idle for too long.
 func (t *Tx) expire() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	idle := time.Since(t.lastUsed)
-	holdsOthersUp := idle >= limit.ContestedIdleTime && t.node.writeLock.isContested()
+	holdsOthersUp := t.isWriting() && idle >= limit.ContestedIdleTime && t.node.writeLock.isContested()
 	switch {
 	case t.ended != nil:
 	case holdsOthersUp || idle >= limit.IdleTime:
@@ -259,8 +267,11 @@ func (t *Tx) end(reason error) {
 	t.ended = reason
 	t.unwatch()
 	t.draft.Close()
+	t.idle.Stop()
+	if t.places != nil {
+		t.places.leave()
+	}
 	if t.isWriting() {
-		t.idle.Stop()
 		t.node.writeLock.release(exclusive)
 	}
 	t.node.busy.Done()

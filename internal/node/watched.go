@@ -35,5 +35,5 @@ func (w watched) Flushed() (*replica.Snapshot, error) {
 func (w watched) Reach(ctx context.Context, p replica.Pos) error { return w.node.shown.reach(ctx, p) }
 
 func (w watched) Follow(ctx context.Context, wants func(*replica.Snapshot) bool) error {
-	return w.node.shown.follow(ctx, wants)
+	return w.node.shown.await(ctx, wants)
 }

@@ -24,12 +24,12 @@ func (n *Node) Execute(ctx context.Context, statements []sandbox.Statement, afte
 
 // ExecuteStale is Execute, but is also taken while the replica is catching up, once it is
 // known that the write will not fork this device's chain. Until the replica has caught up,
-// a lack of rights is not final, since the grant may be among what has yet to arrive.
+// a lack of rights or of a table is not final, since the grant or the schema change may be among what has yet to arrive.
 func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
 	wasBehind := n.CatchingUp() != nil
 	result, err := n.execute(ctx, statements, after, requestID, n.mayWriteStale)
 	lacksRights := errors.Is(err, schema.ErrForbidden) || errors.Is(err, ledger.ErrAllowanceSpent)
-	if wasBehind && lacksRights {
+	if wasBehind && (lacksRights || mayNeedLaterSchema(err)) {
 		return result, fmt.Errorf("%w: what has arrived so far does not allow this write (%v); try again", ErrCatchingUp, err)
 	}
 	return result, err

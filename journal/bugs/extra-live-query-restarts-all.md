@@ -8,6 +8,6 @@
 
 **Cause.** The replica refused the whole edit, the client dropped its connection for that, and the next connection's first line reset the back-off.
 
-**Fix.** The extra subscription gets an `error` event with `too_large`, and the edit succeeds. Only an event resets the client's back-off.
+**Fix.** The extra subscription gets an `error` event with `too_large`, and the edit succeeds. Only an event resets the client's back-off. Among all clients, a stream now keeps its place from its start to its end: it used to hold one only while it waited.
 
-**Test.** "one live query too many is refused, and disturbs no other" in clients/typescript/test/links.test.ts.
+**Test.** "one live query too many is refused, and disturbs no other" in clients/typescript/test/links.test.ts, and `TestAStreamKeepsItsPlaceFromItsStartToItsEnd` in acceptance/calls.

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
 import { type Change, real, Tidewatch } from "../src/index.js";
-import { add, failureOf, next, restock, stock, test } from "./helpers.js";
+import { add, failureOf, next, nextRows, restock, stock, test } from "./helpers.js";
 import { Replica, schema } from "./replica.js";
 
 test("every kind of value reaches another replica unchanged", async (t) => {
@@ -155,17 +155,18 @@ for (const signal of ["SIGKILL", "SIGTERM"] as const) {
     const [rope, tent, pump] = ["rope", "tent", "pump"].map((name) => ({ name }));
     const live = b.db.subscribe<{ name: string }>("SELECT name FROM items", [], { signal: stop.signal });
     const expect = async (want: object) => {
-      const { rows, added, removed } = await next(live);
+      const { rows, added, removed } = await nextRows(live);
       assert.deepEqual({ rows, added, removed }, want);
     };
-    await expect({ rows: [], added: [], removed: [] });
+    const first = await next(live);
+    assert.deepEqual([first.rows, first.added, first.removed], [[], [], []]);
     await a.db.execute("INSERT INTO items (org, id, name) VALUES ('north', 1, 'rope'), ('north', 2, 'rope'), ('north', 3, 'rope')");
     await expect({ rows: [rope, rope, rope], added: [rope, rope, rope], removed: [] });
     await a.db.execute("UPDATE items SET name = 'tent' WHERE id = 3");
     await expect({ rows: [rope, rope, tent], added: [tent], removed: [rope] });
 
     await b.kill(signal);
-    const { rows, synced, error } = await next(live);
+    const { rows, synced, error } = await nextRows(live);
     assert.deepEqual({ rows, synced, hasError: error !== undefined }, { rows: [rope, rope, tent], synced: false, hasError: true });
     const resumed = expect({ rows: [rope, pump, tent], added: [pump], removed: [rope] });
     await a.db.execute("UPDATE items SET name = 'pump' WHERE id = 2");
@@ -215,7 +216,7 @@ test("a live query says which groups it covers", async (t) => {
   assert.deepEqual((await next(live)).groups, ["north"]);
   await a.db.grant({ key: b.key, role: "member", scope: "south" });
   await a.db.execute("INSERT INTO notes VALUES ('south', 1)");
-  const { rows, groups } = await next(live);
+  const { rows, groups } = await nextRows(live);
   assert.deepEqual({ rows, groups }, { rows: [{ org: "south" }], groups: ["north", "south"] });
 });
 
@@ -381,6 +382,16 @@ test("the schema, the log, invites and peers", async (t) => {
   const { op } = await a.db.execute(restock);
   await b.db.addPeer((await a.db.status()).addrs[0]!);
   await b.db.query("SELECT 1", [], { after: op! });
+});
+
+test("a migration undoes no change that came after the schema was read", async (t) => {
+  const a = await Replica.found(t), other = await a.client();
+  const guard = "CREATE INDEX by_name ON items (name);", notes = "CREATE TABLE notes (id TEXT PRIMARY KEY);";
+  const read = await a.db.schema();
+  await other.migrate(read + guard);
+  assert.equal((await failureOf(a.db.migrate(read + notes))).code, "constraint");
+  await a.db.migrate(await a.db.schema() + notes);
+  assert.match(await a.db.schema(), /by_name/);
 });
 
 test("a stranded write is told to its writer, listed and applied", async (t) => {

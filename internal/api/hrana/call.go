@@ -86,10 +86,8 @@ func (st *stream) run(ctx context.Context, statement tidewatch.Statement, into *
 	if err := st.call.refusal(); err != nil && kind != sandbox.Rollback {
 		return err
 	}
-	result, err := st.session.Run(ctx, statement.SQL, statement.Args...)
-	if kind == sandbox.Commit && st.call.whole != nil && isOvertaken(err) {
-		err = st.rerun(ctx, st.call.whole)
-	}
+	wasOpen := st.session.InTransaction()
+	result, err := st.runOrRerun(ctx, kind, statement)
 	// Any other kind of statement has taken effect, and must not be called a failure.
 	if tooMuch := st.fill(into, result, err); tooMuch != nil && kind == sandbox.Read {
 		err = tooMuch
@@ -99,6 +97,9 @@ func (st *stream) run(ctx context.Context, statement tidewatch.Statement, into *
 		st.call.whole = nil
 	case kind == sandbox.Begin:
 		st.call.whole = &transaction{}
+	case !wasOpen: // A SAVEPOINT has opened the transaction, and later statements may name it.
+		st.call.whole = &transaction{openers: 1}
+		st.call.whole.add(statement, into)
 	case st.call.whole != nil:
 		st.call.whole.add(statement, into)
 	}

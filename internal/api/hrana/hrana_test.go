@@ -130,8 +130,36 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+const slow = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ` + slowRows + `) SELECT max(i) FROM n`
+
 // A member's writes to the transaction's cell keep arriving while its slow query runs.
 func TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting(t *testing.T) {
+	for begin, commit := range map[string]string{"BEGIN IMMEDIATE": "COMMIT", "SAVEPOINT s": "RELEASE s"} {
+		t.Run(begin, func(t *testing.T) {
+			a, answer := batchAmongWrites(t, func(*tidewatch.DB) {}, begin, `INSERT INTO log (n) SELECT n FROM t RETURNING n`, `UPDATE t SET n = -1`, slow, commit)
+			answer.Want(t, result+"step_errors.4", "null", result+"step_results.3.rows.0.0.value", slowRows)
+			told := fmt.Sprintf("[[%s,%s]]", answer.At(result+"step_results.1.last_insert_rowid"), answer.At(result+"step_results.1.rows.0.0.value"))
+			a.WantRows(told, `SELECT id, n FROM log`)
+		})
+	}
+}
+
+func TestATransactionInOneCallReadsAgainIfItsFirstWriteComesTooLate(t *testing.T) {
+	for begin, commit := range map[string]string{"BEGIN": "COMMIT", "SAVEPOINT s": "RELEASE s"} {
+		t.Run(begin, func(t *testing.T) {
+			writeHere := func(db *tidewatch.DB) { db.Exec(t.Context(), `INSERT INTO log (n) VALUES (NULL)`) }
+			a, answer := batchAmongWrites(t, writeHere, begin, `SELECT n FROM t`, slow, `INSERT INTO log (n) SELECT n FROM t`, commit)
+			answer.Want(t, result+"step_errors", "[null,null,null,null,null]")
+			a.WantRows("[["+answer.At(result+"step_results.1.rows.0.0.value")+"]]", `SELECT n FROM log WHERE n NOT NULL`)
+		})
+	}
+}
+
+// result is where batchAmongWrites's answer has the batch's result.
+const result = "results.0.response.result."
+
+// batchAmongWrites sends a batch in which each step needs the last. Until the answer comes, a member keeps writing, and meanwhile is called.
+func batchAmongWrites(t *testing.T, meanwhile func(*tidewatch.DB), begin string, statements ...string) (*apitest.Replica, apitest.Answer) {
 	ctx, a := t.Context(), apitest.NewDevice(t)
 	id := must(tidewatch.Init(a.Dir, `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); CREATE POLICY p ON t USING (has_role('member'));
@@ -148,9 +176,8 @@ func TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting(t *testing.T) {
 	a.Exec(`INSERT INTO t VALUES (1, 0)`)
 	carry(a.DB, member)
 
-	const slow = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ` + slowRows + `) SELECT max(i) FROM n`
-	steps := []string{`{"stmt": {"sql": "BEGIN IMMEDIATE"}}`}
-	for i, sql := range []string{`INSERT INTO log (n) SELECT n FROM t RETURNING n`, `UPDATE t SET n = -1`, slow, "COMMIT"} {
+	steps := []string{fmt.Sprintf(`{"stmt": {"sql": %q}}`, begin)}
+	for i, sql := range statements {
 		steps = append(steps, fmt.Sprintf(`{"condition": {"type": "ok", "step": %d}, "stmt": {"sql": %q}}`, i, sql))
 	}
 	body := `{"requests": [{"type": "batch", "batch": {"steps": [` + strings.Join(steps, ", ") + `]}}, {"type": "close"}]}`
@@ -162,9 +189,7 @@ func TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting(t *testing.T) {
 	for len(answered) == 0 {
 		must(member.Exec(ctx, `UPDATE t SET n = n + 1`))
 		carry(member, a.DB)
+		meanwhile(a.DB)
 	}
-	const result = "results.0.response.result."
-	answer := apitest.Parse(<-answered).Want(t, result+"step_errors.4", "null", result+"step_results.3.rows.0.0.value", slowRows)
-	told := fmt.Sprintf("[[%s,%s]]", answer.At(result+"step_results.1.last_insert_rowid"), answer.At(result+"step_results.1.rows.0.0.value"))
-	a.WantRows(told, `SELECT id, n FROM log`)
+	return a, apitest.Parse(<-answered)
 }

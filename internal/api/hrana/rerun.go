@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
@@ -14,11 +16,45 @@ import (
 type transaction struct {
 	statements []tidewatch.Statement
 	answers    []*answer
+	openers    int // 1 if the first statement is the SAVEPOINT that opened the transaction, and otherwise 0
 }
 
 func (t *transaction) add(statement tidewatch.Statement, a *answer) {
 	t.statements = append(t.statements, statement)
 	t.answers = append(t.answers, a)
+}
+
+// runOrRerun runs a statement. If that fails only because of others' writes, it runs the present call's transaction again.
+func (st *stream) runOrRerun(ctx context.Context, kind sandbox.Kind, statement tidewatch.Statement) (tidewatch.StatementResult, error) {
+	result, err := st.session.Run(ctx, statement.SQL, statement.Args...)
+	switch whole := st.call.whole; {
+	case whole == nil:
+	case (kind == sandbox.Commit || kind == sandbox.Release) && isOvertaken(err):
+		err = st.rerun(ctx, whole)
+	case errors.Is(err, node.ErrTxOutdated):
+		if err = st.reread(ctx, whole); err == nil {
+			return st.session.Run(ctx, statement.SQL, statement.Args...)
+		}
+	}
+	return result, err
+}
+
+// reread runs again, under the write lock, what came before a transaction's first write, and replaces the answers.
+func (st *stream) reread(ctx context.Context, t *transaction) error {
+	if err := st.session.Restart(ctx); err != nil {
+		return err
+	}
+	for i := t.openers; i < len(t.statements); i++ {
+		done, err := st.session.Run(ctx, t.statements[i].SQL, t.statements[i].Args...)
+		if err == nil {
+			err = st.fill(t.answers[i], done, nil)
+		}
+		if err != nil {
+			st.call.setback = err // The write has not run, through no fault of its own.
+			return err
+		}
+	}
+	return nil
 }
 
 // isOvertaken reports whether a COMMIT has failed only because of what arrived during its transaction.

@@ -570,6 +570,8 @@ function actionRequest(action, extra, after) {
 var Tidewatch = class {
   #transport;
   #stream;
+  /** What `schema` last gave, unless this client has migrated since. */
+  #schemaRead;
   constructor(connection) {
     this.#transport = new Transport(connection);
     this.#stream = new SharedStream(this.#transport);
@@ -691,9 +693,14 @@ var Tidewatch = class {
   withdraw(revocation, options) {
     return this.#act({ withdraw: revocation }, options);
   }
-  /** Changes the schema to this whole new text, if that is safe. */
-  migrate(schema, options) {
-    return this.#act({ schema }, options);
+  /**
+   * Changes the schema to this whole new text, if that is safe. The text is taken for an edit of what `schema` last gave,
+   * so the call fails with `constraint` if the schema has changed since then. It would undo that change.
+   */
+  async migrate(schema, { after, ...options } = {}) {
+    const written = await this.#write(options, (request_id) => actionRequest({ schema }, { request_id, based_on: this.#schemaRead }, after));
+    this.#schemaRead = void 0;
+    return written;
   }
   /** Says what an action would do now, and writes nothing. */
   dryRun(action, { signal } = {}) {
@@ -766,7 +773,8 @@ var Tidewatch = class {
     });
   }
   async schema(options) {
-    return (await this.#get("/v1/schema", options)).schema;
+    this.#schemaRead = (await this.#get("/v1/schema", options)).schema;
+    return this.#schemaRead;
   }
   /** Lists the tables, with their columns and keys, and the roles. */
   catalog(options) {

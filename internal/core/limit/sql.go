@@ -28,7 +28,7 @@ const (
 const (
 	Queries             = 8         // running at once, and at most as many live queries; others wait
 	QuickLiveQueries    = 2         // of those live queries, the ones that must be new or have been quick
-	Scratches           = 32        // transactions open at once that may go on to write, and as many that only read; others are refused
+	Scratches           = 32        // transactions open at once that may go on to write, and as many that only read; others wait, and are then refused
 	QuickStatements     = 250       // a write that has more is taken to be slow, without a try
 	SlowWriteRuns       = 3         // runs of a slow write that other devices' writes keep overtaking; nothing is shown during the last
 	IdleConns           = 2         // connections kept for queries, and as many for writes
@@ -47,7 +47,7 @@ const (
 	QuickLiveTime     = 50 * time.Millisecond // a live query that takes longer is slow
 	WriteLockWait     = 30 * time.Second      // a write waits for an interactive transaction
 	ContestedIdleTime = 5 * time.Second       // a transaction that has written may be idle while other writes wait
-	IdleTime          = time.Minute           // and while none does
+	IdleTime          = time.Minute           // any transaction may be idle
 )
 
 // What SQLite may compute for one row. These decide no validity. But a generated column is

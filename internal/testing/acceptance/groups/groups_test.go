@@ -412,7 +412,7 @@ func TestALivePastViewFollowsTheDevicesGroups(t *testing.T) {
 		case update.Reset:
 			WantRows(t, `[]`, update.Answer)
 			c.Grant(phone.Key(), "volunteer", "north")
-		default:
+		case len(update.Added) > 0:
 			WantRows(t, `[["first"] ["second"]]`, update.Answer)
 			return
 		}

@@ -74,7 +74,10 @@ func TestALiveQueryRunsAgainWhenAValueComes(t *testing.T) {
 	reader.restart(tidewatch.Options{Offline: true})
 	var answers []string
 	for update, err := range reader.Subscribe(t.Context(), tidewatch.Query{SQL: `SELECT ifnull(contents(details), 'none') FROM people WHERE id = 'ana'`}) {
-		if answers = append(answers, must(update, err).Answer.Rows[0][0].Text()); len(answers) == 2 {
+		if !must(update, err).Reset && len(update.Added) == 0 {
+			continue // The reader has become synced.
+		}
+		if answers = append(answers, update.Answer.Rows[0][0].Text()); len(answers) == 2 {
 			break
 		}
 		acceptance.Link(reader.DB, c.Hub)
