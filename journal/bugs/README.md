@@ -10,6 +10,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
+- [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
@@ -23,6 +24,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
+- [safety-is-opt-in](safety-is-opt-in.md): a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
@@ -829,6 +831,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [browser-localtime-ignores-summer-time](browser-localtime-ignores-summer-time.md): in a browser, `'localtime'` was an hour off across a change to summer time
 - [browser-loses-saved-writes](browser-loses-saved-writes.md): unless the app asked for lasting storage, a browser could evict the key and unsent writes
+- [browser-misses-present-peer](browser-misses-present-peer.md): without WebSockets, a page with over ten absent peers might never call a present one
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
 - [close-shuts-other-tabs-replica](close-shuts-other-tabs-replica.md): one tab's `close()` could shut another tab's replica for good
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
@@ -867,6 +870,8 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
+- [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
+- [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
 - [keep-all-recuts-old-group](keep-all-recuts-old-group.md): retiring a member cancelled the work that an earlier revocation had kept in its old group
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
@@ -875,14 +880,17 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [left-group-counts-as-seen](left-group-counts-as-seen.md): a device that had left a group removed that group's rows, unlisted
+- [live-query-keeps-synced](live-query-keeps-synced.md): a live query went on saying `synced` after the replica had lost its peers
 - [live-query-outlives-silent-link](live-query-outlives-silent-link.md): a live query showed old rows, with no sign, after its connection had died unclosed
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
+- [metrics-need-no-token](metrics-need-no-token.md): `/metrics` named devices to anyone who could reach the API
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
+- [one-call-transaction-is-locked](one-call-transaction-is-locked.md): a libSQL transaction in one call could still fail because of a peer's write
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
@@ -911,6 +919,9 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [sqlite-export-hides-omissions](sqlite-export-hides-omissions.md): `export --sqlite` does not list the values that it lacks, or views that only a replica can read
 - [stale-drafts-destroy-backup](stale-drafts-destroy-backup.md): unlocking a backup overwrites its key and log with the drafts of an earlier, killed `encrypt`
 - [stale-drop-rewinds-backup](stale-drop-rewinds-backup.md): opening a backup replaces its log with the draft of an earlier, killed `drop`
+- [stale-subscription-dies-before-schema](stale-subscription-dies-before-schema.md): a stale live query ended for good if its table had yet to arrive
+- [stalled-uploads-block-reads](stalled-uploads-block-reads.md): eight stalled uploads kept every large query and upload at `overloaded`
+- [subscribe-shares-kept-rows](subscribe-shares-kept-rows.md): a Go subscriber that changed its answer spoiled the next difference
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
