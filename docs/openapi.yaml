@@ -1045,7 +1045,8 @@ components:
         tips: {$ref: "#/components/schemas/Hexes"}
         disputed: {type: array, items: {$ref: "#/components/schemas/Entry"}, description: "For a cut by time, the operations that claim one side of it and were received on the other."}
         last_sync_ms: {type: integer, format: int64, description: "The time of the key's latest operation here, or 0."}
-        linked: {type: boolean, description: "This replica has a link to the device, and has had all its work."}
+        linked: {type: boolean, description: "The device has answered during the dry run, and all its work is here."}
+        bystanders: {type: array, items: {$ref: "#/components/schemas/Hex"}, description: "Other keys that stay members and yet lose work. If there are any, the revocation must give tips."}
     Grant:
       type: object
       required: [key, role, scope]

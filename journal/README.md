@@ -37,6 +37,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 **Storage and SQL**
 
 - [log-format.md](log-format.md): the log's format and its indexes
+- [failed-reads.md](failed-reads.md): failing or cancelling each read of the log and the tables, and what code does next
 - [log-damage.md](log-damage.md): telling a torn write from damage
 - [signatures-at-40000-keys.md](signatures-at-40000-keys.md): keeping each key as a curve point
 - [page-store.md](page-store.md): SQLite on copy-on-write snapshots

@@ -33,6 +33,7 @@ type reporter struct {
 	replica *replica.Replica
 	shown   *shown
 	names   func(context.Context, []op.Key) (map[op.Key]string, error)
+	fail    func(error) // stops the node for a repair
 
 	// These have the alerts that do not follow from the log.
 	engine    *engine.Engine
@@ -95,14 +96,18 @@ func (r *reporter) refresh(wanted replica.Pos) <-chan struct{} {
 	r.busy.Go(func() {
 		var began time.Time
 		var catalog *schema.Catalog
-		report, _ := betweenSaves(r.locks, func() (alert.Report, error) {
+		report, err := betweenSaves(r.locks, func() (alert.Report, error) {
 			began, catalog = time.Now(), r.replica.Ledger.Catalog()
 			report := r.watch.Look(r.replica.Ledger, r.key, r.replica.Author.Unaccepted(r.key), began)
 			for _, d := range r.replica.OpenDisputes() {
 				report.Add(alert.Disputed(d.Key, d.SinceMs, len(d.Ops)))
 			}
-			return report, nil
+			return report, r.replica.Log.Err()
 		})
+		if err != nil {
+			r.fail(err)
+			report = alert.Report{}
+		}
 		report.Alerts = append(report.Alerts, r.schemaWatch.Look(catalog, r.key)...)
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -267,7 +267,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.loans.restore()
 	n.voucher = voucher{life: n.life, stepLock: &n.mu, engine: n.engine, history: n.history}
 	n.alerts = reporter{
-		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names,
+		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names, fail: n.fail,
 		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer,
 	}
 	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}

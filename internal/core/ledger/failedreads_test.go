@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/access"
@@ -159,5 +160,33 @@ func TestNoFailedReadOfTheLogCausesAPanicOrASave(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestASearchForTheParentRuleEndsAtAFailedRead(t *testing.T) {
+	g := newGroup()
+	_, _, writes := g.puppetsOnBranches(g.enrol(g.founder, "thief", "lead", "a"), "coordinator", "a")
+	for range 48 { // The last entries of a log stay in memory.
+		g.add(g.founder.Next(op.Merge{}))
+	}
+	next := g.volunteer.Next(op.Merge{}, writes[:4]...)
+	folder := g.replica(t).FS.Crash(nil)
+	must(0, must(oplog.Open(folder, ledgertest.Uncached)).Close()) // which indexes it all
+	for nth, hasFailed := int64(1), true; hasFailed; nth++ {
+		fs := folder.Kill()
+		log := must(oplog.Open(fs, ledgertest.Uncached))
+		l := must(ledger.Open(log, op.ID{}))
+		var reads atomic.Int64
+		fs.SetHook(func(c disktest.Call) error {
+			if c.Kind == disktest.Read && reads.Add(1) == nth {
+				return errDisk
+			}
+			return nil
+		})
+		_, err := l.Reviewer().ReviewProposal(next)
+		if hasFailed = reads.Load() >= nth; (err != nil) != (log.Err() != nil) {
+			t.Errorf("with read %d failed, the review gives %v", nth, err)
+		}
+		log.Close()
 	}
 }
