@@ -169,7 +169,7 @@ func TestASearchForTheParentRuleEndsAtAFailedRead(t *testing.T) {
 	for range 48 { // The last entries of a log stay in memory.
 		g.add(g.founder.Next(op.Merge{}))
 	}
-	next := g.volunteer.Next(op.Merge{}, writes[:4]...)
+	next := g.coordinator.Next(grant("recruit", "observer", "a"), writes[:4]...)
 	folder := g.replica(t).FS.Crash(nil)
 	must(0, must(oplog.Open(folder, ledgertest.Uncached)).Close()) // which indexes it all
 	for nth, hasFailed := int64(1), true; hasFailed; nth++ {
