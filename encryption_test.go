@@ -23,9 +23,15 @@ func TestEncryptRefusesASubfolderOfTheOwners(t *testing.T) {
 }
 
 func TestAnEncryptedFolderWithoutItsKeysIsLeftAsItIs(t *testing.T) {
+	openWithout(t, "key", "encryption", "encryption.copy")
+	openWithout(t, "key", "encryption", "encryption.copy", "journal", "journal.facts", "journal.facts.copy")
+}
+
+// openWithout tries an encrypted folder while some of its files are away, and again once they are back.
+func openWithout(t *testing.T, names ...string) {
 	dir, safe := t.TempDir(), t.TempDir()
 	moveKeys := func(from, to string) (err error) {
-		for _, name := range []string{"key", "encryption", "encryption.copy"} {
+		for _, name := range names {
 			err = errors.Join(err, os.Rename(filepath.Join(from, name), filepath.Join(to, name)))
 		}
 		return err

@@ -74,7 +74,7 @@ func (job *csvImport) open(file []byte, trial *replica.Trial) (err error) {
 			return badFile(job.sheet.header.line, "to update rows, the file needs the key's column %s", table.Columns[number].Name)
 		}
 	}
-	job.twins = twins{table, job.Update, map[claim]int{}}
+	job.twins = twins{table, job.sheet.columns, job.Update, map[claim]int{}}
 	job.report = apitype.CSVReport{Notes: job.sheet.notes}
 	return nil
 }

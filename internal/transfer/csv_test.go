@@ -67,22 +67,24 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 	t.Parallel()
 	db := Found(t, shelters)
 	for file, want := range map[string]string{
-		"\n \n":                                       "line 1: the file is empty",
-		"\xff\xfel\x00a\x00t\x00":                     "line 1: the file has zero bytes, as UTF-16",
-		"shelter_name\nGym\n\xc9cole\n":               "line 3: the file is in another encoding than UTF-8",
-		"Gym,51.5\n":                                  `line 1: t has no column "Gym"`,
-		"Shelters\nshelter_name,lat,beds\n":           `line 2: t has no column "beds"`,
-		"Gym,1\nshelter_name,lat\nHall,2\n":           "line 1: this comes before line 2",
-		"shelter_name,lat,\nGym,1,east\n":             "line 2: field 3 has a value, and its column has no name",
-		"shelter_name,lat\nHall,1\nGym,2,\n":          "line 3: wrong number of fields",
-		"shelter_name,lat\nGym,1\nHall,2\nTotal,3\n":  "line 4: this last line looks like a total",
-		"shelter_name;lat\nGym;950\nHall;1.200\n":     `line 3: lat is "1.200"`,
-		"shelter_name,lat\nGym,1\nHall,2\nTotal:,3\n": "line 4: this last line looks like a total",
-		"id,shelter_name\n1,Gym\nshelter_name,id\n":   "line 3: this names the columns",
-		"id\tshelter_name\tlat\n1\t\"\t1\n2\t\"\t2\n": `line 2: a lone "`,
-		"shelter_name;lat\nGym;1,234\n":               `line 2: lat is "1,234"`,
-		"shelter_name;lat\nGym;0,5\nHall;1.234\n":     `line 3: lat is "1.234"`,
-		"shelter_name,lat\nGym,\"0,5\"\nHall,1\n":     `line 2: lat is "0,5"`,
+		"\n \n":                                           "line 1: the file is empty",
+		"\xff\xfel\x00a\x00t\x00":                         "line 1: the file has zero bytes, as UTF-16",
+		"shelter_name\nGym\n\xc9cole\n":                   "line 3: the file is in another encoding than UTF-8",
+		"Gym,51.5\n":                                      `line 1: t has no column "Gym"`,
+		"Shelters\nshelter_name,lat,beds\n":               `line 2: t has no column "beds"`,
+		"Gym,1\nshelter_name,lat\nHall,2\n":               "line 1: this comes before line 2",
+		"shelter_name,lat,\nGym,1,east\n":                 "line 2: field 3 has a value, and its column has no name",
+		"shelter_name,lat\nHall,1\nGym,2,\n":              "line 3: wrong number of fields",
+		"shelter_name,lat\nGym,1\nHall,2\nTotal,3\n":      "line 4: this last line looks like a total",
+		"shelter_name;lat\nGym;950\nHall;1.200\n":         `line 3: lat is "1.200"`,
+		"shelter_name,lat\nGym,1\nHall,2\nTotal:,3\n":     "line 4: this last line looks like a total",
+		"id,shelter_name\n1,Gym\n\ufeffShelter name,id\n": "line 3: this names the columns",
+		"id,shelter_name,lat\n1,\",1\n\n2,\",2\n":         `line 2: a lone "`,
+		"id,shelter_name\n1,Gym\nshelter_name,id\n":       "line 3: this names the columns",
+		"id\tshelter_name\tlat\n1\t\"\t1\n2\t\"\t2\n":     `line 2: a lone "`,
+		"shelter_name;lat\nGym;1,234\n":                   `line 2: lat is "1,234"`,
+		"shelter_name;lat\nGym;0,5\nHall;1.234\n":         `line 3: lat is "1.234"`,
+		"shelter_name,lat\nGym,\"0,5\"\nHall,1\n":         `line 2: lat is "0,5"`,
 	} {
 		if report, refusal := load(t, db, file, false); !strings.Contains(refusal, want) || report.Saved > 0 {
 			t.Errorf("%q gives %+v, %q, want %q", file, report, refusal, want)
@@ -109,7 +111,7 @@ func TestAValueIsStoredAsItsTypeOrRefused(t *testing.T) {
 		"BOOLEAN":       {"TRUE": "1", "False": "0", " yes ": "1", "N": "0", "1": "1", "maybe": refused},
 		"INTEGER":       {"+40": "40", "40.0": "40", "TRUE": "1", "y": refused, "1.000": refused, "1.23457E+15": refused, "9223372036854775808": refused},
 		"COUNTER":       {"\u00a07": "7", "1,200": refused},
-		"REAL":          {"2": "2.0", "1e-3": "0.001", "NaN": refused, "1e999": refused, "0x10": refused},
+		"REAL":          {"1234567890123456789": refused, "2": "2.0", "1e-3": "0.001", "NaN": refused, "1e999": refused, "0x10": refused},
 		"DECIMAL(10,2)": {"12.50": "12.5", "9007199254740993": "9007199254740993", "$5": refused, "1 200": refused},
 		"DATETIME":      {"2027-01-31 14:05": "'2027-01-31 14:05'", "1799407313": "1799407313", "01/02/2027": refused, "46418": refused},
 		"NUMERIC":       {"12345678901234567891": refused, "100000000000000000000": "1.0e+20"},
@@ -157,10 +159,12 @@ func TestNoLineSilentlyTakesThePlaceOfARowOfTheFile(t *testing.T) {
 		{"id TEXT COLLATE NOCASE PRIMARY KEY, v TEXT", "x,3\nX,4\n", "line 3: line 2 has the same key", true},
 		{"id TEXT PRIMARY KEY, v TEXT UNIQUE ON CONFLICT REPLACE", "x,3\ny,3\n", "line 3: line 2 has the same UNIQUE", false},
 		{"id TEXT PRIMARY KEY, v TEXT UNIQUE ON CONFLICT REPLACE", "a,2\nb,1\n", "line 2: constraint failed: UNIQUE", true},
+		{"id TEXT PRIMARY KEY, v TEXT, org TEXT DEFAULT 'north', UNIQUE (v, org) ON CONFLICT REPLACE", "x,3\ny,3\n", "line 3: line 2 has the same UNIQUE", false},
+		{"id TEXT, v TEXT, org TEXT DEFAULT 'north', PRIMARY KEY (org, id) ON CONFLICT REPLACE", "x,3\nx,4\n", "line 3: line 2 has the same key", false},
 		{"id TEXT PRIMARY KEY, v TEXT UNIQUE ON CONFLICT IGNORE", "a,2\nb,1\n", "line 2: constraint failed: UNIQUE", true},
 	} {
 		db := Found(t, "CREATE TABLE t ("+c.columns+")")
-		Play(t, db, `INSERT INTO t VALUES ('a', '1'), ('b', '2')`)
+		Play(t, db, `INSERT INTO t (id, v) VALUES ('a', '1'), ('b', '2')`)
 		if _, refusal := load(t, db, "id,v\n"+c.file, c.update); !strings.Contains(refusal, c.want) {
 			t.Errorf("%+v gives %q", c, refusal)
 		}
@@ -169,15 +173,15 @@ func TestNoLineSilentlyTakesThePlaceOfARowOfTheFile(t *testing.T) {
 
 func TestAPrintedTextImportsAsThatText(t *testing.T) {
 	t.Parallel()
-	db := Found(t, `CREATE TABLE t (v PRIMARY KEY, n INTEGER)`)
-	file := "v,n\n"
+	db := Found(t, `CREATE TABLE t (total PRIMARY KEY, n INTEGER)`)
+	file := transfer.HeaderField("total") + ",n\n"
 	for i, text := range []string{"10115", "2.5", "x'00'", `a "b", c`, "Total"} {
 		file += fmt.Sprintf("%s,%d\n", transfer.Field(text), i)
 	}
 	if _, refusal := load(t, db, file, false); refusal != "" {
 		t.Fatal(refusal)
 	}
-	Play(t, db, `SELECT v FROM t ORDER BY n => [["10115"] ["2.5"] ["x'00'"] ["a \"b\", c"] ["Total"]]`)
+	Play(t, db, `SELECT total FROM t ORDER BY n => [["10115"] ["2.5"] ["x'00'"] ["a \"b\", c"] ["Total"]]`)
 }
 
 func TestAChildMayComeBeforeItsParent(t *testing.T) {

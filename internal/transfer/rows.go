@@ -87,7 +87,7 @@ func (s *sheet) valuesOf(r record) (values []op.Value, unset []int, _ error) {
 // doubtAbout says why a record, which is saved as it stands, may not be what its author meant. It is "" for most.
 func (s *sheet) doubtAbout(r record) string {
 	if s.spansRows(r) {
-		return "a field in quotes runs over several lines, each of which could also be a row"
+		return "a field in quotes runs over several lines, which could also be rows"
 	}
 	for i, f := range r.fields[:min(len(r.fields), len(s.columns))] {
 		if number := s.columns[i]; number >= 0 && contentOf(s.table.Columns[number]) == dates && millisecondsForm.MatchString(f.trimmed()) {

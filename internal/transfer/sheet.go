@@ -200,7 +200,8 @@ func (s *sheet) isMeantAsText(f field) bool { return f.isQuoted && !s.header.fie
 
 // checkIsOneRow fails if a record looks like the header of a second file, or like several rows between two ditto marks.
 func (s *sheet) checkIsOneRow(r record) error {
-	if len(r.fields) > 1 && !slices.ContainsFunc(r.fields, func(f field) bool { return !s.table.HasColumn(f.text) }) && r.fields[0].text != r.fields[1].text {
+	isValue := func(f field) bool { return !s.namesColumn(field{text: strings.TrimPrefix(f.text, "\ufeff")}) }
+	if len(r.fields) > 1 && !slices.ContainsFunc(r.fields, isValue) && r.fields[0].text != r.fields[1].text {
 		return fmt.Errorf("this names the columns, but not as line %d does; import each part of the file by itself", s.header.line)
 	}
 	for _, f := range r.fields {
@@ -213,7 +214,7 @@ func (s *sheet) checkIsOneRow(r record) error {
 	return nil
 }
 
-// spansRows reports whether a record has several lines, and each would be as wide as the header if quotes meant nothing.
+// spansRows reports whether a record has several lines, and its first and last would be as wide as the header if quotes meant nothing.
 func (s *sheet) spansRows(r record) bool {
 	if len(r.fields) < 2 || !slices.ContainsFunc(r.fields, func(f field) bool { return f.isQuoted && strings.Contains(f.text, s.body.lineEnd) }) {
 		return false
@@ -223,7 +224,8 @@ func (s *sheet) spansRows(r record) bool {
 		texts[i] = f.text
 	}
 	lines := strings.Split(strings.Join(texts, s.body.separator), s.body.lineEnd)
-	return !slices.ContainsFunc(lines, func(line string) bool { return strings.Count(line, s.body.separator)+1 != len(s.header.fields) })
+	isRow := func(line string) bool { return strings.Count(line, s.body.separator)+1 == len(s.header.fields) }
+	return isRow(lines[0]) && isRow(lines[len(lines)-1])
 }
 
 func (s *sheet) repeatsHeader(r record) bool {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -9,6 +10,7 @@ import (
 // twins finds the rows of a file that would silently take the place of an earlier row of the file.
 type twins struct {
 	table     *schema.Table
+	given     []int // the columns that the file has
 	isUpdate  bool
 	firstLine map[claim]int
 }
@@ -39,6 +41,12 @@ func (t *twins) check(r row, isChanged bool) error {
 func (t *twins) claimsOf(r row) (claims []claim) {
 	if !t.isUpdate && !t.table.HasConflictClause() {
 		return nil
+	}
+	r.values = slices.Clone(r.values)
+	for number, column := range t.table.Columns {
+		if !slices.Contains(t.given, number) || slices.Contains(r.unset, number) {
+			r.values[number] = column.Default
+		}
 	}
 	if key := r.keyIn(t.table, t.table.Key); key != "" {
 		claims = append(claims, claim{value: key})

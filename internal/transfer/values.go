@@ -91,7 +91,9 @@ func valueOf(c *schema.Column, text, decimalMark string) (op.Value, error) {
 	case kind == integers:
 		value, err = integerOf(word, decimalMark)
 	case kind == numbers:
-		value, err = numberOf(word, decimalMark)
+		if value, err = numberOf(word, decimalMark); err == nil && losesDigits(withPoint(word, decimalMark), value, c) {
+			err = errors.New("a number that can be stored without losing digits; keep so long a one in a TEXT column")
+		}
 	case kind == dates && (isDate(word) || millisecondsForm.MatchString(word)):
 		value = op.Text(word)
 	case kind == dates:
@@ -146,8 +148,6 @@ func numberOf(word, decimalMark string) (op.Value, error) {
 	if !strings.Contains(word, ".") { // A failure would allocate its error.
 		if n, err := strconv.ParseInt(word, 10, 64); err == nil {
 			return op.Int(n), nil
-		} else if f, _ := decimalOf(word); errors.Is(err, strconv.ErrRange) && strconv.FormatFloat(f, 'f', -1, 64) != word {
-			return op.Value{}, errors.New("a number that can be stored without losing digits; keep so long a one in a TEXT column")
 		}
 	}
 	if decimalMark == unknownMark && thousandsForm.MatchString(word) {
@@ -158,6 +158,17 @@ func numberOf(word, decimalMark string) (op.Value, error) {
 		return op.Value{}, fmt.Errorf("a number such as 1234%s5, with no unit and no mark between thousands", cmp.Or(decimalMark, "."))
 	}
 	return op.Real(f), nil
+}
+
+// losesDigits reports whether a whole number would be stored as a floating-point number that has other digits.
+func losesDigits(word string, read op.Value, c *schema.Column) bool {
+	const safeDigits = 15
+	digits, fraction, _ := strings.Cut(strings.TrimLeft(word, "+-0"), ".")
+	if len(digits) <= safeDigits || strings.Trim(fraction, "0") != "" || strings.ContainsAny(digits, "eE") || read.Type() == op.TypeInt && c.Type != op.TypeReal {
+		return false
+	}
+	f, _ := decimalOf(digits)
+	return strconv.FormatFloat(f, 'f', -1, 64) != digits && strconv.FormatFloat(f, 'f', 0, 64) != digits
 }
 
 // anyValueOf takes a text for a number only if the number would be written out in just that way. So 007 stays a text.

@@ -840,6 +840,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [crowded-row-moves-in-part](crowded-row-moves-in-part.md): a row that over 128 devices had entered moved only in part
 - [csv-ditto-marks-swallow-rows](csv-ditto-marks-swallow-rows.md): two lone quotes in a CSV file swallow the rows between them
+- [csv-fixes-miss-neighbours](csv-fixes-miss-neighbours.md): seven CSV files are misread with no note
 - [csv-round-trip-changes-types](csv-round-trip-changes-types.md): importing what `sql --format csv` printed turns texts into numbers in columns with no type
 - [csv-takes-unreadable-dates](csv-takes-unreadable-dates.md): a CSV import saves dates that SQL reads as NULL or as another century
 - [csv-twin-keys-lose-a-row](csv-twin-keys-lose-a-row.md): a CSV import keeps one of two lines that clash by a `NOCASE` key or a replacing `UNIQUE`
@@ -847,6 +848,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
+- [deleted-row-history-differs](deleted-row-history-differs.md): replicas with one hash mark different winners in the history of a deleted row
 - [dismissal-silences-later-writes](dismissal-silences-later-writes.md): after a hidden conflict was dismissed, later writes to its row were never listed
 - [driver-spins-on-absent-group](driver-spins-on-absent-group.md): a `database/sql` write that waited for one group took a whole core
 - [driver-time-outranks-current-timestamp](driver-time-outranks-current-timestamp.md): a `time.Time` counted as later than every `CURRENT_TIMESTAMP` of its day
@@ -865,6 +867,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [former-parent-silences-conflict](former-parent-silences-conflict.md): a row that was moved to a deleted parent vanished unlisted
 - [frozen-page-stops-offline](frozen-page-stops-offline.md): a page that was working offline lost its replica when it was frozen
 - [full-disk-fails-sorted-reads](full-disk-fails-sorted-reads.md): on a full disk, a query that sorts a few megabytes fails
+- [fulltext-copies-stop-every-replica](fulltext-copies-stop-every-replica.md): one long row under many full-text indexes stops a replica for good
 - [fulltext-row-stops-every-replica](fulltext-row-stops-every-replica.md): one row with millions of different words, under a full-text index, stops every replica that gets it
 - [gateway-error-says-unsaved](gateway-error-says-unsaved.md): the TypeScript client took a gateway's JSON for the replica's refusal
 - [generated-json-is-quoted-twice](generated-json-is-quoted-twice.md): a generated column's JSON goes into `json_object` as a string
@@ -877,6 +880,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [keep-all-recuts-old-group](keep-all-recuts-old-group.md): retiring a member cancelled the work that an earlier revocation had kept in its old group
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
+- [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
 - [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
@@ -885,6 +889,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [live-query-outlives-silent-link](live-query-outlives-silent-link.md): a live query showed old rows, with no sign, after its connection had died unclosed
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
+- [locked-log-without-journal](locked-log-without-journal.md): an encrypted log is cut to nothing if the journal is missing with the key files
 - [metrics-need-no-token](metrics-need-no-token.md): `/metrics` named devices to anyone who could reach the API
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
@@ -895,6 +900,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
+- [past-row-has-anothers-rowid](past-row-has-anothers-rowid.md): in one past view, a look-up by key gives a row another row's `rowid`
 - [phone-import-hides-failure](phone-import-hides-failure.md): on a phone, the import of half a backup threw nothing
 - [phone-stream-ends-at-repair](phone-stream-ends-at-repair.md): a phone's stream of changes ended at a repair, with no error
 - [plain-column-erases-value](plain-column-erases-value.md): a handle in a column that is not erasable named nothing, so its value was erased
@@ -909,6 +915,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [removed-row-listed-as-hidden](removed-row-listed-as-hidden.md): a row that a cascade had removed became a conflict when its `UNIQUE` value was used again
 - [replace-beside-dropped-key-keeps-children](replace-beside-dropped-key-keeps-children.md): a `REPLACE` in the transaction that dropped a foreign key did not cascade
 - [replace-buries-revived-work](replace-buries-revived-work.md): work that a mended cut brought back was in no row and in no conflict
+- [replace-hides-left-out-row](replace-hides-left-out-row.md): after `REPLACE` removes one left-out row, a search in that transaction misses the others
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0

@@ -84,7 +84,7 @@ func (s *Shell) printCSV(rows tidewatch.Rows) error {
 	var text strings.Builder // so that no write splits a character
 	header := make([]string, len(rows.Columns))
 	for i, name := range rows.Columns {
-		header[i] = transfer.Field(name)
+		header[i] = transfer.HeaderField(name)
 	}
 	text.WriteString(strings.Join(header, ",") + "\n")
 	for _, row := range rows.Rows {

@@ -20,6 +20,7 @@ const (
 	ConfidentialBytes = 32 << 20  // a temporary file of a query that has read erasable values, which never reaches the disk
 	ConnSpillBytes    = 4 << 20   // pages of an overlay or a temporary file kept in memory
 	UnspilledBytes    = 128 << 20 // the same, while the disk is full
+	SortedLongBytes   = 8 << 20   // a table whose long values take more is filled again for a new index, and not sorted
 	OverlayBytes      = 2 << 30   // all of such an overlay or file
 	ReadSetPages      = 4096      // a query that reads more depends on every page
 )
@@ -58,6 +59,7 @@ const (
 	IndexedRowBytes   = 112 << 20     // all of its indexes
 
 	FullTextRowBytes     = 256 << 20 // the terms of one row in one full-text index; less in a schema with over four such indexes
+	FullTextCopyBytes    = 16 << 20  // the texts of one row, shared equally by its table's full-text indexes
 	FullTextPendingBytes = 1 << 20   // an index writes out at once the terms of a row that could take more
 	FullTextHeapBytes    = 448 << 20 // added to the heap of a connection that keeps full-text indexes
 )

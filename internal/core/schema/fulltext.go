@@ -108,7 +108,7 @@ func (s speller) fill(f *FullText, condition string) string {
 	copying := fmt.Sprintf("INSERT INTO %s (rowid, %s) SELECT %s, %[2]s FROM %[4]s WHERE %s AND %s;", index, columns, s.rowID(), table, condition, s.fits(f))
 	isCopied := fmt.Sprintf("EXISTS (SELECT 1 FROM %s WHERE rowid = _tw_row.%s)", index, s.rowID())
 	return copying + fmt.Sprintf("INSERT INTO %s SELECT %s, NULL FROM %s AS _tw_row WHERE %s AND NOT (%s OR %s);",
-		s.leftOutList(f), s.rowID(), table, condition, s.isShort(f, "", s.catalog.fullTextBudget()), isCopied)
+		s.leftOutList(f), s.rowID(), table, condition, s.plainlyFits(f), isCopied)
 }
 
 // flush has a full-text index write out the terms that it holds in memory, if a condition holds.

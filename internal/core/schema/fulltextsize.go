@@ -13,7 +13,7 @@ import (
 // an index lists a row, searches of that index are refused. Nothing here decides what is valid, or which rows show.
 
 // FitsFunction is an SQL function that says whether a row passes its trial. It takes a budget
-// in bytes, the index's options with a comma before each, and the values to be indexed.
+// in bytes, the index's options with a comma before each, and the values to be indexed. With no arguments it is false.
 const FitsFunction = "_tw_fits"
 
 const (
@@ -86,18 +86,35 @@ func (s speller) isShort(f *FullText, prefix string, memory int64) string {
 	return fmt.Sprintf("%s <= %d", lengthOf(s.tokenized(f, prefix)), memory/f.weightOfByte())
 }
 
-// fits spells whether a row keeps within its budget.
+// canBeCopied spells whether a row's texts keep within the index's share of limit.FullTextCopyBytes.
+// Each index's trigger holds several copies of them until the statement ends.
+func (s speller) canBeCopied(f *FullText) string {
+	sharers := 0
+	for _, other := range s.catalog.FullTexts {
+		if other.Table == f.Table {
+			sharers++
+		}
+	}
+	return fmt.Sprintf("%s <= %d", lengthOf(s.indexed(f)), limit.FullTextCopyBytes/sharers)
+}
+
+// plainlyFits spells whether a row keeps within its budgets, and needs no trial.
+func (s speller) plainlyFits(f *FullText) string {
+	return s.canBeCopied(f) + " AND " + s.isShort(f, "", s.catalog.fullTextBudget())
+}
+
+// fits spells whether a row keeps within its budgets.
 func (s speller) fits(f *FullText) string {
 	budget, columns := s.catalog.fullTextBudget(), s.tokenized(f, "")
 	if len(columns) == 0 || len(columns) > mostTrialValues {
-		return s.isShort(f, "", budget)
+		return fmt.Sprintf("CASE WHEN %s THEN 1 ELSE %s() END", s.plainlyFits(f), FitsFunction)
 	}
 	options := ""
 	for _, option := range f.options {
 		options += ", " + s.text(option)
 	}
-	return fmt.Sprintf("CASE WHEN %s THEN 1 ELSE %s(%d, '%s', %s) END",
-		s.isShort(f, "", budget), FitsFunction, budget, strings.ReplaceAll(options, "'", "''"), strings.Join(columns, ", "))
+	return fmt.Sprintf("CASE WHEN %s THEN 1 WHEN %s THEN %s(%d, '%s', %s) ELSE %[3]s() END",
+		s.plainlyFits(f), s.canBeCopied(f), FitsFunction, budget, strings.ReplaceAll(options, "'", "''"), strings.Join(columns, ", "))
 }
 
 // leftOutList names the table in which an index lists the rows that it has left out. That is the table of the
@@ -110,7 +127,8 @@ func (c *Catalog) leftOutOf(f *FullText) string {
 }
 
 // FirstLeftOutOf is a query that names a row which a stored full-text index has left out, if there is one.
+// In a client's transaction, the list may still have a row that REPLACE has deleted.
 func (c *Catalog) FirstLeftOutOf(f *FullText) string {
 	s := c.storing(f)
-	return fmt.Sprintf("SELECT %s FROM %s WHERE %s = (%s)", s.table.RowName(), s.name(s.table.Name), s.rowID(), c.leftOutOf(f))
+	return fmt.Sprintf("SELECT %s FROM %s WHERE %s IN (%s) LIMIT 1", s.table.RowName(), s.name(s.table.Name), s.rowID(), c.leftOutOf(f))
 }

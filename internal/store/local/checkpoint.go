@@ -27,15 +27,15 @@ type facts struct {
 	rewriteAt int64
 }
 
-// IsGarbled reports whether both copies of the journal's facts are there, and neither begins with a sound record.
-func IsGarbled(folder disk.FS) (isGarbled bool) {
+// IsLegible reports whether a copy of the journal's facts begins with a sound record.
+func IsLegible(folder disk.FS) (isLegible bool) {
 	_ = factsFile.read(folder, func(lanes [2]*lane) { // Opening the journal reports a failure.
-		isGarbled = !slices.ContainsFunc(lanes[:], func(l *lane) bool {
+		isLegible = slices.ContainsFunc(lanes[:], func(l *lane) bool {
 			_, _, isSound := l.first()
-			return isSound || l.size == 0 || l.hasFailed
+			return isSound
 		})
 	})
-	return isGarbled
+	return isLegible
 }
 
 // loadFacts reads factsFile into the state. It reports whether the file has any record, and whether both copies have lost one.

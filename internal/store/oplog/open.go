@@ -127,10 +127,7 @@ func open(folder disk.FS, o Options, journal journalOpener) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	var old *checkpoint // stays nil if it is missing or damaged
-	if b, err := disk.ReadFile(folder, checkpointFile); err == nil {
-		old, _ = decodeCheckpoint(b)
-	}
+	old := readCheckpoint(folder)
 	if old != nil && !suspect && !o.Suspect {
 		l, err := recoverLog(folder, o, journal, old, true)
 		if !errors.Is(err, ErrDamaged) {
@@ -138,6 +135,14 @@ func open(folder disk.FS, o Options, journal journalOpener) (*Log, error) {
 		}
 	}
 	return recoverLog(folder, o, journal, old, false)
+}
+
+// readCheckpoint gives nil if the folder's checkpoint is missing or damaged.
+func readCheckpoint(folder disk.FS) (c *checkpoint) {
+	if b, err := disk.ReadFile(folder, checkpointFile); err == nil {
+		c, _ = decodeCheckpoint(b)
+	}
+	return c
 }
 
 // A recovery is a Log being opened.

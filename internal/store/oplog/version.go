@@ -30,13 +30,13 @@ func CheckVersion(folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	if !bytes.HasPrefix(got, []byte("tidewatch")) && slices.Max(got) > 0 && local.IsGarbled(folder) {
+	if !bytes.HasPrefix(got, []byte("tidewatch")) && slices.Max(got) > 0 && !local.IsLegible(folder) && readCheckpoint(folder) == nil {
 		return errGarbled
 	}
 	return refuseOtherVersion(got)
 }
 
-var errGarbled = errors.New(`neither the log nor the journal can be read, so the folder was left as it is. ` +
+var errGarbled = errors.New(`neither the log nor the files that describe it can be read, so the folder was left as it is. ` +
 	`If the folder was encrypted, restore its file "encryption". If a plain backup was copied over an encrypted folder, restore it into an empty one`)
 
 // readHeader gives zeros for what is missing or cannot be read.

@@ -15,7 +15,7 @@ import (
 // A full-text index leaves out a row that has too many different words: see schema.FitsFunction.
 // A client may not write such a row, nor search an index while other devices' writes have made one.
 
-const tooManyWords = "more different words than a full-text index has memory for"
+const tooManyWords = "more different words, or more text, than a full-text index has memory for"
 
 // requireFit is schema.FitsFunction for a client's connection.
 func requireFit(args []op.Value) (op.Value, error) {

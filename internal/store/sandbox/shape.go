@@ -42,6 +42,12 @@ func storedOf(t *schema.Table, loose bool) schema.Stored {
 // keepsRows reports whether a table of the wanted shape can read the rows as they are.
 func (s *Shape) keepsRows(wanted *Shape) bool { return wanted.Records.CanRead(s.Records) }
 
+// LacksIndexOf reports whether Complete would have to index the rows that the table has.
+func (s *Shape) LacksIndexOf(t *schema.Table) bool {
+	isLacking := func(ix schema.StoredIndex) bool { return !slices.ContainsFunc(s.Indexes, ix.HasEntriesOf) }
+	return s.Name != "" && slices.ContainsFunc(storedOf(t, s.Loose).Indexes, isLacking)
+}
+
 // Drop removes the table, if there is one.
 func (s *Shape) Drop(db *sqlite3.Conn) error { return s.shed(db, &Shape{}) }
 
@@ -94,8 +100,8 @@ func (s *Shape) rename(name string) string {
 }
 
 // Complete makes what the database lacks of the catalog's table t. If it has to create
-// the table, it calls fill before it makes the indexes. The unique ones come first all the same:
-// if SQLite found a clash while it made one, that could not be taken back.
+// the table, it calls fill once the empty table has its indexes. If SQLite found a clash while it made
+// an index, that could not be taken back, and sorting long values takes memory without bound.
 func (s *Shape) Complete(db *sqlite3.Conn, t *schema.Table, fill func()) error {
 	wanted := shapeOf(t, s.Loose)
 	var err error
@@ -123,11 +129,11 @@ func (s *Shape) Complete(db *sqlite3.Conn, t *schema.Table, fill func()) error {
 	return err
 }
 
-// create makes an empty table with its unique indexes.
+// create makes an empty table with its indexes.
 func (s *Shape) create(db *sqlite3.Conn, t *schema.Table, wanted *Shape) error {
 	err := db.Exec(s.createTable(db, t))
 	for _, ix := range wanted.Indexes {
-		if err == nil && ix.Unique {
+		if err == nil {
 			err = execUnlessRefused(db, ix.SQL)
 			s.Indexes = append(s.Indexes, ix)
 		}

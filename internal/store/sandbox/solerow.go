@@ -23,6 +23,10 @@ func SoleRow(c *schema.Catalog, st Statement) (_ merge.RowKey, found bool) {
 	if t == nil || !hasOnlyAlias {
 		return merge.RowKey{}, false
 	}
+	// Such a rowid depends on the view's other rows.
+	if t.HasLocalRowID() && slices.ContainsFunc(all, func(word token) bool { return hasName(schema.RowIDNames, word.name()) }) {
+		return merge.RowKey{}, false
+	}
 	key := make([]op.Value, len(t.Key))
 	for where, _ := cut(rest, 0, "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", ";"); len(where) > 0; {
 		var test []token

@@ -138,7 +138,27 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	for _, stamp := range stamps {
 		h.Writes = append(h.Writes, f.explain(t, row, stamp, void[stamp]))
 	}
+	inserts, err := row.Inserts(&f.own.archive, f.own)
+	if f.db.ok(asDamage(err)) && t.HasLives() && len(inserts) > 1 && !h.Exists {
+		markLastValues(h.Writes)
+	}
 	return h
+}
+
+// markLastValues picks the winners of a deleted row by the order of its writes alone, the latest first. Several lives
+// are joined only while one of them exists, so afterwards the row has whichever winners this replica last worked out.
+func markLastValues(writes []Write) {
+	isSet := map[string]bool{}
+	isInserted, isEarlierRow := false, false
+	for _, w := range writes {
+		isEarlierRow = isEarlierRow || isInserted && w.Live && w.Verb == op.Delete
+		isInserted = isInserted || w.Live && w.Verb == op.Insert
+		for i := range w.Sets {
+			set := &w.Sets[i]
+			set.Won = w.Live && !isEarlierRow && !isSet[set.Column]
+			isSet[set.Column] = isSet[set.Column] || set.Won && !set.Add
+		}
+	}
 }
 
 func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, addsNothing bool) Write {

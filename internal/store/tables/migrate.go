@@ -5,6 +5,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -41,7 +42,7 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 	}
 	f.db.do(sandbox.DropDerived)
 	for _, l := range f.layouts { // first, as this may free a name
-		if t := f.numbered[l.Number]; t == nil || m.refilled[l] || m.rejudged[l] {
+		if t := f.numbered[l.Number]; t == nil || m.refilled[l] || m.rejudged[l] || l.Shape.LacksIndexOf(t.Table) && f.isTooLongToSort(l) {
 			f.drop(l)
 		} else {
 			f.db.do(func(conn *sqlite3.Conn) error { return l.Shape.Shed(conn, t.Table) })
@@ -64,6 +65,20 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 		}
 	}
 	f.eachStoredRow(m.rejudged, f.rejudge)
+}
+
+// isTooLongToSort reports whether a stored table has so many long values that SQLite might run out of memory in indexing it.
+// Its sorter keeps one whole value for each megabyte that it sorts.
+func (f *fold) isTooLongToSort(l *layout) bool {
+	var long int
+	f.db.scan("SELECT * FROM "+sandbox.Quote(l.Shape.Name), func(row *sqlite3.Stmt) {
+		for i := range row.ColumnCount() {
+			if kind := row.ColumnType(i); (kind == sqlite3.TEXT || kind == sqlite3.BLOB) && len(row.ColumnRawBlob(i)) > 4*limit.KeyBytes {
+				long += len(row.ColumnRawBlob(i))
+			}
+		}
+	})
+	return long > limit.SortedLongBytes
 }
 
 // complete gives SQLite what it lacks of a table, with its rows.

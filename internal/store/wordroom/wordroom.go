@@ -36,7 +36,7 @@ func Register(db *sqlite3.Conn) error {
 // Fits computes schema.FitsFunction.
 func Fits(args []op.Value) (fits bool, err error) {
 	if len(args) < 3 || args[0].Int() <= 0 {
-		return false, fmt.Errorf("%s needs a budget, options and values", schema.FitsFunction)
+		return false, nil
 	}
 	budget, options, values := args[0].Int(), args[1].Text(), args[2:]
 	trial, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), schema.FullTextTrialBytes(budget)), ":memory:")

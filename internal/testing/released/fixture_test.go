@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,6 +89,7 @@ func readFixture(path string) *fixture {
 		switch device, name, _ := strings.Cut(header.Name, "/"); header.Name {
 		case released.RecordFile:
 			must(0, json.Unmarshal(contents, &f.Record))
+			f.dropWrongAnswer(path)
 		case released.BackupFile:
 			f.backup = contents
 		default:
@@ -98,6 +100,15 @@ func readFixture(path string) *fixture {
 				contents = withLateExpiry(contents)
 			}
 			f.folders[device][name] = file{contents, header.ModTime}
+		}
+	}
+}
+
+// dropWrongAnswer forgets the one recorded answer that shows a bug of its release: journal/bugs/deleted-row-history-differs.md.
+func (f *fixture) dropWrongAnswer(path string) {
+	for i, d := range f.Devices {
+		if strings.Contains(path, "d1b82ab3-plain") && d.Name == "killed" {
+			f.Devices[i].Alone = slices.DeleteFunc(d.Alone, func(c released.Call) bool { return c.Path == "/v1/history?row=%5B%22barn%22%5D&table=shelters" })
 		}
 	}
 }

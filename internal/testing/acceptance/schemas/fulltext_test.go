@@ -65,6 +65,26 @@ func TestAClientMayWriteALongTextOnlyIfItsWordsFit(t *testing.T) {
 	Play(t, db, `SELECT rowid FROM search('water') => [[2]]`)
 }
 
+func TestManyIndexesCannotCopyARowUntilMemoryRunsOut(t *testing.T) {
+	t.Parallel()
+	var columns, indexed, indexes string
+	for i := range 15 {
+		columns, indexed = columns+fmt.Sprintf(", g%d TEXT AS (hex(hex(body)))", i), indexed+fmt.Sprintf("g%d UNINDEXED, ", i)
+	}
+	for i := range 16 {
+		indexes += fmt.Sprintf("CREATE VIRTUAL TABLE s%d USING fts5(title, %s content = 't', content_rowid = 'id')\n", i, indexed)
+	}
+	founder := Found(t, openToVolunteers+`CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT UNIQUE, body TEXT`+columns+`)`)
+	phone := volunteerOf(t, founder)
+	must(phone.Exec(t.Context(), `INSERT INTO t VALUES (1, 'one', ?1), (2, 'two', ?1)`, strings.Repeat("soup ", 52_000)))
+	Play(t, founder, indexes)
+	must(founder.Import(t.Context(), bytes.NewReader(historyOf(t, phone)), 0, nil))
+	Play(t, founder, `SELECT count(*) FROM t => [[2]]
+		BEGIN
+		REPLACE INTO t VALUES (3, 'one', '')
+		SELECT rowid FROM s0('two') => !the row 2 of t`)
+}
+
 func TestAFullTextIndexThatIsMadeAgainSearchesItsNewColumn(t *testing.T) {
 	t.Parallel()
 	const index = `CREATE VIRTUAL TABLE search USING fts5(body, content = 't', content_rowid = 'id')`
