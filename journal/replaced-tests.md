@@ -231,7 +231,7 @@ That assumes that a real device has other links which keep it busy. It makes the
 
 | test | change |
 | --- | --- |
-| `TestATransactionDoesNotSpanThePool` | It sends `ROLLBACK` before its later write, since the pool now refuses such writes until then |
+| `TestATransactionDoesNotSpanThePool` | It leaves its transaction open on a `Conn`, since a call on the pool that does so now fails, which a new test demands. It keeps no idle connection |
 | The test of arguments in `acceptance/calls/db_test.go` | It expects a time as SQLite spells it |
 | "a live query carries on after SIGKILL" and "SIGTERM" | They also demand the update that says that the connection has broken |
 | Those two and "a live query says which groups it covers"; the root's `Example`; `TestATheftAndItsUndoing`; mobile's `watch`; the live queries in acceptance's `groups_test.go` and `values_test.go` | They skip an update that only says that the replica has ceased or begun to be synced. They ask for the same rows in the same order |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -18,8 +19,8 @@ type conn struct {
 	session *tidewatch.Session
 	// failed says that the last call failed, and so its caller knows that something is amiss.
 	failed bool
-	// abandoned is shared by the pool.
-	abandoned *abandoned
+	// abandoned is shared by the pool. It says that a transaction was rolled back without anyone being told.
+	abandoned *atomic.Bool
 }
 
 var _ interface {
@@ -39,7 +40,7 @@ func (c *conn) ResetSession(context.Context) error { return nil }
 // with it, or the next caller's writes would join one that nobody commits.
 func (c *conn) IsValid() bool {
 	if c.session.InTransaction() && !c.failed {
-		c.abandoned.add()
+		c.abandoned.Store(true)
 	}
 	c.session.Close()
 	return true
@@ -54,8 +55,12 @@ func (c *conn) Close() error {
 }
 
 // run runs a script, as SQLite's drivers do, and gives the last statement's result. Only
-// a single statement may have arguments.
-func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) (result tidewatch.StatementResult, err error) {
+// a single statement may have arguments. The script may leave a transaction open only if the connection isKept.
+func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue, isKept func() bool) (result tidewatch.StatementResult, err error) {
+	wasOpen := c.session.InTransaction()
+	if !wasOpen && c.abandoned.Swap(false) {
+		return result, errAbandoned
+	}
 	defer func() { c.failed = err != nil }()
 	statements := []string{text}
 	if len(named) == 0 && strings.Contains(text, ";") {
@@ -71,6 +76,10 @@ func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue) 
 	hasCommitted := c.session.Commits() > commitsBefore
 	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && hasCommitted {
 		*r = c.session.Saved()
+	}
+	if !wasOpen && c.session.InTransaction() && !isKept() {
+		c.session.Close()
+		return result, errLeftOpen
 	}
 	return result, nil
 }
@@ -99,9 +108,6 @@ func (c *conn) runWhenReady(ctx context.Context, text string, args []any) (tidew
 	if c.session.InTransaction() {
 		return c.session.Run(ctx, text, args...)
 	}
-	if isClaimed, err := c.abandoned.claim(text); isClaimed {
-		return tidewatch.StatementResult{}, err
-	}
 	return whileCatchingUp(ctx, c.ready, func() (tidewatch.StatementResult, error) { return c.session.Run(ctx, text, args...) })
 }
 
@@ -124,11 +130,15 @@ func whileCatchingUp[T any](ctx context.Context, ready func(context.Context) err
 }
 
 func (c *conn) ExecContext(ctx context.Context, text string, named []driver.NamedValue) (driver.Result, error) {
-	result, err := c.run(ctx, text, named)
+	return statement{c, text, callerKeepsConn}.ExecContext(ctx, named)
+}
+
+func (s statement) ExecContext(ctx context.Context, named []driver.NamedValue) (driver.Result, error) {
+	result, err := s.conn.run(ctx, s.text, named, s.isKept)
 	if err != nil {
 		return nil, err
 	}
-	id, noID := c.session.LastInsertID()
+	id, noID := s.conn.session.LastInsertID()
 	return counts{id, result.RowsAffected, noID}, nil
 }
 
@@ -141,7 +151,11 @@ func (c counts) LastInsertId() (int64, error) { return c.lastInsertID, c.noID }
 func (c counts) RowsAffected() (int64, error) { return c.rowsAffected, nil }
 
 func (c *conn) QueryContext(ctx context.Context, text string, named []driver.NamedValue) (driver.Rows, error) {
-	result, err := c.run(ctx, text, named)
+	return statement{c, text, callerKeepsConn}.QueryContext(ctx, named)
+}
+
+func (s statement) QueryContext(ctx context.Context, named []driver.NamedValue) (driver.Rows, error) {
+	result, err := s.conn.run(ctx, s.text, named, s.isKept)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +197,7 @@ func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, erro
 	if o.ReadOnly {
 		begin = "BEGIN READONLY"
 	}
-	if _, err := c.run(ctx, begin, nil); err != nil {
+	if _, err := c.run(ctx, begin, nil, func() bool { return true }); err != nil {
 		return nil, err
 	}
 	return transaction{c, ctx}, nil
@@ -191,7 +205,7 @@ func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, erro
 
 func (t transaction) Commit() error {
 	defer t.Rollback()
-	_, err := t.conn.run(t.ctx, "COMMIT", nil)
+	_, err := t.conn.run(t.ctx, "COMMIT", nil, callerKeepsConn)
 	return err
 }
 
@@ -201,20 +215,17 @@ func (t transaction) Rollback() error { return t.conn.Close() }
 type statement struct {
 	conn *conn
 	text string
+	// isKept reports whether the connection stays with the caller after each run.
+	isKept func() bool
 }
 
-func (c *conn) Prepare(text string) (driver.Stmt, error) { return statement{c, text}, nil }
+func (c *conn) Prepare(text string) (driver.Stmt, error) {
+	isKept := callerKeepsConn()
+	return statement{c, text, func() bool { return isKept }}, nil
+}
 
 func (s statement) Close() error  { return nil }
 func (s statement) NumInput() int { return -1 }
-
-func (s statement) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
-	return s.conn.ExecContext(ctx, s.text, args)
-}
-
-func (s statement) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
-	return s.conn.QueryContext(ctx, s.text, args)
-}
 
 // database/sql calls only the forms with a context.
 func (s statement) Exec([]driver.Value) (driver.Result, error) { return nil, errors.ErrUnsupported }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,11 +47,13 @@ func TestAWriteAfterAFailedScriptIsSaved(t *testing.T) {
 
 func TestATransactionDoesNotSpanThePool(t *testing.T) {
 	db, replica := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`)
-	must(db.Exec(`BEGIN; INSERT INTO t VALUES ('first half')`))
+	db.SetMaxIdleConns(0) // Each statement gets a new connection.
+	closed := must(db.Conn(t.Context()))
+	must(closed.ExecContext(t.Context(), `BEGIN; INSERT INTO t VALUES ('first half')`))
+	must(0, closed.Close())
 	if _, err := db.Exec(`INSERT INTO t VALUES ('second half')`); !errors.Is(err, tidewatch.ErrBadRequest) {
 		t.Fatalf("a statement of a transaction that was rolled back: %v", err)
 	}
-	must(db.Exec(`ROLLBACK`))
 	must(db.Exec(`INSERT INTO t VALUES ('later')`))
 
 	conn := must(db.Conn(t.Context()))
@@ -61,21 +64,25 @@ func TestATransactionDoesNotSpanThePool(t *testing.T) {
 	wantSaved(t, replica, `[["later"] ["whole"]]`)
 }
 
-func TestNoPartOfAnAbandonedTransactionIsSavedOnAnyConnection(t *testing.T) {
+func TestACallOnThePoolCannotLeaveATransactionOpen(t *testing.T) {
 	db, replica := found(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`)
-	db.SetMaxIdleConns(0) // Each statement gets a new connection.
-	must(db.Exec(`BEGIN; INSERT INTO t VALUES ('debit')`))
-	for _, statement := range []string{`SELECT 'of another caller'`, `INSERT INTO t VALUES ('credit')`, `INSERT INTO t VALUES ('fee')`} {
-		if _, err := db.Exec(statement); !errors.Is(err, tidewatch.ErrBadRequest) {
-			t.Errorf("%s gave %v", statement, err)
+	for _, script := range []string{`BEGIN`, `BEGIN; INSERT INTO t VALUES ('debit')`, `SAVEPOINT s; INSERT INTO t VALUES ('debit')`} {
+		_, byExec := db.Exec(script)
+		_, byStatement := must(db.Prepare(script)).Exec()
+		for _, err := range []error{byExec, byStatement, db.QueryRow(script).Scan()} {
+			if !errors.Is(err, tidewatch.ErrBadRequest) || !strings.Contains(err.Error(), "cannot leave") {
+				t.Errorf("%s gave %v", script, err)
+			}
 		}
 	}
-	must(db.Exec(`SELECT 1; BEGIN; INSERT INTO t VALUES ('whole'); COMMIT`))
-	if _, err := db.Exec(`COMMIT`); !errors.Is(err, tidewatch.ErrBadRequest) {
-		t.Errorf("COMMIT gave %v", err)
-	}
 	must(db.Exec(`INSERT INTO t VALUES ('later')`))
-	wantSaved(t, replica, `[["later"] ["whole"]]`)
+
+	conn := must(db.Conn(t.Context()))
+	defer conn.Close()
+	for _, statement := range []string{`BEGIN`, `INSERT INTO t VALUES ('prepared')`, `COMMIT`} {
+		must(must(conn.PrepareContext(t.Context(), statement)).Exec())
+	}
+	wantSaved(t, replica, `[["later"] ["prepared"]]`)
 }
 
 func TestATimeComparesWithSQLitesOwn(t *testing.T) {

@@ -18,9 +18,9 @@
 // every write as one operation, which other replicas show whole or not at all.
 //
 // A transaction that SQL begins must end before its connection goes back to the pool:
-// within one script, or on one [sql.Conn]. Otherwise it is rolled back and, unless its
-// last call had failed, the pool's next statement fails and says so. So does every write outside a transaction,
-// which could be the rest of the abandoned one, until the pool has been sent its COMMIT or ROLLBACK.
+// within one script, or on one [sql.Conn]. A call on the pool that would leave one open fails, and rolls it back.
+// One that is open when its Conn is closed is rolled back too and, unless its last call had failed, the pool's next
+// statement fails and says so.
 //
 // One replica's transactions are serial, as SQLite's are: see [tidewatch.Tx].
 // Those of different devices merge, so a transaction cannot keep another device
@@ -40,6 +40,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch"
 )
@@ -50,11 +51,11 @@ const Name = "tidewatch"
 func init() { sql.Register(Name, folderDriver{}) }
 
 // Wrap returns a sql.DB that uses db. Closing it leaves db open.
-func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db, new(abandoned)}) }
+func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db, new(atomic.Bool)}) }
 
 type connector struct {
 	db        *tidewatch.DB
-	abandoned *abandoned
+	abandoned *atomic.Bool
 }
 
 func (c connector) Connect(context.Context) (driver.Conn, error) {
@@ -83,7 +84,7 @@ func (folderDriver) OpenConnector(source string) (driver.Connector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return owner{connector{db, new(abandoned)}}, nil
+	return owner{connector{db, new(atomic.Bool)}}, nil
 }
 
 func parseSource(source string) (dir string, o tidewatch.Options, err error) {

@@ -8,10 +8,10 @@
 
 **Cause.** The notice was kept in the connection, and went with it. Another caller could also take the notice in the sender's place, and only one statement got it.
 
-**Fix.** The pool counts its abandoned transactions. Its next statement fails, and so does every write outside a transaction, until each has had its `COMMIT`, which fails, or its `ROLLBACK`. Reads and whole transactions go on.
+**Fix.** The call that would leave a transaction open on the pool fails, so its own sender is told. The driver knows such a call by finding no `sql.Conn` or `sql.Tx` among its callers. For a `Conn` that is closed with a transaction open, the notice is kept in the pool.
 
-**Test.** `TestNoPartOfAnAbandonedTransactionIsSavedOnAnyConnection` in sqldriver.
+**Test.** `TestACallOnThePoolCannotLeaveATransactionOpen` and `TestATransactionDoesNotSpanThePool` in sqldriver.
 
-**Cost.** A program that abandons a transaction and never ends it can make no more single writes through that pool. With SQLite it would hold the write lock for as long.
+**Cost.** A walk of the stack at each `Prepare`, and when SQL opens a transaction. A program that ignores the error of its `BEGIN` saves its later writes singly, as it would in SQLite.
 
-**What else was considered.** One notice for the whole pool would cure the reproduction, but a reader on another goroutine could still take it. The call that leaves the transaction open cannot fail instead: until the connection goes back, a driver cannot tell `DB.Exec` from `Conn.ExecContext`.
+**Attempts to break it.** The first fix counted abandoned transactions, and refused single writes until each had been sent its `COMMIT` or `ROLLBACK`. An independent check broke that three ways: a stranger's `ROLLBACK` ended the count, a savepoint's script passed for a whole transaction, and a savepoint was counted twice, so the pool stuck. No count can be right while callers cannot be told apart.

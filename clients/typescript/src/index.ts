@@ -1,5 +1,5 @@
 export { Tidewatch } from "./client.js";
 export { TidewatchError, type ErrorCode } from "./errors.js";
-export { real, type Param, type Params, type Value } from "./json.js";
+export { fromSQLTime, real, toSQLTime, type Param, type Params, type Value } from "./json.js";
 export type { Connection } from "./transport.js";
 export type * from "./types.js";

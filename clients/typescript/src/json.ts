@@ -12,7 +12,7 @@ class Real {
 /** Sends a whole number as a REAL, where the difference matters, as in a division. */
 export const real = (n: number): Real => new Real(n);
 
-export type Param = Value | boolean | Real | Date;
+export type Param = Value | boolean | Real;
 
 /** A list for `?`, or an object for `:name`. */
 export type Params = readonly Param[] | Readonly<Record<string, Param>>;
@@ -31,9 +31,22 @@ function toBase64(bytes: Uint8Array): string {
   return btoa(binary);
 }
 
-/** Spells a time as SQLite's CURRENT_TIMESTAMP does, with any fraction of a second, so that the two compare rightly. */
+/** Spells a time as SQLite's CURRENT_TIMESTAMP does, in UTC and with any fraction of a second, so that the two compare rightly. */
+export function toSQLTime(time: Date): string {
+  return encode(time).slice(1, -1).replace("T", " ").replace(/(\.000)?Z/, "");
+}
+
+/** Reads a time as SQLite does: one with no zone is in UTC. `new Date` would take it for local time. */
+export function fromSQLTime(text: string): Date {
+  const time = new Date(text.replace(/[ T]([\d:.]+)$/, "T$1Z"));
+  if (Number.isNaN(time.getTime())) throw bad(`${JSON.stringify(text)} is not a time`);
+  return time;
+}
+
+/** No one text both compares rightly with SQLite's times and reads back rightly through `new Date`, so the app must choose. */
 function encodeParam(param: unknown): string {
-  return param instanceof Date ? encode(param).replace("T", " ").replace(/(\.000)?Z/, "") : encode(param);
+  if (param instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
+  return encode(param);
 }
 
 /** Like JSON.stringify, but it refuses whatever would arrive changed. */

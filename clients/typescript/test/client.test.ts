@@ -4,7 +4,7 @@ import { cpSync, renameSync, rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
-import { type Change, real, Tidewatch } from "../src/index.js";
+import { type Change, fromSQLTime, real, Tidewatch, toSQLTime } from "../src/index.js";
 import { add, failureOf, next, nextRows, restock, stock, test } from "./helpers.js";
 import { Replica, schema } from "./replica.js";
 
@@ -425,11 +425,16 @@ test("a conflict may have written columns that are called blob and bigint", asyn
   assert.deepEqual((await a.db.conflicts({ after: op! }))[0]?.written, written);
 });
 
-test("a Date compares with SQLite's own times", async (t) => {
+test("a time compares with SQLite's own, and reads back in any zone", async (t) => {
+  const zone = process.env.TZ ?? "UTC";
+  t.after(() => process.env.TZ = zone);
+  process.env.TZ = "America/Los_Angeles";
   const { db } = await Replica.found(t), noon = Date.UTC(2027, 0, 9, 12);
   for (const shiftMs of [-60_000, -1, 0, 1, 60_000]) {
     const at = new Date(noon + shiftMs), sql = "SELECT (:at > noon) - (:at < noon) AS sign FROM (SELECT datetime('2027-01-09 12:00') AS noon)";
-    for (const params of [[at], { at }]) assert.deepEqual((await db.query(sql, params)).rows, [{ sign: Math.sign(shiftMs) }]);
+    assert.deepEqual((await db.query(sql, [toSQLTime(at)])).rows, [{ sign: Math.sign(shiftMs) }]);
+    for (const text of [toSQLTime(at), at.toISOString()]) assert.deepEqual(fromSQLTime(text), at);
+    for (const params of [[at], { at }]) assert.equal((await failureOf(db.query(sql, params as never))).code, "bad_request");
   }
 });
 

@@ -57,8 +57,17 @@ function toBase64(bytes) {
   for (let i = 0; i < bytes.length; i += 8192) binary += String.fromCharCode(...bytes.subarray(i, i + 8192));
   return btoa(binary);
 }
+function toSQLTime(time) {
+  return encode(time).slice(1, -1).replace("T", " ").replace(/(\.000)?Z/, "");
+}
+function fromSQLTime(text) {
+  const time = new Date(text.replace(/[ T]([\d:.]+)$/, "T$1Z"));
+  if (Number.isNaN(time.getTime())) throw bad(`${JSON.stringify(text)} is not a time`);
+  return time;
+}
 function encodeParam(param) {
-  return param instanceof Date ? encode(param).replace("T", " ").replace(/(\.000)?Z/, "") : encode(param);
+  if (param instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
+  return encode(param);
 }
 function encode(v) {
   if (v === null || typeof v === "boolean") return String(v);
@@ -899,6 +908,8 @@ async function signIn({ remember, apis, ...options } = {}) {
 export {
   Tidewatch,
   TidewatchError,
+  fromSQLTime,
   real,
-  signIn
+  signIn,
+  toSQLTime
 };
