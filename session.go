@@ -111,7 +111,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 		defer s.Close()
 		return s.run(ctx, st)
 	case kind == sandbox.Read:
-		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st})
+		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st, IsUnmarked: true})
 		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows}, err
 	case s.readOnly:
 		return sandbox.Result{}, errorf(ErrForbidden, "this session may only read")

@@ -140,8 +140,18 @@ func (f *Floor) MayCut(partition string) bool {
 	return f.IsClear(partition) && (r.fill == filled || f.isAccepted)
 }
 
-// IsUnmet reports whether a group was opened after the replica had filled every group, and has yet to be filled itself.
-func (f *Floor) IsUnmet(group string) bool { return f.rowOf(group).fill == unmet }
+// IsOldElsewhere reports whether the folder is old in the groups of which it has not heard.
+func (f *Floor) IsOldElsewhere() bool { return f.other.isOld }
+
+// ToReadingAll says why a replica that answers may show less of some followed group than it has shown. Only an answer that names that group may rest on its rows.
+func (f *Floor) ToReadingAll() Obstacle {
+	for _, group := range f.following.Groups {
+		if o := f.obstacleIn(group, ofKind(cut|proved)); o.Cause != None && (o.Cause != Old || f.rowOf(group).isSkipped) {
+			return o
+		}
+	}
+	return Obstacle{}
+}
 
 // IsOld reports whether some followed partition is old.
 func (f *Floor) IsOld() bool { return f.anyFollowed(func(r *row) bool { return r.isOld }) }
@@ -180,6 +190,9 @@ func (f *Floor) IsCutAnywhere() bool { return f.anyClaim(ofKind(cut)) }
 func (f *Floor) HasLostOwn() bool {
 	return f.anyClaim(func(o origin) bool { return o.isOwn && o.kind&(cut|accepted) != 0 })
 }
+
+// HasGivenUp reports whether the owner has given up what the latest restore or damage took.
+func (f *Floor) HasGivenUp() bool { return f.hasGivenUp }
 
 // GroupsWithLosses lists the groups in which the log lacks something that it had, ascending. The log may no longer know of such a group.
 func (f *Floor) GroupsWithLosses() (groups []string) {

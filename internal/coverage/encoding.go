@@ -17,11 +17,17 @@ const version = 2
 const (
 	flagAllOpen = 1 << iota
 	flagAccepted
+	flagGivenUp
+)
+
+const (
+	flagOld = 1 << iota
+	flagSkipped
 )
 
 // Encode gives the floor's durable state. Equal floors give equal bytes.
 func (f *Floor) Encode() []byte {
-	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.wasAccepted, flagAccepted)}
+	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.wasAccepted, flagAccepted) | flagIf(f.hasGivenUp, flagGivenUp)}
 	b = codec.AppendInt(codec.AppendInt(b, f.generation), len(f.open))
 	for _, partition := range slices.Sorted(maps.Keys(f.open)) {
 		b = codec.AppendBytes(b, partition)
@@ -38,7 +44,7 @@ func (f *Floor) Encode() []byte {
 }
 
 func (r *row) append(b []byte) []byte {
-	b = codec.AppendInt(append(b, byte(r.fill), flagIf(r.isOld, 1)), len(r.claims))
+	b = codec.AppendInt(append(b, byte(r.fill), flagIf(r.isOld, flagOld)|flagIf(r.isSkipped, flagSkipped)), len(r.claims))
 	for _, c := range r.claims {
 		b = append(append(codec.AppendInt(b, int(c.kind)), flagIf(c.isOwn, 1)), c.source[:]...)
 		b = appendIDs(b, c.ids)
@@ -50,7 +56,6 @@ func (r *row) append(b []byte) []byte {
 type Former struct {
 	Filled     []string // the partitions whose first downloads were over
 	Unfinished []string // those of which it held a part
-	HadAll     bool     // It had filled every group, at some time.
 	Left       []string // the groups that it had left out or dropped
 
 	// IsWaiting is set if it did not answer, and IsOld if its key may have had more. Neither holds for the Vouched groups, or then for the root.
@@ -63,9 +68,6 @@ type Former struct {
 func Derive(log Log, former Former) *Floor {
 	f := New(log)
 	f.isAllOpen, f.other.isOld, f.wasAccepted = !former.IsWaiting, former.IsOld, former.WasAccepted
-	if former.HadAll {
-		f.other.fill = unmet
-	}
 	for _, group := range former.Vouched {
 		for _, partition := range []string{Root, group} {
 			f.editRow(partition).isOld, f.open[partition] = false, true
@@ -92,8 +94,8 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 	if found != 1 && found != version {
 		r.Failf("its version is %d", found)
 	}
-	flags := r.AtMost(flagAllOpen|flagAccepted, "its flags")
-	f.isAllOpen, f.wasAccepted = flags&flagAllOpen != 0, flags&flagAccepted != 0
+	flags := r.AtMost(flagAllOpen|flagAccepted|flagGivenUp, "its flags")
+	f.isAllOpen, f.wasAccepted, f.hasGivenUp = flags&flagAllOpen != 0, flags&flagAccepted != 0, flags&flagGivenUp != 0
 	f.generation = r.Uvarint()
 	for range r.Count(math.MaxInt32, 1, "the number of open partitions") {
 		f.open[string(r.Bytes(limit.NameBytes, "a partition's name"))] = true
@@ -133,7 +135,9 @@ func (f *Floor) readWordsAndKeepers(r *codec.Reader) {
 }
 
 func readRow(r *codec.Reader) *row {
-	read := &row{fill: fill(r.AtMost(uint64(waived), "a fill")), isOld: r.AtMost(1, "the mark of an old row") == 1}
+	read := &row{fill: fill(r.AtMost(uint64(waived), "a fill"))}
+	flags := r.AtMost(flagOld|flagSkipped, "a row's flags")
+	read.isOld, read.isSkipped = flags&flagOld != 0, flags&flagSkipped != 0
 	for range r.Count(math.MaxInt32, 3, "the number of claims") {
 		o := origin{kind: kind(r.AtMost(uint64(relayed), "a kind")), isOwn: r.AtMost(1, "the mark of own writes") == 1}
 		r.Fill(o.source[:])

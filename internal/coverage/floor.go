@@ -61,6 +61,8 @@ type Floor struct {
 	isAllOpen bool
 	// wasAccepted is set from when the owner goes on from an old folder, until the folder is next known to be a copy.
 	wasAccepted bool
+	// hasGivenUp is set from when the owner gives up lost work, until the folder is next found to be old or damaged.
+	hasGivenUp bool
 	// generation is that of the folder's Progress.
 	generation uint64
 	// keepers has at most limit.AwaitedPeers members, and Unlisted if there have been more.
@@ -128,13 +130,8 @@ func (f *Floor) Refresh(following Following) {
 			f.leave(r)
 		}
 	}
-	isUnfilled := func(group string) bool { return f.rowOf(group).fill != filled }
-	switch {
-	case following.isNarrowed():
+	if following.isNarrowed() {
 		f.leave(f.other)
-	case following.IsHub && f.other.fill == unfilled && !slices.ContainsFunc(following.Partitions(), isUnfilled):
-		f.other.fill = unmet
-		f.revision++
 	}
 	// A device that opened its groups while it was narrowed is working, so a group that it gains must not stop it.
 	if !f.isAllOpen && following.IsGranted && !following.isNarrowed() && f.IsOpen() && f.MayOpen() {
@@ -163,7 +160,19 @@ func (f *Floor) leave(r *row) {
 // NoteOpened takes in that this device has just opened a partition, and so has had all of it.
 func (f *Floor) NoteOpened(partition string) {
 	r := f.editRow(partition)
-	r.fill, r.isOld = filled, false
+	r.fill, r.isOld, r.isSkipped = filled, false, false
+	f.revision++
+}
+
+// NoteAllGroupsKnown takes in that the replica has caught up with another hub, and so has heard of every group in which it may have written.
+func (f *Floor) NoteAllGroupsKnown() {
+	if !f.other.isOld || !f.isAllOpen {
+		return
+	}
+	for _, partition := range f.following.Partitions() {
+		f.editRow(partition)
+	}
+	f.other.isOld = false
 	f.revision++
 }
 
@@ -188,7 +197,7 @@ func (f *Floor) markOld() {
 
 func (f *Floor) close() {
 	clear(f.open)
-	f.isAllOpen = false
+	f.isAllOpen, f.hasGivenUp = false, false
 	f.setInquiries(unasked)
 	f.Retire()
 }
@@ -242,6 +251,9 @@ func (f *Floor) NoteUnfinished(partition string) (isNews bool) {
 // Unless the device is narrowed, a group that it gains later does not stop its answers either.
 func (f *Floor) Open() {
 	for _, partition := range append(f.following.Partitions(), f.following.Narrowing...) {
+		if !f.open[partition] && f.rowOf(partition).isOld {
+			f.editRow(partition).isSkipped = true
+		}
 		f.open[partition] = true
 	}
 	if f.following.IsGranted && !f.following.isNarrowed() {
@@ -257,7 +269,7 @@ func (f *Floor) Open() {
 func (f *Floor) Accept() {
 	for r := range f.everyRow() {
 		f.wasAccepted = f.wasAccepted || r.isOld
-		r.isOld = false
+		r.isOld, r.isSkipped = false, false
 		for _, c := range r.take(ofKind(had | proved)) {
 			r.add(origin{kind: accepted, isOwn: c.isOwn}, c.ids...)
 		}
@@ -270,6 +282,7 @@ func (f *Floor) Accept() {
 
 // GiveUp is the owner's word that what is missing in the followed partitions is gone for good.
 func (f *Floor) GiveUp() {
+	f.hasGivenUp = true
 	for _, partition := range f.following.Partitions() {
 		r := f.editRow(partition)
 		for _, id := range f.missing(r, anyKind) {

@@ -61,8 +61,7 @@ type fill uint8
 
 const (
 	unfilled fill = iota
-	// unmet is unfilled, for a group that was opened after the replica had filled every group.
-	unmet
+	_             // Version 1 has a second value for unfilled.
 	filled
 	// waived is unfilled, where the owner has given up on meeting a whole follower. Any follower then fills the partition.
 	waived
@@ -70,9 +69,11 @@ const (
 
 // A row is what the floor knows of one partition.
 type row struct {
-	fill   fill
-	isOld  bool
-	claims []claim
+	fill  fill
+	isOld bool
+	// isSkipped is set if the replica began to answer while it followed this partition, and the row has been old ever since.
+	isSkipped bool
+	claims    []claim
 }
 
 func (r *row) clone() *row {

@@ -156,7 +156,7 @@ func (f *Floor) Settle(source op.Key, p Part) {
 	}
 	r := f.editRow(p.Partition)
 	f.noteChange(r.isOld || r.fill != filled)
-	r.isOld, r.fill = false, filled
+	r.fill, r.isOld, r.isSkipped = filled, false, false
 	for _, c := range r.take(ofKind(told)) {
 		f.revision++
 		if c.source != source {

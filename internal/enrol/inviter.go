@@ -36,6 +36,9 @@ func NewInviter(host Host, folder disk.FS, logger *slog.Logger) *Inviter {
 // NoteRestore says that the folder is from a backup, so that the tickets in it let in nobody new.
 func (in *Inviter) NoteRestore() error { return in.book.NoteRestore() }
 
+// NoteRollback is NoteRestore for a folder that has proved old while in use. It does not wait, and NoteRestore makes it durable.
+func (in *Inviter) NoteRollback() { in.book.NoteRollback() }
+
 // Invite issues a ticket, if this device could make its grants now. The addresses
 // are where the new device can reach this one: by default, where it listens.
 func (in *Inviter) Invite(ctx context.Context, offer invite.Offer, life time.Duration, addrs []string) (invite.Ticket, error) {

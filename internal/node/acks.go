@@ -135,6 +135,14 @@ func (b *ackBook) takeBack(r engine.Retraction) (news bool) {
 	return news
 }
 
+// forget takes back all that a peer has acknowledged. What its present link acknowledges counts again at the next call of note.
+func (b *ackBook) forget(peer op.Key) {
+	b.marks = slices.DeleteFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == peer })
+	for chain, acks := range b.acks {
+		b.acks[chain] = slices.DeleteFunc(acks, func(a ack) bool { return a.Peer == peer })
+	}
+}
+
 // marked reports whether a peer's mark covers an operation. Leftovers are never sent.
 func (b *ackBook) marked(p engine.PeerStatus, i history.Index) bool {
 	if i > p.Acked {

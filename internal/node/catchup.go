@@ -30,6 +30,8 @@ type catchUp struct {
 	isAlone bool
 	// isRestored is unset while an old folder is only an empty one, whose key may never have been used.
 	isRestored bool
+	// wasOld is set once the folder has waited as an old one in this run.
+	wasOld bool
 	// acceptance is how far the owner's word for an old disk has been acted on.
 	acceptance acceptance
 	// words is those of the start's options that count, and staleWords those that an earlier event has spent.
@@ -55,6 +57,7 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 		k.MarkCopied()
 	}
 	c.takeWords()
+	c.wasOld = !k.IsOpen() && k.IsOld()
 	isServed := k.IsOpen() || k.MayOpen()
 	c.isAlone = !knowsPeers && (isServed || k.wasEmpty && config.Offline && !k.IsOld())
 	patience := limit.StartPatience
@@ -132,6 +135,20 @@ func (c *catchUp) noteOwnWrite(partition string) {
 // noteRestored takes in that an empty folder, if it is old, is being restored, and is not merely new.
 func (c *catchUp) noteRestored() { c.isRestored = true }
 
+// voidTicketsIfOld has a folder that proves old in this run honour none of the tickets that it began with. Their uses may be with no linked peer.
+func (c *catchUp) voidTicketsIfOld() {
+	n := c.node
+	if c.wasOld || c.floor.IsOpen() || !c.floor.IsOld() {
+		return
+	}
+	c.wasOld = true
+	n.Inviter.NoteRollback()
+	n.busy.Go(func() {
+		for n.Inviter.NoteRestore() != nil && sleep(n.life, time.Second) {
+		}
+	})
+}
+
 // waitsAsCopy reports whether absent peers may have what the replica once had, and it does not answer until it is sure of that.
 // An empty folder whose key may be new waits so only for the addresses that it was given.
 func (c *catchUp) waitsAsCopy(missesAddress bool) bool {
@@ -187,6 +204,7 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyState) (next readyState, again time.Time) {
 	n, k, roll := c.node, c.floor, c.roll
 	c.hear(peers)
+	c.voidTicketsIfOld()
 	unreached := c.callRoll()
 	due := roll.review(now, peers, unreached, k.following.Groups)
 	c.noteAsked(peers)
@@ -324,7 +342,8 @@ func (c *catchUp) damage() (damaged, lacksOwn bool, strandedOwn int) {
 	k := c.floor
 	strandedOwn, isSpoilt := c.seeker.strandedOwn()
 	damaged = k.IsCut() || !c.seeker.hasTriedSalvage() || c.seeker.isRepairing() && k.HasAcceptedLoss()
-	return damaged, strandedOwn > 0 || isSpoilt || c.seeker.isRepairing() && k.HasLostOwn(), strandedOwn
+	isInSalvage := (strandedOwn > 0 || isSpoilt) && !k.HasGivenUp()
+	return damaged, isInSalvage || c.seeker.isRepairing() && k.HasLostOwn(), strandedOwn
 }
 
 // waits reports whether the replica is not synced whoever it is level with, and so vouches for nobody.

@@ -29,7 +29,7 @@ func (e enrolling) StageAction(now time.Time, a replica.Action) (replica.Result,
 }
 
 func (e enrolling) Rows(ctx context.Context, query sandbox.Statement) ([][]op.Value, error) {
-	found, err := e.Query(ctx, Query{Statement: query})
+	found, err := e.Query(ctx, Query{Statement: query, IsUnmarked: true})
 	return found.Rows, err
 }
 

@@ -140,7 +140,12 @@ func (k *floorKeeper) CheckWrite(partition string) error {
 }
 
 func (k *floorKeeper) Unsettled() []string {
-	return slices.DeleteFunc(k.following.Partitions(), k.MayCut)
+	unsettled := slices.DeleteFunc(k.following.Partitions(), k.MayCut)
+	if k.mayHaveLostGroup() {
+		unsettled = append(unsettled, schema.EveryScope)
+		slices.Sort(unsettled)
+	}
+	return unsettled
 }
 
 // describe says an obstacle in words.
@@ -170,7 +175,7 @@ func describe(o coverage.Obstacle) string {
 // afterSave takes in a batch that has been saved, or the empty one of a save that has failed.
 func (k *floorKeeper) afterSave(batch ledger.Batch) {
 	n := k.node
-	if was := n.following.Load(); n.noteGroups(n.replica.Ledger, batch.Ops) && was.All {
+	if was := n.following.Load(); n.noteGroups(n.replica.Ledger, batch.Ops) && was.All && !k.mayHaveLostGroup() {
 		k.noteOpened(batch, was)
 	}
 	if len(batch.Ops) > 0 {
@@ -219,10 +224,19 @@ func foundingRules(log *oplog.Log) uint32 {
 }
 
 // noteLackedGroups tells the replica whether a change of rows may depend on a group that it lacks.
-// Anyone above a group can open one that nobody serves, so one that is only unmet does not count.
 func (k *floorKeeper) noteLackedGroups() {
-	isLacked := func(group string) bool { return !k.MayCut(group) && !k.IsUnmet(group) }
-	k.node.replica.SetLacksGroup(slices.ContainsFunc(k.following.Groups, isLacked))
+	k.node.replica.SetLacksGroup(slices.ContainsFunc(k.Unsettled(), func(partition string) bool { return partition != schema.Root }))
+	var refusal error
+	if o := k.ToReadingAll(); o.Cause != coverage.None {
+		refusal = fmt.Errorf("%w: the statement may depend on missing rows, since %s. Link a member of that group, or leave the group out with --follow, "+
+			"or use a query, which names the unsynced groups. If its members are gone for good, give --accept-old-disk once", ErrCatchingUp, describe(o))
+	}
+	k.node.replica.RefuseGroups(refusal)
+}
+
+// mayHaveLostGroup reports whether the device may once have had a group of which this folder has not heard.
+func (k *floorKeeper) mayHaveLostGroup() bool {
+	return k.IsOldElsewhere() && k.node.following.Load().mayLackGroups
 }
 
 // state is the replica's statement of the partitions that it follows or holds, and that meet a condition.
@@ -353,7 +367,7 @@ func NoteFounding(folder disk.FS, founder op.Key) error {
 	if err != nil {
 		return err
 	}
-	f := coverage.Derive(nil, coverage.Former{Filled: []string{schema.Root}, HadAll: true})
+	f := coverage.Derive(nil, coverage.Former{Filled: []string{schema.Root}})
 	return errors.Join(writeFloor(journal, founder, f.Encode()), journal.Close(), replica.ForgetNewKey(folder))
 }
 

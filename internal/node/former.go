@@ -84,7 +84,7 @@ func (k *floorKeeper) derive(r *repair) {
 func (k *floorKeeper) former(s formerState, peers formerPeers) coverage.Former {
 	l, fill := k.node.replica.Ledger, s.Fill
 	f := coverage.Former{
-		HadAll: fill.Final.Whole.All || fill.Imported.All, Left: slices.Concat(s.Unfetched, peers.Unfetched, peers.Dropped, fill.Old),
+		Left:      slices.Concat(s.Unfetched, peers.Unfetched, peers.Dropped, fill.Old),
 		IsWaiting: s.Restored || s.Filling, IsOld: s.Restored || s.Filling && !fill.IsFirstJoin, Vouched: s.Vouched, WasAccepted: s.Accepted,
 	}
 	if s.Filling && len(s.Vouched) == 0 {
@@ -102,7 +102,7 @@ func (k *floorKeeper) former(s formerState, peers formerPeers) coverage.Former {
 		isMet := fill.Met.Has(group) || k.Holds(group) && !hasWritten
 		hasHad := fill.Final.Whole.Has(group) || fill.Imported.Has(group)
 		isBegun := slices.Contains(fill.Final.Begun, group) || slices.Contains(fill.Provisional.Begun, group)
-		isUnmet := f.HadAll && !isMet && openedByOthers.Has(group)
+		isUnmet := (fill.Final.Whole.All || fill.Imported.All) && !isMet && openedByOthers.Has(group)
 		switch {
 		case isBegun && k.Holds(group):
 			f.Unfinished = append(f.Unfinished, group)

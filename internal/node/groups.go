@@ -123,6 +123,12 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	isHub := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.All }
 	next.mayLackGroups = was.All && !slices.ContainsFunc(peers, isHub) && w.ended.anyIn(n.replica.Ledger)
 	n.following.Store(&next)
+	if was.All && slices.ContainsFunc(peers, isHub) && len(next.unsynced) == 0 && n.history.Saved() == n.history.Len() {
+		n.floor.NoteAllGroupsKnown()
+	}
+	if next.mayLackGroups != was.mayLackGroups {
+		n.floor.noteLackedGroups()
+	}
 	return len(w.arriving) == 0
 }
 

@@ -15,6 +15,8 @@ type Query struct {
 	After    []op.ID
 	Stale    bool
 	At, From []op.ID
+	// IsUnmarked is set by a caller who does not pass on which groups are unsynced.
+	IsUnmarked bool
 
 	isLive bool // It is a Subscription's.
 }
@@ -34,9 +36,24 @@ func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 		if err := n.prepare(ctx, q.After, q.Stale); err != nil {
 			return apitype.Rows{}, err
 		}
+		if q.IsUnmarked && n.replica.RefusesGroups() {
+			if err := n.shown.checkGroups(ctx, q.SQL); err != nil {
+				return apitype.Rows{}, err
+			}
+		}
 		rows, _, err := n.querier.run(ctx, &q)
 		return rows, err
 	})
+}
+
+// checkGroups refuses a query as a transaction would.
+func (s *shown) checkGroups(ctx context.Context, sql string) error {
+	draft, err := s.newDraft(sandbox.Reader)
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	return draft.CheckGroups(ctx, sql)
 }
 
 // synced is Coverage.Synced by the links alone, so no member's unproved word changes it.

@@ -16,6 +16,8 @@ So the members cannot tell that the last copy is lost, and only their owner can.
 
 **Under [the floor](../the-floor.md).** The argument stands: a lost copy looks like one that is switched off. The members now know which operations they lack, and `reason` names the source that had them. One owner's `--give-up-lost-work` makes that device whole, which frees every member who did not hear a lost superior itself. The floor's search checks that no device stays stuck after that.
 
-**Test.** `TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts` in internal/testing/acceptance/catchup/stated_limits_test.go holds the refusal, its reason and the way out.
+**Test.** `TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts` in internal/testing/acceptance/catchup/lost_work_test.go holds the refusal, its reason and the way out.
 
 **Attempts to break it.** An independent check noted that, with every grant in the root, a device can now list the keys that may hold a group. It would still have to hear from each, and the lost one never speaks. The argument stands.
+
+**Under [the one rule](../one-rule-for-old-disks.md)** this wait is the rule itself: the peer that it needs is not back, and the refusal tells the owner how to say that it is gone. The word can now be given to a running replica, and by any command.

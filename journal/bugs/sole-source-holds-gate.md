@@ -20,3 +20,5 @@ One of the three cases is no ordinary start, and still waits: a member shows the
 **Cost.** A disk that was rolled back unnoticed answers after five seconds if no holder of a later note has linked by then.
 
 **Attempts to break it.** An independent check read the old argument, and found no way round it. A limit in time, or in operations, fails the honest backlog that is just beyond it. Nothing was run but its tests.
+
+**Under [the one rule](../one-rule-for-old-disks.md)** the two waits that are left stay. The device's own signature is proof, and no member's bare word. And a folder that has met no whole follower has no ground for answering without what it has been told of. Any command can now end either wait, and so go on to revoke the member.

@@ -17,6 +17,6 @@ A third was only reasoned: the source states its heads, or a count, for the read
 The two cases look alike, and the answer is the milder harm: it has all that the stale member has, and is the one that this member itself gives once it has fetched the half. A device that had never met the hub would rightly answer with less.
 The heads do settle it for a device that has left the group, since that fetches nothing there. That was built.
 
-**Fix.** A source states its heads before its operations, and [the floor](../the-floor.md) keeps them. No member outweighs the heads of a superior, which is any key that could revoke the device. An absent source that is no superior is still outweighed by a complete member, since it looks like a liar who named more than exists. docs/guarantees.md states that limit.
+**Fix.** A source states its heads before its operations, and [the floor](../the-floor.md) keeps them. No member outweighs the heads of a superior, which is any key that could revoke the device. An absent source that is no superior looks like a liar who named more than exists, so a complete member lets the device answer. At first the source's heads were then forgotten. Under [the one rule](../one-rule-for-old-disks.md) they stay as a doubt: the device is not synced, and an alert names the source.
 
-**Test.** `TestAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource` in internal/testing/acceptance/catchup/stale_source_test.go. It failed before the fix.
+**Test.** `TestAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource` in internal/testing/acceptance/catchup/stale_source_test.go. It failed before the fix. `TestAHalfFilledDiskIsNotSyncedOnAStaleMembersWord` has the source that is no superior.

@@ -1,6 +1,6 @@
 # working-hub-passes-on-part: a working hub passes on a damaged member's part as whole
 
-**Status:** a stated limit.
+**Status:** fixed.
 
 **How it showed.** A member wrote four tasks, and its log was then cut after the second. It gave the two to a hub that had a task of that group already, in a file whose statement said that more was missing.
 The hub's next file said that the group was whole, and a new device answered from it with three tasks of five. Given the member's own file, the new device would have waited. Nothing was erased, and each task that showed had its whole past.
@@ -8,12 +8,12 @@ The hub's next file said that the group was whole, and a new device answered fro
 
 **Cause.** A row of [the floor](../the-floor.md) is deaf once its first download is over, so that no peer's bare word can stop a working replica. The hub is left as it would be if the member's link had broken after two tasks.
 
-**Fix.** In part. A file that brings a group's first operations is now heard, even if the group was filled while it was empty. `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` shows that.
+**The first fix** was in part. A file that brings a group's first operations is now heard, even if the group was filled while it was empty. `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` shows that.
 
 An import now warns when the file's writer says that it lacks operations which the importer lacks too. The member raises `incomplete` until the work is back or given up.
 A hub that hears of the loss only by link is not told, and nor is the new device. Each has what it would have if the member had written the last two tasks offline.
 
-**Why no fix is possible.** The test's own steps are also an attack. A thief with any member's device writes four tasks, changes one byte of its log, and exports. It needs no other program. The hub gets the same bytes from the thief as from an honest member, so no proof can tell the two apart: not the member's signatures on the lost tasks, nor its note of progress, nor a receipt from a puppet.
+**Why no fix seemed possible.** The test's own steps are also an attack. A thief with any member's device writes four tasks, changes one byte of its log, and exports. It needs no other program. The hub gets the same bytes from the thief as from an honest member, so no proof can tell the two apart: not the member's signatures on the lost tasks, nor its note of progress, nor a receipt from a puppet.
 If the new device waits in the honest case, it waits in the thief's, for tasks that will never come. Every member can write in the root, so one stolen phone would stop every enrolment and every restore, against P109. A time limit on the wait gives the same three tasks later.
 
 An independent check tried to refute that, and built four rules. Each ran 4,000 stories of `go test ./internal/coverage`:
@@ -27,8 +27,8 @@ An independent check tried to refute that, and built four rules. Each ran 4,000 
 
 The last is the nearest to a fix. It was refused because it lets a bare claim take away a working hub's power to vouch, and the wait brings back no task.
 
-**Test.** `TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack` in internal/testing/acceptance/catchup/stated_limits_test.go holds what is safe. The member and the importer are told, the hub and the new device work, and a backup brings the lost tasks to both.
+**Fix.** All four rules made somebody wait. Under [the one rule](../one-rule-for-old-disks.md) the hub keeps the member's word as a *doubt*, from a link as from a file, and passes it to the devices that it fills. They answer and write, but do not say that they are synced, and an alert names the member or the hub.
 
-**Cost.** A member who lies in the first file of a group, or a first file that is cut short, leaves that group unsynced on the importer until the rest comes, a whole follower links, or the owner gives the work up.
+**Test.** `TestAMembersWordOfALossClearsSyncedAndStopsNothing` has links, and `TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack` has files. Both are in internal/testing/acceptance/catchup.
 
-**Attempts to break it.** The floor's seeded search judges the part that is fixed.
+**Cost.** A thief can keep its peers, and the devices that those fill, from saying that they are synced, until it is revoked. A doubt goes no further than that, and a device that is working already takes none at second hand.

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -38,6 +39,8 @@ type Book struct {
 	filed   bool // the file has been read or written, so if it is missing it was deleted
 
 	isRestored bool // the file is known to be from a backup
+	// isRolledBack is set by NoteRollback, without the lock. The next load sets isRestored.
+	isRolledBack atomic.Bool
 }
 
 // A Right is a role within a scope.
@@ -143,7 +146,7 @@ type Enrolment struct {
 // NewBook returns the book in a folder, which it reads at first use.
 func NewBook(folder disk.FS) *Book { return &Book{folder: folder} }
 
-// NoteRestore says that the folder is from a backup, and must come before any other call. The tickets
+// NoteRestore says that the folder is from a backup, and must come first or after NoteRollback. The tickets
 // that are in it let in nobody new, since the grants that they have made may be with no known peer.
 func (b *Book) NoteRestore() error {
 	b.mu.Lock()
@@ -154,6 +157,10 @@ func (b *Book) NoteRestore() error {
 	}
 	return b.save()
 }
+
+// NoteRollback is NoteRestore for a folder that has proved old while in use. It does not wait, and every later call goes by it.
+// NoteRestore makes it durable.
+func (b *Book) NoteRollback() { b.isRolledBack.Store(true) }
 
 // ID names a secret's ticket, and gives nothing away.
 func (s Secret) ID() op.ID { return sha256.Sum256(s[:]) }
@@ -414,6 +421,12 @@ func (b *Book) load() error {
 		}
 		if !slices.Contains(names, local.TicketsFile) {
 			b.entries, b.filed = nil, false
+		}
+	}
+	if b.isRolledBack.Load() && !b.isRestored {
+		b.isRestored = true
+		for _, e := range b.entries {
+			e.Restored = e.Restored || e.inherited
 		}
 	}
 	if b.entries != nil {

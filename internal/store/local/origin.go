@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,8 +71,11 @@ func markOf(identity string) string {
 
 // IsCopy reports whether a folder has been copied or restored since it was last marked.
 func IsCopy(dir string) bool {
-	marked, _ := os.ReadFile(filepath.Join(dir, originFile))
+	marked, err := os.ReadFile(filepath.Join(dir, originFile))
 	present := origin(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A mark that cannot be read may be a copy's.
+		return present != ""
+	}
 	return strings.TrimSpace(string(marked)) != "" && present != "" && string(marked) != present && string(marked) != hostMark()
 }
 
@@ -121,6 +126,7 @@ func MarkOrigin(dir string) {
 	}
 	_ = rewrite(folder, stampFile, rand.Text()) // The old stamp is better than no mark.
 	_ = rewrite(folder, originFile, origin(dir))
+	_ = os.Chmod(filepath.Join(dir, originFile), 0o644) // The mark is no secret, and the folder's owner must be able to read one of root's.
 	markTickets(dir)
 }
 

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -35,5 +36,18 @@ func TestAFolderThatTheReleaseMarkedOnWindowsIsACopyOnlyOnAnotherMachine(t *test
 		if IsCopy(dir) != want {
 			t.Errorf("marked on %q, it is a copy: %t", name, !want)
 		}
+	}
+}
+
+// After root has run a command in a service's folder, the service cannot read the mark.
+func TestAFolderWhoseMarkCannotBeReadIsACopy(t *testing.T) {
+	dir := t.TempDir()
+	MarkOrigin(dir)
+	mark := filepath.Join(dir, originFile)
+	if err := errors.Join(os.Remove(mark), os.Mkdir(mark, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if !IsCopy(dir) {
+		t.Error("the folder passes for the original")
 	}
 }

@@ -276,6 +276,9 @@ func (d *Draft) Run(ctx context.Context, st sandbox.Statement) (sandbox.Result, 
 	if err := d.begin(); err != nil {
 		return sandbox.Result{Tally: st.Tally}, err
 	}
+	if err := d.CheckGroups(ctx, st.SQL); err != nil {
+		return sandbox.Result{Tally: st.Tally}, err
+	}
 	result, err := d.scratch.Run(ctx, st)
 	d.rowsAffected += result.RowsAffected
 	return result, err

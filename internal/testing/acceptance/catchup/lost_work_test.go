@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,5 +84,26 @@ func TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack(t *
 	}
 	if warning := carry(part, c.Hub); warning != "" {
 		t.Errorf("the hub has the lost tasks, and the import warns %q", warning)
+	}
+}
+
+// The first of two unsent writes decays, so the second can never leave the salvage file.
+func TestGivingUpLostWorkEndsARepairThatHasStrandedAnOwnWrite(t *testing.T) {
+	founder, dir := foundNotes(t)
+	addNote(t, founder, 1, decaying)
+	addNote(t, founder, 2, "stranded")
+	must(0, founder.Close())
+	decay(dir, decaying)
+
+	founder = OpenOffline(t, dir)
+	must(0, errors.Join(founder.GiveUpLostWork(t.Context()), founder.Close()))
+	founder = OpenOffline(t, dir)
+	wantAnswer(t, founder)
+	if reason := must(founder.Status()).Reason; reason != "" {
+		t.Fatalf("its owner has given the work up, and it says: %s", reason)
+	}
+	exportOf(t, founder)
+	if !bytes.Contains(must(os.ReadFile(filepath.Join(dir, "salvage"))), []byte("stranded")) {
+		t.Error("the stranded write is gone")
 	}
 }

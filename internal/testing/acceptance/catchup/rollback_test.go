@@ -80,3 +80,31 @@ func TestALiveQueryAndATransactionStopAnsweringOnceTheDiskProvesOld(t *testing.T
 	WantCode(t, tidewatch.ErrCatchingUp, err)
 	WantCode(t, tidewatch.ErrCatchingUp, second(tx.Query(t.Context(), count)))
 }
+
+// The ticket is used after the snapshot, by a device that then goes away. The only peer has a later write, but not that grant.
+func TestADiskThatProvesOldVoidsItsTickets(t *testing.T) {
+	c, ctx := newHub(t, clerksNotes), t.Context()
+	peer, _ := c.Enrol("clerk", "*")
+	ticket := must(c.Hub.Invite(ctx, tidewatch.Invitation{Role: "clerk", Scope: "*"}))
+	must(0, c.Hub.Close())
+	snapshot := BackUp(t, c.Dir)
+	join := func(dir string) error {
+		ticket.Addrs = must(c.Hub.Status()).Addrs
+		guest := c.Open(dir, tidewatch.Options{})
+		defer guest.Close()
+		return second(guest.Join(ctx, ticket))
+	}
+	start := func(dir string) {
+		c.Hub = c.Open(dir, tidewatch.Options{Peers: must(peer.Status()).Addrs})
+		Eventually(t, "the hub is synced", func() bool { return must(c.Hub.Status()).Synced })
+	}
+	start(c.Dir)
+	awaitOp(t, peer, addNote(t, c.Hub, 1, "later"))
+	must(0, peer.Pause())
+	must(0, errors.Join(join(t.TempDir()), c.Hub.Close(), peer.Resume()))
+
+	start(snapshot)
+	if err := join(t.TempDir()); !errors.Is(err, tidewatch.ErrTicketVoid) {
+		t.Errorf("a second use of the ticket gives %v", err)
+	}
+}

@@ -162,21 +162,39 @@ func (r *randomRun) step() {
 	case choice == 14:
 		r.propose(other)
 	case choice < 17:
-		other.paused = !other.paused
-		r.note(other, fmt.Sprint("pause ", other.paused), tidewatch.Result{}, nil)
-		if other.paused {
-			must(0, other.Pause())
-		} else {
-			r.claims.beforeLinking(other)
-			must(0, other.Resume())
-			r.claims.watch(other)
-		}
+		r.togglePause(other)
 	case choice == 17:
 		r.restart(other)
 	default:
 		r.checkAcknowledgements()
 	}
 	time.Sleep(time.Duration(r.random.IntN(100)) * time.Millisecond)
+}
+
+func (r *randomRun) togglePause(d *randomDevice) {
+	d.paused = !d.paused
+	r.note(d, fmt.Sprint("pause ", d.paused), tidewatch.Result{}, nil)
+	if d.paused {
+		must(0, d.Pause())
+		return
+	}
+	r.claims.beforeLinking(d)
+	must(0, d.Resume())
+	r.claims.watch(d)
+}
+
+// awaitStart waits until a device answers. One that knows itself to be restored needs its peers, so the paused ones come back.
+func (r *randomRun) awaitStart(d *randomDevice) {
+	for began := time.Now(); d.CatchingUp() != nil; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			r.t.Fatalf("%s does not answer, though its peers are back: %v", d.Key().Short(), d.CatchingUp())
+		}
+		for _, peer := range r.devices {
+			if peer.paused && time.Since(began) > limit.CatchUpPatience && d.IsPartlyRestored() {
+				r.togglePause(peer)
+			}
+		}
+	}
 }
 
 func (r *randomRun) write(d *randomDevice) {
@@ -250,7 +268,7 @@ func (r *randomRun) restart(d *randomDevice) {
 	r.open(d)
 	r.note(d, fmt.Sprint("restart ", d.options.Follow, d.backup == ""), tidewatch.Result{}, nil)
 	r.claims.watch(d)
-	must(0, d.Ready(r.t.Context()))
+	r.awaitStart(d)
 
 	// A device may give up on a hub that is slow to answer, and be synced with another member.
 	mayHaveGivenUp := time.Since(began) >= limit.CatchUpPatience

@@ -1,0 +1,15 @@
+# copy-forgets-absent-keeper: a copy did not wait for a peer that had been away for ten minutes when the copy was made
+
+**Status:** fixed.
+
+**Found by.** An independent check of restores, on real processes.
+
+**How it showed.** A hub was copied while one of its two phones was off. That phone later took a write. The restored hub answered without it, and said that it was synced.
+
+**Cause.** The wait went by `peers.json`, which forgets a peer after ten minutes.
+
+**Fix.** The floor lists every member that has ever acknowledged something, until the member is revoked or given up: see [the one rule](../one-rule-for-old-disks.md). A folder of an earlier build begins with those in its `peers.json`.
+
+**Test.** `TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites` in internal/testing/acceptance/catchup removes `peers.json` from the copy.
+
+**Cost.** One save of the floor for each new peer, up to 256.

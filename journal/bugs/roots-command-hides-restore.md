@@ -1,0 +1,17 @@
+# roots-command-hides-restore: after root had run a command in a service's folder, a restored copy passed for a restart
+
+**Status:** fixed.
+
+**Found by.** An independent check of restores, on real processes.
+
+**How it showed.** The copy answered without its own write, and forked its key.
+
+**Cause.** The command left the file `origin` readable only by root, and a mark that could not be read counted as none.
+
+**Fix.** Such a mark counts as a copy's. The mark is now readable by all who can enter the folder, so root's command alone stops nothing.
+
+**Test.** `TestAFolderWhoseMarkCannotBeReadIsACopy` in internal/store/local fails without the fix.
+
+**Cost.** None.
+
+Root's commands still leave other files that the service cannot read, such as `peers.json`.
