@@ -130,6 +130,11 @@ func (f *Floor) SureLack() Obstacle {
 	return Obstacle{}
 }
 
+// IsSynced reports whether a replica that is level with a follower may say that it is synced in a group.
+func (f *Floor) IsSynced(group string) bool {
+	return f.IsWhole(group) || f.IsClear(group) && f.isYetToBeOpened(group)
+}
+
 // IsWhole reports whether a partition lacks nothing that the folder has had or heard of, and has been filled.
 func (f *Floor) IsWhole(partition string) bool { return f.rowOf(partition).isWhole() }
 

@@ -33,6 +33,7 @@ func (r *running) Holds(partition string) bool {
 }
 func (r *running) IsRevoked(k op.Key) bool { return r.world.isRevoked(r.device.log, deviceOf(k)) }
 
+func (r *running) IsOpened(string) bool   { return true } // A device follows only groups of which it knows.
 func (r *running) IsMember(k op.Key) bool { return !r.IsRevoked(k) }
 
 func (r *running) IsSuperior(k op.Key, _ string) bool {

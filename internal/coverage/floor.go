@@ -17,6 +17,8 @@ type Log interface {
 	Has(id op.ID) bool
 	// Holds reports whether any operation of a partition is saved.
 	Holds(partition string) bool
+	// IsOpened reports whether the log shows that a partition exists.
+	IsOpened(partition string) bool
 	// IsRevoked reports whether a key has lost its last grant.
 	IsRevoked(k op.Key) bool
 	// IsMember reports whether a key has a live grant.

@@ -150,8 +150,16 @@ func (f *Floor) Settle(source op.Key, p Part) {
 		f.retractDoubts(source, p)
 	}
 	was := f.rowOf(p.Partition)
-	isBlocked := f.missesFirm(p.Partition) || was.isOld && len(f.Unasked()) > 0 || !p.IsWhole && !f.mayGoByPart(p.Partition)
+	isBlocked := f.missesFirm(p.Partition) || was.isOld && len(f.Unasked()) > 0
 	if !p.Follows || !f.following.Has(p.Partition) || isBlocked {
+		return
+	}
+	if !p.IsWhole && !f.mayGoByPart(p.Partition) {
+		if was.isOld && f.isYetToBeOpened(p.Partition) {
+			r := f.editRow(p.Partition)
+			r.isOld, r.isSkipped = false, false
+			f.revision++
+		}
 		return
 	}
 	r := f.editRow(p.Partition)
@@ -171,6 +179,11 @@ func (f *Floor) Settle(source op.Key, p Part) {
 func (f *Floor) mayGoByPart(partition string) bool {
 	r := f.rowOf(partition)
 	return !r.misses(lacked) && (r.fill == waived && !r.isOld || r.fill == filled && !f.isOpen(partition))
+}
+
+// isYetToBeOpened reports whether the device is narrowed to a group that nobody has opened, and in which nobody can be whole.
+func (f *Floor) isYetToBeOpened(group string) bool {
+	return f.IsWhole(Root) && !f.log.IsOpened(group) && !f.rowOf(group).misses(lacked)
 }
 
 // A Wanted is a missing operation, to be asked for by its id, since no list offers a cancelled one.

@@ -19,6 +19,7 @@ var superior, equal = op.Key{1}, op.Key{2}
 func (l aLog) Has(id op.ID) bool                { return l.has[id] }
 func (aLog) Holds(string) bool                  { return true }
 func (aLog) IsRevoked(op.Key) bool              { return false }
+func (aLog) IsOpened(string) bool               { return true }
 func (aLog) IsMember(op.Key) bool               { return true }
 func (aLog) IsSuperior(k op.Key, _ string) bool { return k == superior }
 

@@ -385,7 +385,7 @@ func (c *catchUp) whyUnsynced(peers []engine.PeerStatus) string {
 		if o.Cause != coverage.None && (partition == schema.Root || !k.following.IsHub) {
 			return describe(o)
 		}
-		if !k.IsWhole(partition) && !k.following.IsHub && hasOnlyPartialFollowers(peers, partition) {
+		if !k.IsSynced(partition) && !k.following.IsHub && hasOnlyPartialFollowers(peers, partition) {
 			return fmt.Sprintf("it has met no member who is known to have all of %s; if none is left, give --give-up-lost-work once", ledger.DescribePartition(partition))
 		}
 	}

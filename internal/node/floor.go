@@ -109,7 +109,7 @@ func (k *floorKeeper) recall(r *repair) {
 	k.afterFirstSave = append(k.afterFirstSave, journal.ForgetMissing, journal.ForgetIncomplete)
 }
 
-// Has, Holds, IsRevoked, IsMember and IsSuperior make the keeper the floor's log.
+// Has, Holds, IsOpened, IsRevoked, IsMember and IsSuperior make the keeper the floor's log.
 
 func (k *floorKeeper) Has(id op.ID) bool {
 	if id == coverage.Unnamed {
@@ -121,6 +121,10 @@ func (k *floorKeeper) Has(id op.ID) bool {
 
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }
 func (k *floorKeeper) IsRevoked(key op.Key) bool   { return k.node.isRevoked(key) }
+
+func (k *floorKeeper) IsOpened(partition string) bool {
+	return partition == schema.Root || k.node.replica.Ledger.HasGroup(partition)
+}
 
 func (k *floorKeeper) IsMember(key op.Key) bool {
 	return k.node.history.Logged() == 0 || k.node.replica.Ledger.Membership(key).Member // An empty log cannot tell yet.

@@ -102,7 +102,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	isFed := func(group string) bool {
-		return isVouchedIn(group, peers) && n.floor.IsWhole(group)
+		return isVouchedIn(group, peers) && n.floor.IsSynced(group)
 	}
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })

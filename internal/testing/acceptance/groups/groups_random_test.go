@@ -366,7 +366,7 @@ func (r *randomRun) difference(d *randomDevice) string {
 		}
 	}
 	if !status.Synced {
-		return "it is not synced"
+		return "it is not synced: " + status.Reason
 	}
 	return ""
 }
