@@ -1,7 +1,6 @@
 package console_test
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
@@ -15,11 +14,6 @@ func TestConflictsAreSettled(t *testing.T) {
 		CREATE TABLE stock (item TEXT PRIMARY KEY, quantity COUNTER, shelf INTEGER UNIQUE);
 		CREATE POLICY members ON stock USING (has_role('member'));`)
 	vera := serve(t, t.TempDir(), tidewatch.Options{DB: must(hq.Status()).DB, Offline: true})
-	carry := func(from, to *replica) {
-		var file bytes.Buffer
-		must(0, from.Export(t.Context(), &file, tidewatch.Holdings{}))
-		must(to.Import(t.Context(), &file, 0, nil))
-	}
 	must(hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "member", Scope: "*"}))
 	hq.exec(`INSERT INTO stock VALUES ('watr', 5, NULL)`)
 	carry(hq, vera)

@@ -241,11 +241,16 @@ func (b *Tab) Press(name string) {
 // DoubleTap clicks a control, and once the page has had time to change, clicks the same place again. The clicks claim to be 200 ms apart.
 func (b *Tab) DoubleTap(name string) {
 	b.t.Helper()
+	b.Tap(name, 2, 200*time.Millisecond)
+}
+
+// Tap clicks the place of a control several times. The clicks claim to be gap apart, however slow the machine is.
+func (b *Tab) Tap(name string, times int64, gap time.Duration) {
+	b.t.Helper()
 	b.Focus(name)
 	var box struct{ X, Y, Width, Height float64 }
 	must(0, json.Unmarshal([]byte(b.Eval(`JSON.stringify(document.activeElement.getBoundingClientRect())`)), &box))
-	const gap = 200 * time.Millisecond
-	for click, at := int64(1), time.Now(); click <= 2; click, at = click+1, at.Add(gap) {
+	for click, at := int64(1), time.Now(); click <= times; click, at = click+1, at.Add(gap) {
 		for _, kind := range []input.DispatchMouseEventType{"mousePressed", "mouseReleased"} {
 			must(chromedp.Call(b.ctx, input.DispatchMouseEvent, input.DispatchMouseEventParams{
 				Type: kind, X: box.X + box.Width/2, Y: box.Y + box.Height/2, Button: "left", ClickCount: click, Timestamp: input.TimeSinceEpoch(float64(at.UnixMilli()) / 1000),

@@ -4,11 +4,8 @@ import { get, quote, records } from "./api.js";
 import { dialog, form, h } from "./dom.js";
 import { plural } from "./format.js";
 export function ask(title, warning, verb, act) {
-  const onclick = (event) => {
-    if (event.detail > 1) event.preventDefault();
-  };
   const submit = () => act().then(() => sheet.close());
-  const sheet = dialog(title, form("form.stack", submit, h("div", warning), h("button.primary.danger", { onclick }, verb)));
+  const sheet = dialog(title, form("form.stack", submit, h("div", warning), h("button.primary.danger", verb)));
 }
 async function listReferences() {
   const { tables } = await get("/v1/catalog");

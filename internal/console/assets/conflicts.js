@@ -2,15 +2,15 @@
 "use strict";
 import { parse, records, stringify, writer } from "./api.js";
 import { ask } from "./asking.js";
-import { dialog, empty, facts, field, form, h } from "./dom.js";
+import { dialog, empty, facts, field, fill, form, h } from "./dom.js";
 import { badge, joined, time, value } from "./format.js";
 import { keyLink, opLink, rowName } from "./history.js";
 import { live } from "./live.js";
 const shownConflicts = 200;
 const settle = writer("/v1/settlements");
 const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount" };
-async function load() {
-  const rows = await records("SELECT * FROM tidewatch_conflicts LIMIT ?", [shownConflicts + 1]);
+async function select(clause, ...params) {
+  const rows = await records(`SELECT * FROM tidewatch_conflicts ${clause}`, params);
   for (const row of rows) {
     for (const column of ["key", "written", "amounts", "recounts", "others"]) row[column] = parse(row[column]);
   }
@@ -34,14 +34,33 @@ function askAndApply(conflict, onSettled) {
     h("button.primary", "Apply")
   ));
 }
+function askAndRecount(conflict, onSettled) {
+  const warning = h("div");
+  let shown;
+  function show(recounts) {
+    shown = recounts;
+    fill(warning, "The row will have ", spell(recounts), " on every device.");
+  }
+  show(conflict.recounts);
+  ask(applying[conflict.kind], warning, "Settle it", async () => {
+    const [now] = await select("WHERE table_name = ? AND id = ?", conflict.table_name, conflict.id);
+    if (now && stringify(now.recounts) !== stringify(shown)) {
+      show(now.recounts);
+      throw new Error("The count has just changed, so nothing was done. Look again, and confirm.");
+    }
+    await settle({ conflict: conflict.id, decision: "apply" });
+    onSettled();
+  });
+}
 function drawConflict(conflict, onSettled) {
   const { id, kind, others } = conflict;
-  const decide = (decision, text) => {
-    const warning = decision === "apply" ? ["The row will have ", spell(conflict.recounts), " on every device."] : "The rows stay as they are, and the write leaves this list on every device.";
-    const onclick = () => ask(text, warning, "Settle it", () => settle({ conflict: id, decision }).then(onSettled));
-    return h("button", { "data-key": `${decision} ${id}`, onclick }, text);
-  };
-  const needsInput = kind === "stranded" || kind === "hidden";
+  const askToApply = kind === "stranded" || kind === "hidden" ? askAndApply : askAndRecount;
+  const askToDismiss = () => ask(
+    "Dismiss",
+    "The rows stay as they are, and the write leaves this list on every device.",
+    "Settle it",
+    () => settle({ conflict: id, decision: "dismiss" }).then(onSettled)
+  );
   return h(
     "li.card",
     h("div.line", h("strong", rowName(conflict.table_name, conflict.key)), badge(kind.replace("_", " "), "warn"), h("span.push.muted", time(conflict.time))),
@@ -55,13 +74,13 @@ function drawConflict(conflict, onSettled) {
     ),
     h(
       "div.line",
-      needsInput ? h("button", { "data-key": `apply ${id}`, onclick: () => askAndApply(conflict, onSettled) }, applying[kind]) : decide("apply", applying[kind]),
-      decide("dismiss", "Dismiss")
+      h("button", { "data-key": `apply ${id}`, onclick: () => askToApply(conflict, onSettled) }, applying[kind]),
+      h("button", { "data-key": `dismiss ${id}`, onclick: askToDismiss }, "Dismiss")
     )
   );
 }
 export function conflicts(signal) {
-  const page = live(signal, load, (all) => all.length === 0 ? empty("There are no conflicts.") : [
+  const page = live(signal, () => select("LIMIT ?", shownConflicts + 1), (all) => all.length === 0 ? empty("There are no conflicts.") : [
     h("ol.stack", all.slice(0, shownConflicts).map((conflict) => drawConflict(conflict, () => page.reload()))),
     all.length > shownConflicts && h("p.muted", `These are the first ${shownConflicts}.`)
   ]);

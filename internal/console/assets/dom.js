@@ -58,14 +58,25 @@ export function painter(parent, draw) {
   };
 }
 
-/** dialog opens a modal sheet. Its signal aborts when it closes. */
+/** dialog opens a modal sheet. Its signal aborts when it closes. Escape, or a click outside, asks before it discards typed text. */
 export function dialog(title, ...children) {
   const life = new AbortController();
   const opener = document.activeElement?.dataset.key; // it may have been redrawn by then
   const close = () => element.close();
+  const typedIn = new Set();
+  function leave(e) {
+    if (![...typedIn].some((field) => field.isConnected && field.value)) return close();
+    e.preventDefault();
+    const question = dialog("Discard what you have typed?", h("div.actions",
+      h("button.primary", { onclick: () => question.close() }, "Keep writing"),
+      h("button.danger", { onclick: () => { question.close(); close(); } }, "Discard it")));
+  }
   const element = h("dialog", {
     "aria-label": title,
-    onmousedown: (e) => e.target === element && e.detail < 2 && close(),
+    onmousedown: (e) => e.target === element && e.detail < 2 && leave(e),
+    onkeydown: (e) => e.key === "Escape" && !e.isComposing && leave(e),
+    oncancel: (e) => e.target === element && e.cancelable && leave(e), // as by a phone's Back button
+    oninput: (e) => e.inputType && e.target.form && typedIn.add(e.target),
     onclose: () => {
       life.abort();
       element.remove();
@@ -80,11 +91,12 @@ export function dialog(title, ...children) {
 /** field labels a control. */
 export const field = (label, control) => h("label.field", h("span", label), control);
 
-/** form runs submit, with its button off meanwhile, and shows a failure beneath. */
+/** form runs submit, with its button off meanwhile, and shows a failure beneath. The second click of a double click submits nothing. */
 export function form(selector, submit, ...children) {
   const failure = h("div.failure");
   let busy = false;
   const element = h(selector, {
+    onclick: (e) => e.detail > 1 && e.target.closest("button")?.type === "submit" && e.preventDefault(),
     onsubmit: async (e) => {
       e.preventDefault();
       if (busy) return;

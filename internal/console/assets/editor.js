@@ -3,6 +3,7 @@
 import { Exact, mayHaveSaved, quote, stringify, writer } from "./api.js";
 import { askToDelete } from "./asking.js";
 import { dialog, field, fill, form, h, warn } from "./dom.js";
+import { SeenRow } from "./unseen.js";
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
 
@@ -74,6 +75,7 @@ function counterControl(column, old) {
   const amount = h("input", { type: "number", step: 1, "aria-label": column.name });
   return {
     element: h("div.control", how, amount),
+    adds: () => how.value === "add",
     // The field takes 1e3 too, which a cast straight from text to an integer would read as 1.
     edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(CAST(? AS NUMERIC) AS INTEGER)`, amount.value] : undefined,
   };
@@ -84,16 +86,17 @@ function insertion(table, edits) {
   return { sql: `INSERT INTO ${quote(table.name)} ${values}`, params: edits.map((e) => e.value) };
 }
 
-/** editRow opens a row's values, or with none, a new row. It writes only the columns that were changed. */
+/** editRow opens a row's values, or with none, a new row. It writes only the columns that were changed, and only over values that it has shown. */
 export function editRow(table, values) {
   const controls = table.columns.map((column, i) =>
     values && column.type === "COUNTER" ? counterControl(column, values[i]) : plainControl(column, values?.[i], !values));
-  const where = `WHERE ${table.key.map((name) => `${quote(name)} = ?`).join(" AND ")}`;
+  const where = table.key.map((name) => `${quote(name)} = ?`).join(" AND ");
   const key = values && table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)]);
+  const seen = new SeenRow(table.name, { sql: where, params: key }, new Map(table.columns.map(({ name }, i) => [name, values?.[i]])));
   const execute = writer("/v1/execute");
   let doubtful; // the edit whose answer was lost, as text
 
-  async function write(statement) {
+  async function write(statement, replaced = []) {
     // Other values would go under another request id, and repeat an addition or an insert that was saved after all.
     const text = stringify(statement);
     if (doubtful && doubtful !== text) {
@@ -103,7 +106,8 @@ export function editRow(table, values) {
       if (mayHaveSaved.includes(error.code)) doubtful = text;
       throw error;
     });
-    if (affected === 0) throw new Error("That row is gone: another device has deleted it, or changed its key.");
+    doubtful = undefined;
+    if (affected === 0) throw new Error(values ? await seen.explainMiss(replaced) : "No row was written.");
     close();
     warn(warning);
   }
@@ -116,10 +120,12 @@ export function editRow(table, values) {
     if (!values) return write(insertion(table, edits));
     if (edits.length === 0) return close();
     const sets = edits.map((e) => `${e.name} = ${e.sql}`);
-    return write({ sql: `UPDATE ${quote(table.name)} SET ${sets} ${where}`, params: [...edits.map((e) => e.value), ...key] });
+    const replaced = table.columns.filter((_, i) => controls[i].edit() && !controls[i].adds?.()).map(({ name }) => name);
+    const { sql, params } = seen.unchanged(replaced);
+    return write({ sql: `UPDATE ${quote(table.name)} SET ${sets} WHERE ${sql}`, params: [...edits.map((e) => e.value), ...params] }, replaced);
   }
 
-  const remove = () => write({ sql: `DELETE FROM ${quote(table.name)} ${where}`, params: key });
+  const remove = () => write({ sql: `DELETE FROM ${quote(table.name)} WHERE ${where}`, params: key });
   const askFirst = () => askToDelete(table.name, table.key.map((name, i) => `${quote(name)} = ?${i + 1}`).join(" AND "), key, remove);
   const { close } = dialog(values ? "Edit a row" : "Add a row", form("form.stack", save,
     controls.map((control, i) => field(table.columns[i].name, control.element)),

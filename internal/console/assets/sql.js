@@ -57,21 +57,26 @@ export function sqlBox(signal) {
   let answer = new AbortController();
   signal.addEventListener("abort", () => answer.abort());
 
+  let lastRun, reports = []; // A script that is run again keeps its earlier reports, so that each write has one.
+
   async function run() {
     answer.abort();
     answer = new AbortController();
-    fill(output);
+    if (input.value !== lastRun) reports = [];
+    lastRun = input.value;
+    fill(output, reports);
     const statements = split(input.value);
     if (statements.length === 1 && !statements[0].writes) return fill(output, results(answer.signal, statements[0].sql));
     if (!statements.length || statements.some((s) => !s.writes)) throw new Error("Give one SELECT, or any number of writes.");
     const written = await execute({ statements: statements.map(({ sql }) => ({ sql })) });
-    fill(output, drawWritten(written), caveat(written.warning));
+    reports.unshift(drawWritten(written), caveat(written.warning));
+    fill(output, reports);
   }
 
   const input = h("textarea", {
     rows: 6, spellcheck: "false", autocapitalize: "off", "aria-label": "Statements", placeholder: "SELECT * FROM tidewatch_grants",
     oninput: () => sessionStorage.setItem("sql", input.value),
-    onkeydown: (e) => e.key === "Enter" && (e.ctrlKey || e.metaKey) && input.form.requestSubmit(),
+    onkeydown: (e) => e.key === "Enter" && !e.repeat && (e.ctrlKey || e.metaKey) && input.form.requestSubmit(),
   });
   input.value = sessionStorage.getItem("sql") ?? "";
   return [

@@ -4,13 +4,10 @@ import { get, quote, records } from "./api.js";
 import { type Child, dialog, form, h } from "./dom.js";
 import { plural } from "./format.js";
 
-/** Opens a dialog whose button does `act`. The second click of a double click does not press that. */
+/** Opens a dialog whose button does `act`. */
 export function ask(title: string, warning: Child, verb: string, act: () => Promise<unknown>) {
-  const onclick = (event: Event) => {
-    if ((event as MouseEvent).detail > 1) event.preventDefault();
-  };
   const submit = () => act().then(() => sheet.close());
-  const sheet: { close(): void } = dialog(title, form("form.stack", submit, h("div", warning), h("button.primary.danger", { onclick }, verb)));
+  const sheet: { close(): void } = dialog(title, form("form.stack", submit, h("div", warning), h("button.primary.danger", verb)));
 }
 
 type Table = { name: string; key: string[] };

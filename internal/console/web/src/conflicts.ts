@@ -2,7 +2,7 @@
 
 import { parse, records, stringify, writer } from "./api.js";
 import { ask } from "./asking.js";
-import { dialog, empty, facts, field, form, h } from "./dom.js";
+import { dialog, empty, facts, field, fill, form, h } from "./dom.js";
 import { badge, joined, time, value } from "./format.js";
 import { keyLink, opLink, rowName } from "./history.js";
 import { type LiveElement, live } from "./live.js";
@@ -30,8 +30,8 @@ const settle = writer("/v1/settlements");
 
 const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount" };
 
-async function load(): Promise<Conflict[]> {
-  const rows = await records("SELECT * FROM tidewatch_conflicts LIMIT ?", [shownConflicts + 1]);
+async function select(clause: string, ...params: unknown[]): Promise<Conflict[]> {
+  const rows = await records(`SELECT * FROM tidewatch_conflicts ${clause}`, params);
   for (const row of rows) {
     for (const column of ["key", "written", "amounts", "recounts", "others"]) row[column] = parse(row[column] as string);
   }
@@ -55,14 +55,31 @@ function askAndApply(conflict: Conflict, onSettled: () => void) {
     h("button.primary", "Apply")));
 }
 
+/** Later additions count on top of a recount, so the question is asked again if one arrives while it is open. */
+function askAndRecount(conflict: Conflict, onSettled: () => void) {
+  const warning = h("div");
+  let shown: Values;
+  function show(recounts: Values) {
+    shown = recounts;
+    fill(warning, "The row will have ", spell(recounts), " on every device.");
+  }
+  show(conflict.recounts);
+  ask(applying[conflict.kind], warning, "Settle it", async () => {
+    const [now] = await select("WHERE table_name = ? AND id = ?", conflict.table_name, conflict.id);
+    if (now && stringify(now.recounts) !== stringify(shown)) {
+      show(now.recounts);
+      throw new Error("The count has just changed, so nothing was done. Look again, and confirm.");
+    }
+    await settle({ conflict: conflict.id, decision: "apply" });
+    onSettled();
+  });
+}
+
 function drawConflict(conflict: Conflict, onSettled: () => void) {
   const { id, kind, others } = conflict;
-  const decide = (decision: "apply" | "dismiss", text: string) => {
-    const warning = decision === "apply" ? ["The row will have ", spell(conflict.recounts), " on every device."] : "The rows stay as they are, and the write leaves this list on every device.";
-    const onclick = () => ask(text, warning, "Settle it", () => settle({ conflict: id, decision }).then(onSettled));
-    return h("button", { "data-key": `${decision} ${id}`, onclick }, text);
-  };
-  const needsInput = kind === "stranded" || kind === "hidden";
+  const askToApply = kind === "stranded" || kind === "hidden" ? askAndApply : askAndRecount;
+  const askToDismiss = () => ask("Dismiss", "The rows stay as they are, and the write leaves this list on every device.", "Settle it",
+    () => settle({ conflict: id, decision: "dismiss" }).then(onSettled));
   return h("li.card",
     h("div.line", h("strong", rowName(conflict.table_name, conflict.key)), badge(kind.replace("_", " "), "warn"), h("span.push.muted", time(conflict.time))),
     facts(
@@ -73,12 +90,12 @@ function drawConflict(conflict: Conflict, onSettled: () => void) {
       ["It met", others.length > 0 && others.map((other) => h("div", opLink(other.op, other.verb), " by ", keyLink(other.author), " ", spell(other.amounts)))],
       ["If applied", spell(conflict.recounts)]),
     h("div.line",
-      needsInput ? h("button", { "data-key": `apply ${id}`, onclick: () => askAndApply(conflict, onSettled) }, applying[kind]) : decide("apply", applying[kind]),
-      decide("dismiss", "Dismiss")));
+      h("button", { "data-key": `apply ${id}`, onclick: () => askToApply(conflict, onSettled) }, applying[kind]),
+      h("button", { "data-key": `dismiss ${id}`, onclick: askToDismiss }, "Dismiss")));
 }
 
 export function conflicts(signal: AbortSignal) {
-  const page: LiveElement = live(signal, load, (all) => all.length === 0 ? empty("There are no conflicts.") : [
+  const page: LiveElement = live(signal, () => select("LIMIT ?", shownConflicts + 1), (all) => all.length === 0 ? empty("There are no conflicts.") : [
     h("ol.stack", all.slice(0, shownConflicts).map((conflict) => drawConflict(conflict, () => page.reload()))),
     all.length > shownConflicts && h("p.muted", `These are the first ${shownConflicts}.`),
   ]);

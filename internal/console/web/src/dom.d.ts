@@ -8,6 +8,7 @@ type Attributes = Record<string, string | number | boolean | null | undefined | 
 export function h(selector: "input", attributes: Attributes): HTMLInputElement;
 export function h(selector: string, first?: Attributes | Child, ...children: Child[]): HTMLElement;
 export function dialog(title: string, ...children: Child[]): { close(): void; signal: AbortSignal };
+export function fill(parent: HTMLElement, ...children: Child[]): void;
 export function field(label: string, control: Child): HTMLElement;
 export function form(selector: string, submit: () => Promise<unknown>, ...children: Child[]): HTMLElement;
 export function empty(...text: Child[]): HTMLElement;
