@@ -253,3 +253,10 @@ That assumes that a real device has other links which keep it busy. It makes the
 | test | what it expected | now |
 | --- | --- | --- |
 | The story "a grant from a new granter waits to be accepted" | The bug planted-grant-chosen: `keep_none` of a lead at once cancelled work of a volunteer who stayed a member | That call must be refused. The same cut is then given by `tips`, and the same rows are demanded |
+
+## Tests that the app's first counts replaced
+
+| test | what it expected | now |
+| --- | --- | --- |
+| `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared` | The bug false-counted-twice: the note was gone, with a notice | `TestTheAppRestoresANote…` demands the note. `TestTheAppTellsOfAFirstNoteThatAnotherFirstNoteHasReplaced` demands the same notice where the other insert has a note |
+| `TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount` | 4 unsent changes | 5, of which one begins the headcount. It waits for the count before the note, which would otherwise race to make the row |

@@ -24,6 +24,7 @@ func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
 
 	phone.Press("Riverside Gym")
 	phone.Press("4 arrived")
+	phone.See("4 of 100") // Otherwise the note may be what begins the report.
 	phone.Press("Edit note")
 	phone.Enter("Note", "Use the side door")
 	phone.Press("Save note")
@@ -33,11 +34,11 @@ func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
 	phone.Press("Mark as closed")
 	phone.See("Reopen this shelter")
 	phone.Press("Close")
-	phone.Press("Offline · 4 unsent")
-	phone.See("Counted 4 in Riverside Gym", "“Use the side door” Riverside Gym", "Counted 1 out", "Marked it closed")
+	phone.Press("Offline · 5 unsent")
+	phone.See("Began the headcount Riverside Gym", "Counted 4 in Riverside Gym", "“Use the side door” Riverside Gym", "Counted 1 out", "Marked it closed")
 }
 
-func TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
+func TestTheAppRestoresANoteThatAnothersFirstCountHasCleared(t *testing.T) {
 	b := browser.New(t)
 	w := foundHamletWith(t, examples.FloodGroups)
 	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
@@ -45,5 +46,18 @@ func TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
 	time.Sleep(2 * time.Millisecond) // The later insert wins.
 	must(w.hq.Exec(t.Context(), `INSERT INTO reports (org, shelter, occupancy) VALUES ('north', 'gym', 4)`))
 	w.carry(w.hq, vera)
-	w.pickUp(b, vera, dir).See("96 places", "Your change at Riverside Gym was overwritten", "GAS LEAK")
+	phone := w.pickUp(b, vera, dir)
+	phone.See("GAS LEAK 96 places")
+	phone.SeeNo("was overwritten")
+}
+
+func TestTheAppTellsOfAFirstNoteThatAnotherFirstNoteHasReplaced(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.FloodGroups)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	w.exec(vera, `INSERT INTO reports (org, shelter, note) VALUES ('north', 'gym', 'GAS LEAK')`)
+	time.Sleep(2 * time.Millisecond) // The later insert wins.
+	w.exec(w.hq, `INSERT INTO reports (org, shelter, occupancy, note) VALUES ('north', 'gym', 4, 'Dry')`)
+	w.carry(w.hq, vera)
+	w.pickUp(b, vera, dir).See("Dry 96 places", "Your change at Riverside Gym was overwritten", "GAS LEAK")
 }

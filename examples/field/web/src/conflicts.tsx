@@ -1,11 +1,12 @@
 // The changes that wait for a person's decision. Every device lists the same ones.
 
 import { useEffect, useState } from "react";
-import type { Conflict, ConflictKind, Settlement } from "tidewatch/index";
+import type { Conflict, ConflictKind, Params, Settlement } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { clock, nameOf, useWorld } from "./data";
+import { clock, nameOf, useWorld, useWrite } from "./data";
 import { describeChange, type Explained, useExplained } from "./describe";
+import { withGroups } from "./layout";
 import { Confirm, Form, Sheet, useAttempt } from "./parts";
 
 /** What became of a change, and why. */
@@ -27,34 +28,55 @@ export function ConflictsSheet({ onClose }: { onClose(): void }) {
   const [conflicts, setConflicts] = useState<Conflict[]>();
   const [most, setMost] = useState(page);
   // The list reads every row, so it is no live query.
-  const load = async () => setConflicts((await db.conflicts({ stale: true })).toSorted((a, b) => Number(b.author === me.key) - Number(a.author === me.key)));
+  async function load() {
+    const listed = await db.conflicts({ stale: true });
+    setConflicts(listed.toSorted((a, b) => Number(b.author === me.key) - Number(a.author === me.key)));
+    return listed;
+  }
   useEffect(() => void attempt(load), []);
   const ours = conflicts?.filter((c) => c.author === me.key || me.holds("coordinator", String(c.key[0])));
   return (
     <Sheet title="Changes to decide on" onClose={onClose}>
       {problem}
       {ours?.length === 0 && <p className="empty">Nothing needs a decision.</p>}
-      {ours?.slice(0, most).map((conflict) => <Decision key={conflict.id} conflict={conflict} onSettled={load} />)}
+      {ours?.slice(0, most).map((conflict) => <Decision key={conflict.id} conflict={conflict} reload={load} />)}
       {ours && ours.length > most && <button onClick={() => setMost(most + page)}>Show more</button>}
     </Sheet>
   );
 }
 
-type Target = Pick<Settlement, "row" | "set">;
+interface Target extends Pick<Settlement, "row" | "set"> {
+  /** Makes the row if the shelter lacks it. A settlement does that only for a stranded insert. */
+  begin?: [sql: string, params: Params];
+}
+
+const beginStock = "INSERT INTO supplies (org, shelter_org, shelter, item) VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING";
 
 /** How a stranded change of each table is made at another shelter. */
 const moves: Record<string, (conflict: Conflict, org: string, id: string) => Target> = {
   shelters: (_, org, id) => ({ row: [org, id] }),
-  reports: (_, org, id) => ({ row: [org, id] }),
-  supplies: ({ key }, org, id) => ({ row: [key[0]!, org, id, key[3]!] }),
+  reports: (_, org, id) => ({ row: [org, id], begin: [withGroups.beginReport!, { org, id }] }),
+  supplies: ({ key }, org, id) => {
+    const row = [key[0]!, org, id, key[3]!];
+    return { row, begin: [beginStock, row] };
+  },
   tasks: (_, org, id) => ({ set: { shelter_org: org, shelter: id } }),
 };
 
-function Decision({ conflict, onSettled }: { conflict: Conflict; onSettled(): Promise<void> }) {
-  const db = useTidewatch(), { shelters } = useWorld();
+function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<Conflict[]> }) {
+  const db = useTidewatch(), { shelters } = useWorld(), write = useWrite();
   const [op] = useExplained([conflict.op]) ?? [], change = changeOf(op, conflict.id);
-  const settle = (decision: Settlement["decision"], target?: Target) => db.settle({ conflict: conflict.id, decision, ...target }).then(onSettled);
   const { kind } = conflict, [recount] = Object.values(conflict.recounts);
+  async function settle(decision: Settlement["decision"], { begin, ...target }: Target = {}) {
+    if (begin && change?.verb !== "insert") await write(...begin);
+    await db.settle({ conflict: conflict.id, decision, ...target });
+    await reload();
+  }
+  async function applyRecount() {
+    const now = (await reload()).find(({ id }) => id === conflict.id);
+    if (now && Object.values(now.recounts)[0] !== recount) throw "The number has just changed, so nothing was done. Look again, and confirm.";
+    await settle("apply");
+  }
   const move = kind === "stranded" && (conflict.table_name !== "tasks" || change?.verb === "insert") && moves[conflict.table_name];
   return (
     <article className="card">
@@ -73,7 +95,7 @@ function Decision({ conflict, onSettled }: { conflict: Conflict; onSettled(): Pr
       )}
       {kind === "hidden" && <Form action="Bring it back" onSubmit={() => settle("apply")} />}
       {recount !== undefined && (
-        <Confirm question="Was it a count of everything?" warning={`The number becomes ${recount} on every device.`} action={`Make it ${recount}`} onConfirm={() => settle("apply")}>
+        <Confirm question="Was it a count of everything?" warning={`The number becomes ${recount} on every device.`} action={`Make it ${recount}`} onConfirm={applyRecount}>
           It was a count of everything
         </Confirm>
       )}

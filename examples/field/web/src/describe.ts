@@ -73,6 +73,7 @@ export function describeChange({ table, verb, row, sets }: RowChange): string {
   const what = { shelters: "the shelter", reports: "the headcount", supplies: String(row[3]), tasks: "a task", assignments: "an assignment", photos: "a photo" }[table] ?? "a name";
   if (verb === "delete") return `Removed ${what}`;
   if (verb === "insert" && table !== "supplies" && table !== "reports") return `Added ${what}`;
+  if (verb === "insert" && sets.every(({ value }) => !value)) return table === "reports" ? "Began the headcount" : `Listed ${what}`;
   return sets.flatMap(({ column, value, add }) => {
     const amount = Math.abs(Number(value)), up = Number(value) > 0;
     if (verb === "insert" && !value && column !== "quantity") return [];
@@ -86,8 +87,17 @@ export function describeChange({ table, verb, row, sets }: RowChange): string {
   }).join(", ");
 }
 
+/** A marker writes nothing. It is a copy of the change that a person has decided on. */
+function describeSettlement(marker: RowChange, application?: RowChange): string {
+  if (application) return `Moved an earlier change here (${describeChange(marker)})`;
+  // An amount is moved only by an application. Anything else may have been moved by the operation before.
+  const isLetGo = marker.sets.some(({ add }) => add);
+  return `${isLetGo ? "Let an earlier change go, and left things as they are" : "Decided on an earlier change"} (${describeChange(marker)})`;
+}
+
 export function describe(op: Explained): { what: string; where?: string } {
   const [first, ...rest] = op.changes ?? [];
   if (!first) return { what: op.kind === "grants" ? "Let a device in" : op.summary };
+  if (first.marker) return { what: describeSettlement(first, rest[0]), where: (rest[0] ?? first).subject };
   return { what: describeChange(first) + (rest.length ? `, and ${rest.length} more` : ""), where: first.subject };
 }

@@ -5,15 +5,21 @@ const fingerPixels = 40;
 
 /**
  * Drops the second tap of a double tap, since the first has often put another control under the finger.
- * Controls within an element that has `data-repeats` may be tapped at any speed, if the first tap was on them too.
+ * A control that counts moves nothing, and each tap on one is an entry. So those, which are within elements that have
+ * `data-repeats`, may be tapped one after another at any speed.
  */
 export function ignoreDoubleTaps() {
-  let last: MouseEvent | undefined;
+  let last: MouseEvent | undefined, hasLastCounted = false;
   addEventListener("click", (tap) => {
     const target = tap.target as Element, control = target.closest("button") ?? (target.matches("dialog") ? target : null);
     if (tap.detail === 0) return; // It came from the keyboard.
     const isSecond = last && tap.timeStamp - last.timeStamp < doubleTapMs && Math.hypot(tap.x - last.x, tap.y - last.y) < fingerPixels;
-    if (!control || !isSecond || control.closest("[data-repeats]") && control.contains(last!.target as Node)) return void (last = tap);
+    const counts = target.closest("[data-repeats]") !== null;
+    if (!control || !isSecond || counts && hasLastCounted) {
+      last = tap;
+      hasLastCounted = counts;
+      return;
+    }
     tap.preventDefault();
     tap.stopImmediatePropagation();
   }, { capture: true });

@@ -4,6 +4,8 @@
 export interface Layout {
   /** Lists the shelters, by name. */
   list: string;
+  /** Makes the row that `countIn` needs, if a shelter can lack it. */
+  beginReport?: string;
   /** Adds `people`, which keeps those whom another phone counts in meanwhile. It counts nobody out of an empty shelter. */
   countIn: string;
   /** Saves `note`, unless the present one differs from `seen`. */
@@ -20,12 +22,15 @@ export const withoutGroups: Layout = {
   setClosed: `UPDATE shelters SET closed = :closed WHERE ${theShelter}`,
 };
 
-/** A shelter gets its row of `reports` with its first count or note. */
+/**
+ * A shelter gets its row of `reports` with its first note, or just before its first count. A count in the insert
+ * itself could be meant as a total, so two of them would be listed as a conflict.
+ */
 export const withGroups: Layout = {
   list: `SELECT s.*, state = 'closed' AS closed, state = 'full' AS "full", ifnull(occupancy, 0) AS occupancy, ifnull(note, '') AS note
     FROM shelters s LEFT JOIN reports r ON (r.org, r.shelter) = (s.org, s.id) ORDER BY name`,
-  countIn: `INSERT INTO reports (org, shelter, occupancy) VALUES (:org, :id, max(:people, 0))
-    ON CONFLICT DO UPDATE SET occupancy = occupancy + :people WHERE :people > 0 OR occupancy > 0`,
+  beginReport: "INSERT INTO reports (org, shelter) VALUES (:org, :id) ON CONFLICT DO NOTHING",
+  countIn: "UPDATE reports SET occupancy = occupancy + :people WHERE org = :org AND shelter = :id AND (:people > 0 OR occupancy > 0)",
   saveNote: "INSERT INTO reports (org, shelter, note) VALUES (:org, :id, :note) ON CONFLICT DO UPDATE SET note = :note WHERE note = :seen",
   setClosed: `UPDATE shelters SET state = iif(:closed, 'closed', 'open') WHERE ${theShelter}`,
 };

@@ -14,8 +14,8 @@ export const kilometres = (a: Place, b: Place) => L.latLng(a.lat, a.lon).distanc
 
 export const isRoomKnown = (s: Shelter) => s.isFollowed || Boolean(s.full);
 
-/** How many more people a shelter is known to have room for. */
-export const room = (s: Shelter) => s.full || !s.isFollowed ? 0 : s.capacity - s.occupancy;
+/** How many more people a shelter is known to have room for. Phones that are apart can count it below zero. */
+export const room = (s: Shelter) => s.full || !s.isFollowed ? 0 : s.capacity - Math.max(0, s.occupancy);
 
 export function toneOf(s: Shelter) {
   if (s.closed || !isRoomKnown(s)) return "off";

@@ -9,6 +9,7 @@ import { changeOf, ConflictsSheet, outcomes } from "./conflicts";
 import { count, nameOf, useWorld } from "./data";
 import { describe, describeChange, type RowChange, useExplained, yourChange } from "./describe";
 import { keep, kept } from "./kept";
+import { useLapsing } from "./lapsed";
 
 /**
  * What has become of this phone's writes. Only `readTo` and `dismissed` are kept between runs: the replica tells
@@ -69,6 +70,8 @@ function useNotices() {
     })();
     return () => stop.abort();
   }, [db]);
+  // A notice that has lapsed does not count as read, since its cause may come back.
+  useLapsing(known.unread, (lapsed) => setKnown((was) => advanced({ ...was, unread: was.unread.filter((change) => !lapsed.includes(change)) })));
   const dismiss = (...changes: Change[]) => setKnown((was) => advanced({
     ...was,
     unread: was.unread.filter((change) => !changes.includes(change)),
@@ -81,11 +84,19 @@ export function Notices() {
   const { notices, dismiss } = useNotices();
   const cancelled = notices.filter((change) => !change.overwritten && !change.conflict);
   const [first, ...rest] = notices.filter((change) => change.overwritten || change.conflict);
-  const Notice = first?.conflict ? Conflicted : Overwritten;
+  // The sheet outlasts the notice that opened it, which a decision ends.
+  const [deciding, setDeciding] = useState<Change>();
+  function endDeciding() {
+    dismiss(...notices.filter((change) => change === deciding));
+    setDeciding(undefined);
+  }
   return (
     <div className="notices" role="status">
       {cancelled.length > 0 && <Cancelled changes={cancelled} onDismiss={() => dismiss(...cancelled)} />}
-      {first && <Notice key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(first)} />}
+      {first && (first.conflict
+        ? <Conflicted key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(first)} onDecide={() => setDeciding(first)} />
+        : <Overwritten key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(first)} />)}
+      {deciding && <ConflictsSheet onClose={endDeciding} />}
     </div>
   );
 }
@@ -101,8 +112,7 @@ interface NoticeProps {
 
 const Dismiss = ({ more, onDismiss }: Omit<NoticeProps, "change">) => <button className="small" onClick={onDismiss}>{more > 0 ? `Next (${more} more)` : "Got it"}</button>;
 
-function Conflicted({ change, more, onDismiss }: NoticeProps) {
-  const [isDeciding, setDeciding] = useState(false);
+function Conflicted({ change, more, onDismiss, onDecide }: NoticeProps & { onDecide(): void }) {
   const explained = useExplained([change.op]);
   if (!explained) return null;
   const mine = changeOf(explained[0], change.conflict!), { fate, why } = outcomes[change.kind!];
@@ -111,10 +121,9 @@ function Conflicted({ change, more, onDismiss }: NoticeProps) {
       <b><TriangleAlert />{yourChange(mine)} {fate}</b>
       <p>{mine && describeChange(mine)}<small>{why}</small></p>
       <div className="buttons">
-        <button className="small primary" onClick={() => setDeciding(true)}>Decide</button>
+        <button className="small primary" onClick={onDecide}>Decide</button>
         <Dismiss more={more} onDismiss={onDismiss} />
       </div>
-      {isDeciding && <ConflictsSheet onClose={onDismiss} />}
     </article>
   );
 }
@@ -132,8 +141,9 @@ function Overwritten({ change, more, onDismiss }: NoticeProps) {
       </article>
     );
   }
-  const theirs = winner.changes!.find((a) => own.changes!.some((b) => sameRow(a, b))) ?? winner.changes![0]!;
-  const mine = own.changes!.find((a) => sameRow(a, theirs)) ?? own.changes![0]!;
+  const ownWrites = own.changes!.filter(({ marker }) => !marker), theirWrites = winner.changes!.filter(({ marker }) => !marker);
+  const theirs = theirWrites.find((a) => ownWrites.some((b) => sameRow(a, b))) ?? winner.changes![0]!;
+  const mine = ownWrites.find((a) => sameRow(a, theirs)) ?? own.changes![0]!;
   const who = nameOf({ key: winner.author, name: winner.author_name });
   return (
     <article className="card notice">

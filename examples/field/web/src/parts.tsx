@@ -19,23 +19,40 @@ export class Boundary extends Component<{ children: ReactNode }, { failed: boole
   }
 }
 
-/** A dialog that slides up from the bottom of a phone's screen. */
+/** Whether something has been typed into a form. A form that has been saved is no longer shown. */
+const hasDraft = (within: Element) =>
+  [...within.querySelectorAll<HTMLInputElement>("form textarea, form input:not([type=checkbox], [type=radio])")].some((field) => field.value !== field.defaultValue.replace(/\r\n?/g, "\n"));
+
+/** A dialog that slides up from the bottom of a phone's screen. However it is left, it asks before it discards a draft. */
 export function Sheet({ title, note, onClose, children }: { title: string; note?: ReactNode; onClose(): void; children: ReactNode }) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => {
     dialog.current!.showModal();
     return closeOnBack(() => dialog.current?.close());
   }, []);
-  const ifOwn = (event: { target: EventTarget }) => event.target === dialog.current && onClose();
+  const [isAsking, setAsking] = useState(false);
+  function leave() {
+    if (!hasDraft(dialog.current!)) return onClose();
+    // A page cannot always stop the browser from closing a dialog.
+    if (!dialog.current!.open) dialog.current!.showModal();
+    setAsking(true);
+  }
+  const ifOwn = (event: { target: EventTarget }) => event.target === dialog.current && leave();
   return createPortal(
     // biome-ignore lint/a11y/useKeyWithClickEvents: the browser closes a dialog on Escape.
     <dialog ref={dialog} aria-label={title} onClose={ifOwn} onClick={ifOwn}>
       <div className="sheet" tabIndex={-1} ref={(sheet) => sheet?.setAttribute("autofocus", "")}>
         <header>
           <div><h2>{title}</h2>{note && <p className="quiet">{note}</p>}</div>
-          <button className="round" aria-label="Close" onClick={onClose}><X /></button>
+          <button className="round" aria-label="Close" onClick={leave}><X /></button>
         </header>
         {children}
+        {isAsking && (
+          <Sheet title="Discard what you have typed?" onClose={() => setAsking(false)}>
+            <button className="primary" onClick={() => setAsking(false)}>Keep writing</button>
+            <button className="danger" onClick={onClose}>Discard it</button>
+          </Sheet>
+        )}
       </div>
     </dialog>,
     document.body,

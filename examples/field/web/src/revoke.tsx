@@ -5,6 +5,7 @@ import { type Cut, type Effect, type Entry, type ProposedCut, type Ticket, Tidew
 import { useTidewatch } from "tidewatch/react";
 
 import { ago, clock, count, nameOf, type Person, useRolesLeft } from "./data";
+import { Dependents } from "./dependents";
 import { describe, latestOps, useExplained } from "./describe";
 import { useAttempt } from "./parts";
 import { TicketCode, useWhyNoInvitations } from "./tickets";
@@ -112,14 +113,12 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
   }
   async function revoke() {
     const revocation = { key: person.key, tips: effect!.cut!.tips, partial: effect!.partial, move };
-    if (keepsWork(cut!)) {
-      // What was shown is signed, so work that has arrived since must be shown first.
-      const now = await db.dryRun({ revoke: { key: person.key, ...cut!, partial: revocation.partial, move } });
-      if (String(now.cut!.tips) !== String(revocation.tips)) {
-        setOutdated(true);
-        return setEffect({ ...now, partial: revocation.partial });
-      }
-    }
+    // Work may have arrived since the preview. What was shown is signed, so work that is to be kept must be shown first.
+    // A thief's is only counted, or a thief who kept writing could never be revoked.
+    const { key, tips, partial } = revocation;
+    const now = await db.dryRun({ revoke: { key, ...keepsWork(cut!) ? cut! : { tips }, partial, move } });
+    setEffect({ ...now, partial });
+    if (keepsWork(cut!) && String(now.cut!.tips) !== String(tips)) return setOutdated(true);
     let whyNoTicket: string | undefined;
     try {
       if (reason !== "leaving" && !move) {
@@ -154,7 +153,9 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
       {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
       {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
       {isOutdated && <p className="banner warn">More of their work has just arrived, and will be kept too. Confirm again.</p>}
-      {effect && !effect.cancelled && <LastSync cut={effect.cut!} />}
+      {effect && !move && !effect.cancelled && <LastSync cut={effect.cut!} />}
+      {move && <p className="banner warn">Their phone may hold more work, which a revoked phone cannot send. To keep that, have them save it to a file, and add the file above.</p>}
+      {effect && <Dependents effect={effect} />}
       {effect && move && <p className="banner warn">The phone stays shut out, and {outcome(effect, "will be", "will be")}.</p>}
       {effect && !move && (
         <p className={`banner ${effect.cancelled || stillWorks ? "warn" : "off"}`}>

@@ -92,13 +92,19 @@ function Report({ shelter: s }: { shelter: Shelter }) {
   const [attempt, problem] = useAttempt();
   const [editing, setEditing] = useState(false);
   const reports = me.holds("volunteer", s.org);
-  const countIn = (people: number) => attempt(() => write(layout.countIn, { org: s.org, id: s.id, people }));
+  const countIn = (people: number) => attempt(async () => {
+    const shelter = { org: s.org, id: s.id }, add = () => write(layout.countIn, { ...shelter, people });
+    const { rows_affected } = await add();
+    if (rows_affected > 0 || people < 0 || !layout.beginReport) return;
+    await write(layout.beginReport, shelter);
+    await add();
+  });
   return (
     <>
       <div className="card headcount">
-        <Stepper value={s.occupancy} note={`of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
+        <Stepper value={s.occupancy} note={s.occupancy < 0 ? "more out than in" : `of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
         <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
-        {reports && <div className="buttons">{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
+        {reports && <div className="buttons" data-repeats>{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
       </div>
       {problem}
       <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>

@@ -1,4 +1,4 @@
-import { MapPin, Plus, X } from "lucide-react";
+import { ChevronRight, MapPin, Plus, X } from "lucide-react";
 import { useState } from "react";
 import { useTidewatch } from "tidewatch/react";
 
@@ -80,6 +80,7 @@ export function Tasks() {
         );
       })}
       {me.coordinates ? <Board /> : <WhoMakesTasks />}
+      <DoneLately />
     </section>
   );
 }
@@ -89,21 +90,30 @@ function WhoMakesTasks() {
   return <p className="quiet">Only a coordinator can make or assign a task.{coordinators.length > 0 && ` Ask ${coordinators.slice(0, 3).map(nameOf).join(" or ")}.`}</p>;
 }
 
+const markTask = "UPDATE tasks SET status = ? WHERE org = ? AND id = ?";
+
+function useAssignments(org: string) {
+  return useRows<Assignment>(
+    `SELECT task, volunteer AS key, (SELECT max(name) FROM tidewatch_grants WHERE key = volunteer AND scope = org) AS name, status,
+       EXISTS (SELECT 1 FROM tidewatch_grants g WHERE g.key = volunteer AND g.status = 'live') AS live
+     FROM assignments WHERE org = ? ORDER BY name`,
+    [org],
+  );
+}
+
+function Answer({ assignment: a }: { assignment: Assignment }) {
+  const { tone, label } = a.live || a.status === "done" ? stages[a.status]! : { tone: "bad", label: "Phone revoked" };
+  return <><span className="grow">{nameOf(a)}</span><span className={`chip ${tone}`}>{label}</span></>;
+}
+
 /** A coordinator's view of the group's tasks, and of who has each. */
 function Board() {
   const { me } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
   const [assigning, setAssigning] = useState<Task | "new">();
   const tasks = useRows<Task>(`SELECT t.org, t.id, t.title, t.priority, s.name AS place FROM ${openTasks} WHERE t.org = ? ORDER BY t.priority, t.title`, [me.org]);
-  const assignments = useRows<Assignment>(
-    `SELECT task, volunteer AS key, (SELECT max(name) FROM tidewatch_grants WHERE key = volunteer AND scope = org) AS name, status,
-       EXISTS (SELECT 1 FROM tidewatch_grants g WHERE g.key = volunteer AND g.status = 'live') AS live
-     FROM assignments WHERE org = ? ORDER BY name`,
-    [me.org],
-  );
-  const [mostDone, setMostDone] = useState(5);
-  const done = useRows<Task>("SELECT org, id, title FROM tasks WHERE org = ? AND status <> 'open' ORDER BY tidewatch_time('tasks', org, id) DESC LIMIT ?", [me.org, mostDone + 1]);
-  const mark = (task: Task, status: string) => attempt(() => write("UPDATE tasks SET status = ? WHERE org = ? AND id = ?", [status, task.org, task.id]));
+  const assignments = useAssignments(me.org);
+  const finish = (task: Task) => attempt(() => write(markTask, ["done", task.org, task.id]));
   const unassign = (a: Assignment) => write("DELETE FROM assignments WHERE org = ? AND task = ? AND volunteer = ?", [me.org, a.task, a.key]);
   return (
     <>
@@ -115,8 +125,7 @@ function Board() {
           <Heading task={task} />
           {assignments.filter((a) => a.task === task.id).map((a) => (
             <div className="spread" key={a.key}>
-              <span className="grow">{nameOf(a)}</span>
-              {a.live || a.status === "done" ? <span className={`chip ${stages[a.status]!.tone}`}>{stages[a.status]!.label}</span> : <span className="chip bad">Phone revoked</span>}
+              <Answer assignment={a} />
               <Confirm className="round" label={`Unassign ${nameOf(a)}: ${task.title}`} question={`Take ${nameOf(a)} off this task?`} action="Unassign" onConfirm={() => unassign(a)}
                 warning={`“${task.title}” will leave their list.`}>
                 <X />
@@ -125,23 +134,58 @@ function Board() {
           ))}
           <div className="buttons">
             <button aria-label={`Assign: ${task.title}`} onClick={() => setAssigning(task)}>Assign</button>
-            <button onClick={() => mark(task, "done")}>Mark as done</button>
+            <button onClick={() => finish(task)}>Mark as done</button>
           </div>
           <Photos of="task" org={task.org} id={task.id} title={task.title} />
         </article>
       ))}
+      {assigning && <AssignSheet task={assigning === "new" ? undefined : assigning} assignments={assignments} onClose={() => setAssigning(undefined)} />}
+    </>
+  );
+}
+
+type DoneTask = Pick<Task, "org" | "id" | "title"> & { declined: number };
+
+/** The closed tasks that were assigned to this phone, and for a coordinator all the group's. Answers and photos may still arrive. */
+function DoneLately() {
+  const { me } = useWorld(), write = useWrite();
+  const [attempt, problem] = useAttempt();
+  const [most, setMost] = useState(5);
+  const [picked, setPicked] = useState<DoneTask>();
+  const done = useRows<DoneTask>(
+    `SELECT org, id, title, (SELECT count(*) FROM assignments a WHERE (a.org, a.task) = (t.org, t.id) AND a.status = 'declined') AS declined
+     FROM tasks t WHERE status <> 'open' AND (org = ? OR (org, id) IN (SELECT org, task FROM assignments WHERE volunteer = ?))
+     ORDER BY tidewatch_time('tasks', org, id) DESC LIMIT ?`,
+    [me.coordinates ? me.org : null, me.key, most + 1],
+  );
+  const reopen = (task: DoneTask) => attempt(() => write(markTask, ["open", task.org, task.id]));
+  return (
+    <>
       {done.length > 0 && <h3>Done lately</h3>}
+      {problem}
       <ul className="list">
-        {done.slice(0, mostDone).map((task) => (
-          <li className="row" key={task.id}>
-            <s className="grow">{task.title}</s>
-            <button className="small" aria-label={`Reopen: ${task.title}`} onClick={() => mark(task, "open")}>Reopen</button>
+        {done.slice(0, most).map((task) => (
+          <li className="row" key={`${task.org}/${task.id}`}>
+            <span className="grow"><s>{task.title}</s>{task.declined > 0 && <small><em>{task.declined} declined</em></small>}</span>
+            {me.holds("coordinator", task.org) && <button className="small" aria-label={`Reopen: ${task.title}`} onClick={() => reopen(task)}>Reopen</button>}
+            <button className="round" aria-label={`Details: ${task.title}`} onClick={() => setPicked(task)}><ChevronRight /></button>
           </li>
         ))}
       </ul>
-      {done.length > mostDone && <button onClick={() => setMostDone(mostDone + 20)}>Show earlier ones</button>}
-      {assigning && <AssignSheet task={assigning === "new" ? undefined : assigning} assignments={assignments} onClose={() => setAssigning(undefined)} />}
+      {done.length > most && <button onClick={() => setMost(most + 20)}>Show earlier ones</button>}
+      {picked && <DoneSheet task={picked} onClose={() => setPicked(undefined)} />}
     </>
+  );
+}
+
+function DoneSheet({ task, onClose }: { task: DoneTask; onClose(): void }) {
+  const assignments = useAssignments(task.org).filter((a) => a.task === task.id);
+  return (
+    <Sheet title={task.title} onClose={onClose}>
+      {assignments.length === 0 && <Empty className="quiet">Nobody was assigned.</Empty>}
+      {assignments.map((a) => <div className="spread" key={a.key}><Answer assignment={a} /></div>)}
+      <Photos of="task" org={task.org} id={task.id} title={task.title} />
+    </Sheet>
   );
 }
 

@@ -1,0 +1,72 @@
+// Finding the notices that are no longer true. The replica tells when a write is lost, but not when the loss ends.
+
+import { useEffect, useRef } from "react";
+import type { Change, Explanation, RowWrite, Tidewatch } from "tidewatch/index";
+import { useTidewatch } from "tidewatch/react";
+
+import { useWorld } from "./data";
+import type { RowChange } from "./describe";
+
+const noteOf = ({ sets }: Pick<RowChange, "sets">) => sets.find(({ column }) => column === "note")?.value as string | undefined;
+
+/**
+ * Enters a note again if another phone has cleared it only by beginning the same shelter's report, since an insert
+ * writes every column. It reports whether the shelter now has that note.
+ */
+async function restoreNote(db: Tidewatch, lost: Change, winner: Explanation): Promise<boolean> {
+  const [insert, ...others] = winner.changes ?? [];
+  if (insert?.table !== "reports" || insert.verb !== "insert" || noteOf(insert) !== "" || others.length > 0) return false;
+  const isMeant = (write: RowWrite) => write.verb === "insert" ? noteOf(write) !== "" : write.verb === "delete" || noteOf(write) !== undefined;
+  const meant = (await db.history("reports", insert.row)).filter((write) => write.status === "live" && isMeant(write));
+  const own = meant.find(({ op }) => op === lost.op), note = own && noteOf(own);
+  if (!note) return false;
+  const theReport = "org = ?1 AND shelter = ?2", params = [...insert.row, note];
+  const isLatest = own === meant[0];
+  if (isLatest) await db.execute(`UPDATE reports SET note = ?3 WHERE ${theReport} AND note = ''`, params, { stale: true });
+  return (await db.query(`SELECT 1 FROM reports WHERE ${theReport} AND note = ?3`, params, { stale: true })).rows.length > 0;
+}
+
+async function findSettled(db: Tidewatch, notices: Change[]): Promise<Change[]> {
+  if (notices.length === 0) return [];
+  const { rows } = await db.query("SELECT id, kind FROM tidewatch_conflicts WHERE author = author()", [], { stale: true });
+  return notices.filter((notice) => !rows.some(({ id, kind }) => id === notice.conflict && kind === notice.kind));
+}
+
+async function isBack(db: Tidewatch, lost: Change): Promise<boolean> {
+  const winner = await db.explain(lost.by!);
+  return winner.status === "cancelled" || await restoreNote(db, lost, winner);
+}
+
+const leastRestMs = 500, longestRestMs = 20_000;
+/** The list of conflicts reads every row, so a check rests this many times as long as it took. */
+const restFactor = 9;
+
+/** Checks the notices whenever they or the database have changed, and calls `onLapsed` with those that no longer hold. */
+export function useLapsing(notices: Change[], onLapsed: (lapsed: Change[]) => void) {
+  const db = useTidewatch(), { position, state_hash } = useWorld().status;
+  const now = { notices, onLapsed, version: `${position} ${state_hash}` };
+  const latest = useRef(now);
+  useEffect(() => void (latest.current = now));
+  useEffect(() => {
+    const stop = new AbortController();
+    let checked: typeof now | undefined;
+    async function check(wanted: typeof now) {
+      const settled = await findSettled(db, wanted.notices.filter((notice) => notice.conflict));
+      if (settled.length > 0) wanted.onLapsed(settled);
+      let hasFailed = false;
+      for (const lost of wanted.notices.filter((notice) => notice.overwritten)) {
+        if (await isBack(db, lost).catch(() => void (hasFailed = true))) wanted.onLapsed([lost]);
+      }
+      if (!hasFailed) checked = wanted;
+    }
+    (async () => {
+      while (!stop.signal.aborted) {
+        const began = performance.now(), wanted = latest.current;
+        // After a failure the notices stay, and the next turn tries again.
+        if (wanted.notices !== checked?.notices || wanted.version !== checked.version) await check(wanted).catch(() => {});
+        await new Promise((resolve) => setTimeout(resolve, Math.min(longestRestMs, Math.max(leastRestMs, restFactor * (performance.now() - began)))));
+      }
+    })();
+    return () => stop.abort();
+  }, [db]);
+}
