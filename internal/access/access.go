@@ -91,9 +91,10 @@ type hearing struct {
 	key    op.Key
 	lifted lifts // the shown operations that are taken to have their effect
 
-	shown   map[op.ID]shownGrants
-	lifters lifts // the shown withdrawals and revocations that would be live
-	access  Access
+	founders schema.Founders // with those that shown successions add
+	shown    map[op.ID]shownGrants
+	lifters  lifts // the shown withdrawals and revocations that would be live
+	access   Access
 }
 
 // shownGrants is what a credential that is not in the log would make.
@@ -103,7 +104,7 @@ type shownGrants struct {
 }
 
 func (j *Judge) hear(k op.Key, credentials []op.Verified, lifted lifts) *hearing {
-	h := &hearing{Judge: j, key: k, lifted: lifted}
+	h := &hearing{Judge: j, key: k, lifted: lifted, founders: j.roster.Founders()}
 	var overruled end   // the latest overruling of the key's live grants
 	var hiding []string // the scopes in which the earliest live grant is overruled
 	h.access.Membership = j.roster.MembershipWithout(k, func(g authority.Grant) bool {
@@ -162,6 +163,11 @@ func (h *hearing) weigh(o *op.Op) {
 		if i := slices.IndexFunc(grants, func(g op.Grant) bool { return g.Key == h.key }); i >= 0 {
 			h.weighHeld(authority.GrantAt(p, i))
 		}
+		return
+	}
+	change, _ := o.Body.(op.Schema)
+	if s, isSuccession := schema.ParseSuccession(change.Text); isSuccession {
+		h.weighSuccession(o, s)
 		return
 	}
 	act, ended, err := h.checkShown(o)
@@ -289,7 +295,7 @@ func (h *hearing) checkShown(o *op.Op) (_ *authority.Act, ended end, _ error) {
 		}
 		uses = append(uses, g)
 	}
-	act, err := h.roster.CheckShown(o, uses)
+	act, err := h.roster.CheckShown(o, uses, h.founders)
 	return act, ended, err
 }
 

@@ -14,15 +14,24 @@ import (
 const mostShown = 9
 
 // Credentials has, for each of a few of a key's grants, the operations that show that grant to a peer that holds
-// the genesis, in causal order. A founder needs none. They include what lifted a revocation: see lifted.go.
+// the genesis, in causal order. A founder of the genesis needs none. They include what lifted a revocation (lifted.go),
+// and what added a founder (founders.go).
 //
 // The live grants come first. The ended ones follow, since the peer may know of their reinstatement and not of the grants.
 func (j *Judge) Credentials(k op.Key) (credentials [][]Pos) {
 	if j.roster.IsFounder(k) {
-		return nil
+		added := j.roster.AddedAt(k)
+		if added == 0 {
+			return nil
+		}
+		credentials = append(credentials, j.withSuccessions([]Pos{added}))
 	}
 	for _, id := range j.grantsToShow(k) {
-		credentials = append(credentials, j.withLifters(id))
+		chain := j.withLifters(id)
+		if with := j.withSuccessions(slices.Clone(chain)); len(with) > len(chain) && j.areFewAndSmall(with) {
+			chain = with
+		}
+		credentials = append(credentials, chain)
 	}
 	return credentials
 }

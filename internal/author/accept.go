@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // Anyone above a role can give a device a further grant, and work under that grant falls with its maker. A grant does not
@@ -149,6 +150,16 @@ func (a *Author) grantersGrants(k op.Key) []authority.Grant {
 // PartitionOfGrant is where a key would now make a grant. The zero key stands for the founders.
 func (a *Author) PartitionOfGrant(by op.Key, g op.Grant) string {
 	return a.desk.PartitionOfGrant(a.grantersGrants(by), g)
+}
+
+// CheckUnoverruled refuses a new grant in a group if a revocation in the root would keep its holder out all the same.
+func (a *Author) CheckUnoverruled(k op.Key, held schema.Held, partition string) error {
+	by := a.readers.OverruledBy(authority.Grant{Key: k, Terms: authority.Terms{Held: held, Partition: partition}})
+	if by == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: nothing was granted, since revocation %s in the root keeps key %s out, and this device can grant only in %s. "+
+		"Have a superior grant the role, or top this device up first", schema.ErrForbidden, a.log.ID(by).Short(), k.Short(), ledger.DescribePartition(partition))
 }
 
 // MakersFor lists the operations that have made a key's live and revoked grants.

@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/access"
 	"tidewatch.example/tidewatch/internal/author"
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -43,7 +44,7 @@ var readingJobs = map[string]readingJob{
 			if len(missing) > 0 || l.Log().Find(v.Op().ID) != 0 {
 				continue
 			}
-			if valid, err := l.CheckFully(v, parents); err == nil && valid.Revises() {
+			if valid, err := l.CheckFully(v, parents); err == nil && valid.Revises() && authority.IsAct(v.Op().Body.Kind()) {
 				_, _ = l.Reviewer().ReviewProposal(v)
 				if _, forecast := l.ForeseeWithin(-1, valid); forecast != nil {
 					_, _ = l.Speculate(forecast).Run(t.Context())

@@ -113,14 +113,14 @@ func (r Roster) SavedActs(skip int) iter.Seq2[Pos, op.Kind] {
 }
 
 // CheckShown checks a grants operation, a revocation or a withdrawal whose ancestors may be missing, and that
-// uses those grants. It goes by the latest catalog, and returns what the operation would do.
-func (r Roster) CheckShown(o *op.Op, uses []authority.Grant) (*authority.Act, error) {
+// uses those grants. It goes by the latest catalog and those founders, and returns what the operation would do.
+func (r Roster) CheckShown(o *op.Op, uses []authority.Grant, founders schema.Founders) (*authority.Act, error) {
 	l, kind := r.l, o.Body.Kind()
 	isAct := kind == op.KindGrants || kind == op.KindWithdrawal || kind == op.KindRevocation
 	if !isAct || o.DB != l.DB() {
 		return nil, errors.New("it makes no grants in this database")
 	}
-	if err := l.source.schemas.founders().CheckSeal(o); err != nil {
+	if err := founders.CheckSeal(o); err != nil {
 		return nil, err
 	}
 	a := newAct(o)

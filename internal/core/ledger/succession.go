@@ -49,12 +49,41 @@ func (s *schemas) successions() (all []Pos) {
 
 // retirementOf is the position of the first succession that retired a key, or zero.
 func (s *schemas) retirementOf(k op.Key) Pos {
+	return s.firstSuccession(func(change *schema.Succession) bool { return slices.Contains(change.Retire, k) })
+}
+
+func (s *schemas) firstSuccession(matches func(*schema.Succession) bool) Pos {
 	for _, so := range s.all {
-		if change := so.version.Succession; change != nil && slices.Contains(change.Retire, k) {
+		if change := so.version.Succession; change != nil && matches(change) {
 			return so.pos
 		}
 	}
 	return 0
+}
+
+// Founders is who the founders are after every succession that is held.
+func (r Roster) Founders() schema.Founders { return r.l.source.schemas.founders() }
+
+// AddedAt is the position of the first succession that made a key a founder, or zero.
+func (r Roster) AddedAt(k op.Key) Pos {
+	return r.l.source.schemas.firstSuccession(func(change *schema.Succession) bool { return slices.Contains(change.Add, k) })
+}
+
+// SuccessionsOfSigners lists the successions that made founders of the signers of the operation at p.
+func (r Roster) SuccessionsOfSigners(p Pos) (successions []Pos) {
+	if len(r.l.source.schemas.successions()) == 0 {
+		return nil
+	}
+	o, err := r.l.log.Op(p)
+	if err != nil {
+		return nil // The log's Err has it.
+	}
+	for s := range o.Signatures {
+		if added := r.AddedAt(*s.Key); added != 0 {
+			successions = append(successions, added)
+		}
+	}
+	return successions
 }
 
 // missedSuccession warns of a proposal that does not descend from every succession that is held.

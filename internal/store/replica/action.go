@@ -57,6 +57,7 @@ func (a *Action) CheckBase(present *schema.Catalog) error {
 // partitions, or is a revocation that does not fit in one operation.
 type plan struct {
 	names   op.Rows // written first, so that whoever sees a grant sees its name
+	atOnce  int     // if not zero, the most grants or names in one operation
 	bodies  []op.Body
 	groups  int             // how many of the last bodies make grants in groups
 	catalog *schema.Catalog // that a schema change leads to
@@ -160,6 +161,7 @@ func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) 
 	}
 	byPartition := map[string]op.Grants{}
 	var apart op.Grants
+	managed := map[schema.Held]bool{}
 	names := namings{asked: namesAsked}
 	for i, place := range r.placeGrants(granter, grants) {
 		g := grants[i]
@@ -167,6 +169,11 @@ func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) 
 		if !ok {
 			return plan{}, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, g.Role)
 		}
+		held := schema.Held{Role: role, Scope: g.Scope}
+		if err := r.Author.CheckUnoverruled(g.Key, held, place.partition); err != nil {
+			return plan{}, err
+		}
+		managed[held] = true
 		if place.isApart {
 			apart = append(apart, grantBody(g))
 		} else {
@@ -178,15 +185,20 @@ func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) 
 		if err := CheckName(g.Name); err != nil {
 			return plan{}, err
 		}
-		names.add(g.Key, schema.Held{Role: role, Scope: g.Scope}, place.namedIn, g.Name)
+		names.add(g.Key, held, place.namedIn, g.Name)
 	}
-	p := plan{names: names.rows}
+	p := plan{names: names.rows, atOnce: limit.Grants}
+	if min(len(managed), len(r.Ledger.Roster().LiveGrants(granter))) > limit.Uses {
+		p.atOnce = limit.Uses // Each may need another of the granter's grants.
+	}
 	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
-		p.bodies = append(p.bodies, byPartition[partition])
-		p.groups += count(partition != schema.Root)
+		for some := range slices.Chunk(byPartition[partition], p.atOnce) {
+			p.bodies = append(p.bodies, some)
+			p.groups += count(partition != schema.Root)
+		}
 	}
-	if len(apart) > 0 {
-		p.bodies = slices.Insert(p.bodies, len(p.bodies)-p.groups, op.Body(apart))
+	for some := range slices.Chunk(apart, p.atOnce) {
+		p.bodies = slices.Insert(p.bodies, len(p.bodies)-p.groups, op.Body(some))
 	}
 	return p, nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -93,7 +94,8 @@ func (p plan) inOrder(names *schema.Table) []op.Body {
 	bodies := slices.Clone(p.bodies[:firstInGroup])
 	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
 		if partition == schema.Root {
-			bodies = slices.Insert(bodies, 0, op.Body(byPartition[partition]))
+			inRoot := slices.Chunk(byPartition[partition], cmp.Or(p.atOnce, len(p.names)))
+			bodies = slices.Insert(bodies, 0, bodiesOf(slices.Collect(inRoot))...)
 		} else {
 			bodies = append(bodies, byPartition[partition])
 		}

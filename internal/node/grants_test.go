@@ -1,0 +1,58 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
+)
+
+func TestGrantsThatNeedManyOfTheGrantersOwnAreSplit(t *testing.T) {
+	t.Parallel()
+	a := foundWith(t, `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk GRANTED BY lead; CREATE TABLE notes (id TEXT PRIMARY KEY);`)
+	inEachScope := func(k op.Key, role string) (action replica.Action) {
+		for i := range limit.Uses + 6 {
+			action.Grants = append(action.Grants, apitype.Grant{Key: k, Role: role, Scope: fmt.Sprint(i), Name: role})
+		}
+		return action
+	}
+	lead, clerk := a.enrolByFile("lead", "0"), op.GenerateSigner().Key()
+	must(a.Do(a.ctx(), inEachScope(lead.key, "lead")))
+	must(0, carryAll(a, lead))
+	if _, err := lead.Do(a.ctx(), inEachScope(clerk, "clerk")); err != nil {
+		t.Fatal(err)
+	}
+	held, _ := locked(lead.Node, func() (int, error) { return len(lead.replica.Ledger.Roster().LiveGrants(clerk)), nil })
+	if held != limit.Uses+6 {
+		t.Errorf("the clerk has %d grants", held)
+	}
+}
+
+func TestAGrantThatARevocationInTheRootWouldOverruleIsRefused(t *testing.T) {
+	t.Parallel()
+	fs, signer := disktest.New(), op.GenerateSigner()
+	must(replica.Found(fs, signer, op.Genesis{Rules: 1, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `
+		CREATE ROLE lead GRANTED BY founder ALLOWANCE 100 MB; CREATE ROLE clerk GRANTED BY lead ALLOWANCE 1 MB;
+		CREATE TABLE notes (org TEXT PRIMARY KEY) PARTITION BY (org);`}, time.Now()))
+	a := startHost(t, fs, Config{Signer: signer, Offline: true})
+	a.grantStranger("north")
+	lead, clerk := a.enrolByFile("lead", "north"), op.GenerateSigner().Key()
+	grant := replica.Action{Grants: []apitype.Grant{{Key: clerk, Role: "clerk", Scope: "north"}}}
+	for _, action := range []replica.Action{{Schema: schema.RaiseText(2)}, grant, {Revoke: &apitype.Revocation{Key: clerk, KeepAll: true}}} {
+		must(a.Do(a.ctx(), action))
+	}
+	must(0, carryAll(a, lead))
+	if _, err := lead.Do(a.ctx(), grant); !errors.Is(err, schema.ErrForbidden) {
+		t.Errorf("the grant of a lead who has not been renewed gave %v", err)
+	}
+	must(a.Do(a.ctx(), replica.Action{TopUp: &lead.key}))
+	must(0, carryAll(a, lead))
+	must(lead.Do(a.ctx(), grant))
+}
