@@ -902,11 +902,13 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
 - [locked-log-without-journal](locked-log-without-journal.md): an encrypted log is cut to nothing if the journal is missing with the key files
+- [many-scopes-cannot-replace](many-scopes-cannot-replace.md): a replacement failed if it needed over 64 of the replacer's grants
 - [metrics-need-no-token](metrics-need-no-token.md): `/metrics` named devices to anyone who could reach the API
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
+- [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
 - [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md): a hub took a group for complete on the word of a phone that had fetched it from that hub
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
 - [notice-outlasts-its-cause](notice-outlasts-its-cause.md): a notice of a lost change stayed after the change was back
@@ -926,6 +928,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
+- [regrant-stays-overruled](regrant-stays-overruled.md): a member who was granted a role again by a granter who had not been renewed never synced
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
 - [removed-row-listed-as-hidden](removed-row-listed-as-hidden.md): a row that a cascade had removed became a conflict when its `UNIQUE` value was used again
