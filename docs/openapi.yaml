@@ -698,7 +698,7 @@ components:
     Holdings: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}}
     Status: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
     Empty: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
-    Login: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Login"}}}}
+    Login: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NewLogin"}}}}
     Token: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
     Ready: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Ready"}}}}
 
@@ -1478,6 +1478,12 @@ components:
       required: [code]
       properties:
         code: {type: string}
+    NewLogin:
+      type: object
+      required: [code]
+      properties:
+        code: {type: string}
+        addr: {type: string, description: "The HOST:PORT to which a link should lead, if the API's own port is fixed."}
     Token:
       type: object
       required: [token]

@@ -63,6 +63,24 @@ func TestAPageWorksOfflineAfterAFreezeAndAHandOver(t *testing.T) {
 	l.agreeWith(second)
 }
 
+func TestAStalledDownloadOfTheEngineIsGivenUp(t *testing.T) {
+	l := newLaptop(t)
+	l.stallFirstDownload()
+	l.newPhone(map[string]any{"retryForMs": 60_000}).expect("false", `db.hasJoined()`)
+}
+
+// stallFirstDownload makes the site leave the first request for the engine unanswered. The result says whether that request has come.
+func (l *laptop) stallFirstDownload() *atomic.Bool {
+	isStalled := new(atomic.Bool)
+	l.intercept(func(r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "tidewatch.wasm") && !isStalled.Swap(true) {
+			<-r.Context().Done()
+		}
+		return true
+	})
+	return isStalled
+}
+
 func TestATabThatCannotStartTheWorkerLeavesTheReplicaToAnother(t *testing.T) {
 	failing := newLaptop(t).newPhone(map[string]any{"engine": "/withdrawn"})
 	failing.options = nil
@@ -72,13 +90,7 @@ func TestATabThatCannotStartTheWorkerLeavesTheReplicaToAnother(t *testing.T) {
 
 func TestATabClosesOnlyItsOwnWorker(t *testing.T) {
 	l := newLaptop(t)
-	var isStalled atomic.Bool
-	l.intercept(func(r *http.Request) bool {
-		if strings.HasSuffix(r.URL.Path, "tidewatch.wasm") && !isStalled.Swap(true) {
-			<-r.Context().Done()
-		}
-		return true
-	})
+	isStalled := l.stallFirstDownload()
 	starting := l.newPhone(nil)
 	starting.Until("the Worker asks for the engine", isStalled.Load)
 	other := starting.secondTab()

@@ -40,6 +40,8 @@ type Config struct {
 	Hosts []string
 	// Origins is the other sites whose pages may call, as [ParseOrigin] spells them.
 	Origins []string
+	// PageAddr, if set, is a second address of this server, whose port is new in each run. See [Login].
+	PageAddr string
 	// App, if set, is a web app's files. Anyone may fetch them, from the root path.
 	App    fs.FS
 	Logger *slog.Logger

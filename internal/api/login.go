@@ -59,6 +59,9 @@ func (l *logins) redeem(code string, now time.Time) string {
 // A Login is the answer of POST /v1/logins, and the body of POST /login.
 type Login struct {
 	Code string `json:"code"`
+	// Addr is where a link should lead, if the API's own port is fixed. Whoever had that port before
+	// this run can have left a script in the browser, which would get a link's code.
+	Addr string `json:"addr,omitempty"`
 }
 
 type loginRequest struct {
@@ -77,7 +80,7 @@ func (s *server) newLogin(r *http.Request, in loginRequest) (any, error) {
 		token = ReadOnlyToken(token)
 	}
 	code, err := s.logins.issue(token, time.Now())
-	return Login{code}, err
+	return Login{code, s.PageAddr}, err
 }
 
 // A page must store nothing that outlasts the run, since whoever has the port later can serve a script that reads it.

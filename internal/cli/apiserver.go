@@ -27,7 +27,7 @@ const openingWait = time.Second
 
 // newAPIServer makes a server whose streams end with ctx.
 func newAPIServer(ctx context.Context, logger *slog.Logger) *apiServer {
-	s := &apiServer{logger: logger, failed: make(chan error, 1), opened: make(chan struct{})}
+	s := &apiServer{logger: logger, failed: make(chan error, 2), opened: make(chan struct{})}
 	s.Server = &http.Server{
 		Handler:           s,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -47,6 +47,16 @@ func (s *apiServer) listen(addr string) (err error) {
 		go func() { s.failed <- s.Serve(s.listener) }()
 	}
 	return err
+}
+
+// listenForPages also serves on a free port of loopback, and returns that address.
+func (s *apiServer) listenForPages() (string, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	go func() { s.failed <- s.Serve(l) }()
+	return l.Addr().String(), nil
 }
 
 // open starts to pass calls on to the API.

@@ -16,7 +16,7 @@ import (
 )
 
 func appCommand(g *globals) *cobra.Command {
-	var noOpen, readOnly bool
+	var noOpen, readOnly, fixedPort bool
 	cmd := &cobra.Command{
 		Use:   "app [URL]",
 		Short: "Open a web app in a browser, signed in to this replica",
@@ -34,6 +34,7 @@ That app must list the API's address in signIn({ apis }).`,
 				return fmt.Errorf("%w; start it with --app FOLDER or --allow-origin URL", err)
 			}
 			defer c.Close()
+			c.LinksToFixedPort = fixedPort
 			link, err := c.AppURL(ctx, strings.Join(args, ""), readOnly)
 			if err != nil {
 				return err
@@ -47,7 +48,14 @@ That app must list the API's address in signIn({ apis }).`,
 	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
 	// report. The gain was not measured. See journal/small-switches.md.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give the page a token that cannot write")
+	fixedPortFlag(cmd, &fixedPort)
 	return cmd
+}
+
+// With this flag a page keeps its address and its sign-in across restarts, and works through a forwarded port. It is off because another
+// user who has had the port can steal the link. Set it on a machine with no other users. See journal/bugs/squatters-script-stays.md.
+func fixedPortFlag(cmd *cobra.Command, isSet *bool) {
+	cmd.Flags().BoolVar(isSet, "fixed-port", false, "link to the port of serve --api; only on a machine with no other users")
 }
 
 // showLink prints a one-time link, and opens it if a person is there.

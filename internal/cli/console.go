@@ -13,7 +13,7 @@ import (
 )
 
 func consoleCommand(g *globals) *cobra.Command {
-	var noOpen bool
+	var noOpen, fixedPort bool
 	cmd := &cobra.Command{
 		Use:   "console",
 		Short: "Open the replica in a browser",
@@ -31,6 +31,7 @@ browser tab, once. If serve is not running, the replica is shown offline until C
 				defer served.Close()
 				c = served
 			}
+			c.LinksToFixedPort = fixedPort
 			url, err := c.ConsoleURL(ctx)
 			if err != nil {
 				return err
@@ -48,6 +49,7 @@ browser tab, once. If serve is not running, the replica is shown offline until C
 	// This starts no browser. It is off because most people want the page. Set it in a script, or to choose the
 	// browser. The gain was not measured. See journal/console.md.
 	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the link")
+	fixedPortFlag(cmd, &fixedPort)
 	return cmd
 }
 

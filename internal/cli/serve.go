@@ -190,6 +190,11 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	if config.Token, err = replica.EnsureToken(folder); err != nil {
 		return err
 	}
+	if isFixed := !strings.HasSuffix(f.api, ":0"); isFixed {
+		if config.PageAddr, err = server.listenForPages(); err != nil {
+			return err
+		}
+	}
 	server.open(api.New(db, config))
 	if err := server.listen(f.api); err != nil {
 		return fmt.Errorf("--api: %w", err)

@@ -27,7 +27,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [safety-is-opt-in](safety-is-opt-in.md): a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
-- [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 
 ## Stated limits
@@ -951,9 +950,11 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota
 - [snapshot-reopens-tickets](snapshot-reopens-tickets.md): a disk that had proved old honoured a used ticket again
 - [sqlite-export-hides-omissions](sqlite-export-hides-omissions.md): `export --sqlite` does not list the values that it lacks, or views that only a replica can read
+- [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-drafts-destroy-backup](stale-drafts-destroy-backup.md): unlocking a backup overwrites its key and log with the drafts of an earlier, killed `encrypt`
 - [stale-drop-rewinds-backup](stale-drop-rewinds-backup.md): opening a backup replaces its log with the draft of an earlier, killed `drop`
 - [stale-subscription-dies-before-schema](stale-subscription-dies-before-schema.md): a stale live query ended for good if its table had yet to arrive
+- [stalled-engine-holds-replica](stalled-engine-holds-replica.md): one stalled download of the engine left every tab without a replica
 - [stalled-uploads-block-reads](stalled-uploads-block-reads.md): eight stalled uploads kept every large query and upload at `overloaded`
 - [standing-flag-accepts-every-restore](standing-flag-accepts-every-restore.md): `--accept-old-disk`, left in a service's file, accepted every later restore
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item

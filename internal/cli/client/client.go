@@ -28,6 +28,8 @@ const retryGap = 50 * time.Millisecond
 type Client struct {
 	// Patience is how long to go on asking a replica that is catching up.
 	Patience time.Duration
+	// LinksToFixedPort makes links lead to the API's own port even if that is fixed. See [api.Login].
+	LinksToFixedPort bool
 	// Local is the replica, if Attach had to open it in this process.
 	Local *tidewatch.DB
 
@@ -54,7 +56,14 @@ func (c *Client) Close() error {
 // ConsoleURL makes a link that opens the replica's console, once.
 func (c *Client) ConsoleURL(ctx context.Context) (string, error) {
 	login, err := Post[api.Login](ctx, c, "/v1/logins", nil)
-	return console.URL(c.addr, login.Code), err
+	return console.URL(c.pageAddr(login), login.Code), err
+}
+
+func (c *Client) pageAddr(login api.Login) string {
+	if c.LinksToFixedPort {
+		return c.addr
+	}
+	return cmp.Or(login.Addr, c.addr)
 }
 
 // AppURL makes a link that signs a web app in, once. The page is the app's URL if
@@ -62,7 +71,7 @@ func (c *Client) ConsoleURL(ctx context.Context) (string, error) {
 func (c *Client) AppURL(ctx context.Context, page string, readOnly bool) (string, error) {
 	login, err := Post[api.Login](ctx, c, "/v1/logins", Object{"read_only": readOnly})
 	if page == "" {
-		return "http://" + c.addr + "/#code=" + login.Code, err
+		return "http://" + c.pageAddr(login) + "/#code=" + login.Code, err
 	}
 	page, _, _ = strings.Cut(page, "#")
 	return page + "#code=" + login.Code + "&api=http://" + c.addr, err

@@ -15,7 +15,7 @@ async function run(start: Start): Promise<never> {
   const [folder, engine] = await Promise.all([
     navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(replica, { create: true })),
     WebAssembly.compileStreaming(source.fetch("tidewatch.wasm")), // Only this way does the browser keep the optimized code for the next start.
-    import(source.url("wasm_exec.js")),
+    source.runScript("wasm_exec.js"),
   ]);
   globalThis.tidewatchHost = {
     folder,

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // plantedWorker answers every later link to its origin with a page of its own, which trades the link's code.
@@ -24,8 +23,7 @@ addEventListener("fetch", (event) => {
 });`
 
 // The app is reloaded while another user has its fixed port. Then serve is started, and a new link is opened.
-func TestBugASquattersScriptGetsTheNextLinksCode(t *testing.T) {
-	knownbug.Expect(t, "squatters-script-stays")
+func TestASquattersScriptGetsNoLaterLink(t *testing.T) {
 	b, dir, app := browser.New(t), t.TempDir(), t.TempDir()
 	squatter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/worker.js" {
@@ -48,5 +46,11 @@ func TestBugASquattersScriptGetsTheNextLinksCode(t *testing.T) {
 	page.Until("the link has been used", func() bool { return page.Shows("Stolen") || page.Shows("Refused") || page.Shows("only here") })
 	if page.Shows("Stolen") {
 		t.Error("the squatter's script has this run's token")
+	}
+	for _, command := range []string{"app", "console"} {
+		usual, asked := start(t, "tidewatch", command, "--dir", dir).URL, start(t, "tidewatch", command, "--dir", dir, "--fixed-port").URL
+		if strings.HasPrefix(usual, squatter.URL+"/") || !strings.HasPrefix(asked, squatter.URL+"/") {
+			t.Errorf("with the API at %s, %s links to %s, and with --fixed-port to %s", squatter.URL, command, usual, asked)
+		}
 	}
 }
