@@ -53,6 +53,11 @@ type Revocation struct {
 	// It keeps a thief from putting off its revocation. It is off because honest work may be cancelled. Set it once
 	// a dry run has shown what goes. The gain was not measured. See journal/bugs/keep-through-by-arrival.md.
 	CancelUnordered bool
+	// CancelBystanders accepts a cut that cancels work of the keys in [Cut.Bystanders]. Without it or Tips, such a cut is refused.
+	//
+	// It keeps a thief from putting off its revocation. It is off because honest members lose work. Set it once
+	// a dry run has shown what goes. The gain was not measured. See journal/bugs/planted-grant-chosen.md.
+	CancelBystanders bool
 	// Partial lets a device revoke although it has left out a group that it manages, and so cannot keep the key's work
 	// there or end a grant that was made there, or cannot pay to name all the key's cancelled grants. Without it, that is refused.
 	//
@@ -81,7 +86,7 @@ type Cut struct {
 	// It is never set for a key that has lost a grant, since no link carries cancelled work.
 	Linked bool `json:"linked"`
 	// Bystanders lists the other keys that stay members and yet lose work, since they have used a grant from beyond the cut.
-	// If there are any, the revocation is refused unless it gives [Revocation.Tips].
+	// If there are any, the revocation is refused unless it gives [Revocation.Tips] or [Revocation.CancelBystanders].
 	Bystanders []op.Key `json:"bystanders,omitempty"`
 }
 

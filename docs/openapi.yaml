@@ -871,6 +871,7 @@ components:
         key: {$ref: "#/components/schemas/Prefix"}
         keep_through: {$ref: "#/components/schemas/Prefixes"}
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
+        cancel_bystanders: {type: boolean, description: "Also cancel the work of other keys that stay members, where the revocation would otherwise be refused."}
         partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused."}
         move: {type: boolean, description: "Replace the cut of the key's standing revocations with this one."}
         tips: {type: array, items: {$ref: "#/components/schemas/Prefix"}, description: "The tips of a dry run's cut. They keep just what that showed."}
@@ -1046,7 +1047,7 @@ components:
         disputed: {type: array, items: {$ref: "#/components/schemas/Entry"}, description: "For a cut by time, the operations that claim one side of it and were received on the other."}
         last_sync_ms: {type: integer, format: int64, description: "The time of the key's latest operation here, or 0."}
         linked: {type: boolean, description: "The device has answered during the dry run, and all its work is here."}
-        bystanders: {type: array, items: {$ref: "#/components/schemas/Hex"}, description: "Other keys that stay members and yet lose work. If there are any, the revocation must give tips."}
+        bystanders: {type: array, items: {$ref: "#/components/schemas/Hex"}, description: "Other keys that stay members and yet lose work. If there are any, the revocation must give tips or cancel_bystanders."}
     Grant:
       type: object
       required: [key, role, scope]

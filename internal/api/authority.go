@@ -175,12 +175,13 @@ type revocation struct {
 	KeepNone bool    `json:"keep_none"`
 	Since    cutTime `json:"since"`
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
-	KeepAll         bool `json:"keep_all"`
-	KeepLive        bool `json:"keep_live"`
-	KeepCancelled   bool `json:"keep_cancelled"`
-	CancelUnordered bool `json:"cancel_unordered"`
-	Partial         bool `json:"partial"`
-	Move            bool `json:"move"`
+	KeepAll          bool `json:"keep_all"`
+	KeepLive         bool `json:"keep_live"`
+	KeepCancelled    bool `json:"keep_cancelled"`
+	CancelUnordered  bool `json:"cancel_unordered"`
+	CancelBystanders bool `json:"cancel_bystanders"`
+	Partial          bool `json:"partial"`
+	Move             bool `json:"move"`
 }
 
 // A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an invalid date.
@@ -219,7 +220,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	}
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
-		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, Partial: in.Partial, Move: in.Move,
+		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
 		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,
 	}
 	if in.Tips != nil && err == nil {

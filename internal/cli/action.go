@@ -142,7 +142,7 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 		if !yes {
 			return true, nil // The replica refuses it, and says why.
 		}
-		setCut(r.body, "tips", effect.Cut.Tips)
+		r.body["cancel_bystanders"] = true
 	}
 	if unattended {
 		return true, err

@@ -17,7 +17,7 @@ Nor can any rule of liveness save all her work. With nobody stolen she may spend
 One grant is left, and P89 lets it carry one allowance. While she has written less than one, the other grant could take over the writes, as a [standby](promoted-writer-barred.md) does against a policy.
 That was not built. Her later writes under that grant would overspend it, and a peer could no longer tell from an operation's own grants whether to take it, on which P118 rests.
 
-**The loss needs the revoker's word.** The planner lists the *bystanders*: other keys that stay members and yet lose work. A revocation that has any is refused unless it gives the `tips` of a dry run, and the command needs an answer or `--yes`.
+**The loss needs the revoker's word.** The planner lists the *bystanders*: other keys that stay members and yet lose work. A revocation that has any is refused unless it gives `cancel_bystanders` or the `tips` of a dry run, and the command needs an answer or `--yes`.
 A thief with two keys can so make an unattended script's revocation fail once, with an error that says what to add. A proposal only warns, since its signers see its dry run.
 `TestACutThatCancelsAnotherMembersWorkMustBeConfirmed` in internal/node and `TestHonestWorkIsCancelledOnlyWhenSomeoneAsksForThat` in internal/core/ledger hold that.
 
@@ -29,3 +29,5 @@ The dry run of the thief's revocation lists the work that would be cancelled. A 
 **Cost.** A top-up or a promotion from a new granter takes one command on the device.
 
 **Attempts to break it.** An independent check considered refusing to write while a stranger's top-up waits beside the familiar one. Any coordinator of the group could then stop her by a grant, and the thief need only plant when no other top-up is there. The argument stands.
+
+An independent check of the confirmation found [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md).

@@ -192,7 +192,7 @@ export interface ProposedCut {
   /** The time of the key's latest operation here, or 0. Unless `linked`, the device may have done more, which is cancelled. */
   last_sync_ms: number;
   linked: boolean;
-  /** Other keys that stay members and yet lose work. If there are any, the revocation must give `tips`. */
+  /** Other keys that stay members and yet lose work. If there are any, the revocation must give `tips` or `cancel_bystanders`. */
   bystanders?: Key[];
 }
 
@@ -201,6 +201,8 @@ export type Revocation = Cut & {
   key: Key;
   /** Go ahead although the replica has left out a group that it manages, where the key may keep a grant. */
   partial?: boolean;
+  /** Go ahead although other keys that stay members lose work. */
+  cancel_bystanders?: boolean;
   /** Replace the cut of the key's standing revocations with this one. */
   move?: boolean;
 };

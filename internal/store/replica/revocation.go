@@ -73,9 +73,9 @@ func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, by actor
 		loss := fmt.Sprintf("the cut also cancels work by %d other members, such as key %s, who have used a grant from beyond it",
 			len(p.bystanders), p.bystanders[0].Short())
 		p.warning = strings.Trim(p.warning+"; "+loss, "; ")
-		if rev.Tips == nil {
+		if rev.Tips == nil && !rev.CancelBystanders {
 			p.unconfirmed = fmt.Errorf("%w: nothing was revoked, since %s. To keep that work, choose a cut that keeps the grant. "+
-				"To cancel it, give the tips of a dry run (--yes)", schema.ErrConstraint, loss)
+				"To cancel it, add cancel_bystanders (--yes)", schema.ErrConstraint, loss)
 		}
 	}
 	if planned.Remaining > 0 {
