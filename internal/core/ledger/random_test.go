@@ -437,11 +437,17 @@ func (t *trial) actHonestly() {
 		t.reached.when(true, "an honest write")
 	}
 	founder, target := t.signers[0], pick(t.rng, t.signers[1:]).Key()
-	plan, err := t.r.PlanRevocation(founder.Key(), target, author.Keep{None: t.chance(0.3)})
+	keep := author.Keep{None: t.chance(0.3)}
+	plan, err := t.r.PlanRevocation(founder.Key(), target, keep)
 	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
 		// The refusal gives two ways on. The choice draws nothing, so the rest of the history is the same.
 		choices := []author.Keep{{Live: true}, {SinceMs: new(t.r.Now)}}
-		plan, err = t.r.PlanRevocation(founder.Key(), target, choices[t.r.Log().Len()%2])
+		keep = choices[t.r.Log().Len()%2]
+		plan, err = t.r.PlanRevocation(founder.Key(), target, keep)
+	}
+	if errors.Is(err, schema.ErrForbidden) && strings.Contains(err.Error(), "that has not reached this device") {
+		keep.Partial = true // Some of the history's marks never come.
+		plan, err = t.r.PlanRevocation(founder.Key(), target, keep)
 	}
 	if errors.Is(err, ledger.ErrNotFound) {
 		return
