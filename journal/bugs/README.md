@@ -9,21 +9,28 @@ A † marks a fix that has had no independent check yet.
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
+- [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up or a renewal that had not heard of a revocation keeps the key a member
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
+- [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 cannot pass on its later writes
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
+- [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
+- [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
+- [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
+- [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
+- [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
 - [safety-is-opt-in](safety-is-opt-in.md): a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
@@ -35,7 +42,6 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
-- [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
@@ -831,6 +837,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [browser-localtime-ignores-summer-time](browser-localtime-ignores-summer-time.md): in a browser, `'localtime'` was an hour off across a change to summer time
 - [browser-loses-saved-writes](browser-loses-saved-writes.md): unless the app asked for lasting storage, a browser could evict the key and unsent writes
 - [browser-misses-present-peer](browser-misses-present-peer.md): without WebSockets, a page with over ten absent peers might never call a present one
+- [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md): confirming a cut's bystanders dropped its dispute
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
 - [close-shuts-other-tabs-replica](close-shuts-other-tabs-replica.md): one tab's `close()` could shut another tab's replica for good
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
