@@ -49,10 +49,6 @@ func TestAPageWorksOfflineAfterAFreezeAndAHandOver(t *testing.T) {
 	l.intercept(func(*http.Request) bool { return !isOffline.Load() })
 	first := l.enrol("websocket")
 	second := first.secondTab()
-	for _, p := range []*phone{first, second} { // A Worker makes its copies just after it has started.
-		p.Eval(`((window.news = new BroadcastChannel("tidewatch-default")).onmessage = ({ data }) => window.files ??= data.files, news.postMessage({ kind: "hello" }))`)
-		p.await("true", `window.files !== undefined`)
-	}
 	isOffline.Store(true)
 	first.Eval(`db.close()`)
 	second.Eval(`stock("handed over")`)

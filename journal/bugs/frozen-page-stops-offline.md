@@ -15,3 +15,5 @@
 **Cost.** The browser keeps about 60 MB of Blobs, in its own memory or on disk, while a page is open. A page whose content security policy forbids `blob:` still needs a service worker.
 
 **What else was considered.** The Cache API would take those 60 MB from the quota that saved writes need, and must be kept in step with the site. Leaving the Worker running in a frozen tab would lock out any tab that opened later.
+
+At first the copies were finished after the engine had started, and a page that went offline at once had none. A start now waits for them, and for two more requests of small scripts. On a busy machine, the median of seven starts to a first answer went from 0.25 s to 0.45 s.

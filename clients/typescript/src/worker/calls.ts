@@ -69,7 +69,7 @@ interface Tab {
 }
 
 /** Tells the tabs that this Worker is running, with what network and from what files, and from then on serves their calls. */
-export async function takeCalls(replica: string, network: Network, copying: Promise<EngineFiles | undefined>, serve: (call: Call) => void) {
+export async function takeCalls(replica: string, network: Network, files: EngineFiles | undefined, serve: (call: Call) => void) {
   const run = crypto.randomUUID(), tabs = new Map<string, Tab>();
 
   function meet(name: string): Tab {
@@ -92,14 +92,11 @@ export async function takeCalls(replica: string, network: Network, copying: Prom
     void call.ended.then(() => calls.delete(request.call));
     serve(call);
   });
-  let files: EngineFiles | undefined;
   const announce = () => news.postMessage({ kind: "running", run, network, files } satisfies News);
   const news: BroadcastChannel = listen<News>(replica, (heard) => {
     if (heard.kind === "network") Object.assign(network, heard.change);
     // A change is announced too, since the tab that made it may since have heard an older announcement.
     if (heard.kind === "hello" || heard.kind === "network") announce();
   });
-  announce();
-  files = await copying;
   announce();
 }

@@ -32,7 +32,7 @@ export class Source {
     return response;
   }
 
-  /** Gives all the files of an engine that has started. It gives none if any cannot be copied, as on a full disk. */
+  /** Gives all the files of an engine that has been loaded. It gives none if any cannot be copied, as on a full disk. */
   async files(): Promise<EngineFiles | undefined> {
     if (this.#start.files) return this.#start.files;
     const scripts = await Promise.allSettled([this.fetch("worker.js"), this.fetch("wasm_exec.js")]);

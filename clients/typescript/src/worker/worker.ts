@@ -17,6 +17,8 @@ async function run(start: Start): Promise<never> {
     WebAssembly.compileStreaming(source.fetch("tidewatch.wasm")), // Only this way does the browser keep the optimized code for the next start.
     source.runScript("wasm_exec.js"),
   ]);
+  const go = new Go(), instance = await instantiate(engine, source, go.importObject);
+  const files = await source.files(); // The site may be out of reach from the first answer on.
   globalThis.tidewatchHost = {
     folder,
     read: (file, array, bytes, at) => file.read(array.subarray(0, bytes), { at }),
@@ -26,11 +28,10 @@ async function run(start: Start): Promise<never> {
     dial: (address, certificateHashes) => new Tunnel(tunnels, address, certificateHashes),
     started(serve, close) {
       closeEngine = close;
-      takeCalls(replica, network, source.files(), serve).catch(reportError);
+      takeCalls(replica, network, files, serve).catch(reportError);
     },
   } satisfies Host;
-  const go = new Go();
-  await go.run(await instantiate(engine, source, go.importObject));
+  await go.run(instance);
   throw new Error("the engine has stopped");
 }
 
