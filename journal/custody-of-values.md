@@ -40,3 +40,13 @@ An importer does not adopt those lines, since anyone can write a file.
 | name the keeper, and audit 160 values in a message (chosen) | 45 bytes for each value, and 32 round trips for 5,000 |
 
 Only the last was built. The figures are worked out, and not measured. A keeper of d1b82ab3 answers no audit, so it is offered each value again.
+
+## The searches
+
+| search | steps | on the code before the rule | on seeds that were not used while fixing |
+| --- | --- | --- | --- |
+| `TestNoStoryLosesALastCopy`: four real keepers, with modelled rows, disks, links and time | write, delete, revive, leave, follow, cache, evict, crash, restore, reinstate, sync and lose the disk | 21 of 40 seeds fail | none of 2,000 |
+| `TestNoStoryLosesABackupOrPassesAPartForTheWhole`: the real commands | write, delete, revoke, unrevoke, migrate, three kinds of export, damage, cut files, restore | 20 of 20 fail | none of 100 |
+
+The second found one more bug, in `export --sqlite`. Neither has a liar, a real drop or an earlier build.
+An independent check on the real program then found eight, four of them caused by these fixes. Most took a drop, an earlier build or a fault of the disk, and each now has a test of its own.

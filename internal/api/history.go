@@ -125,7 +125,7 @@ func hasSaved(report any) bool {
 	case tidewatch.CSVReport:
 		return r.Saved > 0
 	case tidewatch.ImportReport:
-		return r.Imported > 0
+		return r.Imported+r.Values > 0
 	}
 	return false
 }

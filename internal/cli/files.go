@@ -18,6 +18,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/cli/terminal"
+	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
@@ -80,7 +81,8 @@ func replaceOutside(path string, fill func(io.Writer) error) error {
 	dir, name := filepath.Dir(path), filepath.Base(path)
 	isKey := strings.EqualFold(name, "key") // A folder that has lost its log still has that.
 	isInFolder := exists(filepath.Join(dir, "ops.log")) && exists(filepath.Join(dir, "key"))
-	if exists(filepath.Join(dir, name)) && (isKey || isInFolder || strings.EqualFold(name, "ops.log")) {
+	isTaken := exists(filepath.Join(dir, name)) || isInFolder && crypt.IsReserved(strings.ToLower(name))
+	if isTaken && (isKey || isInFolder || strings.EqualFold(name, "ops.log")) {
 		return fmt.Errorf("%s is in a replica's folder, and may be one of its own files; name a new file, or one elsewhere", path)
 	}
 	return replaceFile(path, fill)

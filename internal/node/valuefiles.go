@@ -79,7 +79,7 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 			if err != nil {
 				return false, err
 			}
-			return keeper.Import(ctx, file.Writer(), entry.Handle, entry.Body)
+			return keeper.Import(ctx, file.Writer(), entry)
 		})
 		switch {
 		case isNew:

@@ -28,7 +28,7 @@ import (
 // ErrNoValues means that the database has no use for erasable values.
 var ErrNoValues = fmt.Errorf("%w: the schema has no column of the type ERASABLE TEXT, so no row can name a value", replica.ErrBadRequest)
 
-// A valueHost is the node as a values.Host. It opens a keeper only once the schema has an
+// A valueHost is the node as a values.Host. It opens a keeper only once the schema has had an
 // erasable column or the folder has values, so that other databases pay nothing.
 type valueHost struct {
 	node     *Node
@@ -91,7 +91,7 @@ func (v *valueHost) openFor(hasValue bool) (*values.Keeper, error) {
 	if catalog == nil || v.path == "" {
 		return nil, errors.Join(ErrNoValues, n.CatchingUp())
 	}
-	isNeeded := hasValue || slices.ContainsFunc(catalog.Tables, value.HasColumn)
+	isNeeded := hasValue || catalog.HasHadErasable()
 	if !isNeeded && !disk.HasDir(v.path) {
 		return nil, ErrNoValues
 	}
@@ -270,6 +270,7 @@ func (v *valueHost) findNamings(ctx context.Context, s *replica.Snapshot, handle
 				return nil, err
 			}
 		}
+		naming.IsPlain = at.IsPlain
 		named[h], byWrite[at] = naming, naming
 	}
 	return named, nil

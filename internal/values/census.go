@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 )
 
@@ -126,6 +127,9 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 		if _, isNamed := census.Named[h]; isNamed {
 			if k.countdown.End(h) {
 				k.hasEndedWait = true
+			}
+			if e, _ := k.vault.Entry(h); k.shared[h] && e.Keeper == (op.Key{}) {
+				k.setKeeper(h, op.Key{}) // An earlier build did not note who had taken the value, and that device may be gone.
 			}
 			if err := k.erased.Strike(h); err != nil {
 				k.logger.Warn("cannot save that a row names an erased value again", "error", err)

@@ -209,6 +209,7 @@ func (k *Keeper) remove(handles ...value.Handle) error {
 	return k.vault.Remove(slices.DeleteFunc(handles, func(h value.Handle) bool {
 		delete(k.readAt, h)
 		delete(k.sent, h)
+		delete(k.verifiedAt, h)
 		delete(k.disowned, h)
 		delete(k.offered, h)
 		k.forgetWords(h)

@@ -53,12 +53,22 @@ func (x Export) refuseLost(absent map[value.Handle]opfile.Absence) error {
 	return nil
 }
 
+// isLost reports whether a missing value is one that this device has stored, and not one whose handle it has only copied.
+// A plain column may have the handle of a value that an earlier build has erased.
+func (k *Keeper) isLost(ctx context.Context, h value.Handle, n Naming) bool {
+	if _, hasFile := k.vault.Entry(h); n.Author != k.self || n.IsPlain && !hasFile {
+		return false
+	}
+	origin, err := k.origin(ctx, h)
+	return err != nil || origin.Author == k.self
+}
+
 // listAbsent lists the values that a file is to mention and lack.
 func (k *Keeper) listAbsent(ctx context.Context, x Export) (map[value.Handle]opfile.Absence, error) {
 	missing, err := k.Missing(ctx)
 	absent, isBackup := map[value.Handle]opfile.Absence{}, x.Gives == nil
 	for h, n := range missing {
-		if isBackup && n.Author == k.self {
+		if isBackup && k.isLost(ctx, h, n) {
 			absent[h] = opfile.Lost
 		} else if isBackup || x.Gives(h, n) {
 			absent[h] = opfile.Lacking
@@ -83,11 +93,11 @@ func (k *Keeper) Export(ctx context.Context, to io.Writer, x Export) error {
 	out := opfile.NewValueWriter(to)
 	for _, h := range given {
 		body, err := k.read(h, 0, h.BodyBytes())
-		_, hasFile := k.vault.Entry(h)
+		e, hasFile := k.vault.Entry(h)
 		switch {
 		case err == nil:
 			delete(absent, h)
-			if err := out.Write(opfile.Value{Handle: h, Body: body}); err != nil {
+			if err := out.Write(opfile.Value{Handle: h, Author: e.Author, Body: body}); err != nil {
 				return err
 			}
 		case !hasFile: // It has been erased or evicted meanwhile.
@@ -150,11 +160,15 @@ func (k *Keeper) origin(ctx context.Context, h value.Handle) (Naming, error) {
 //
 // It takes a value whether or not a row names it, since the row may yet come or come back. It fails with ErrErased for a value that this device
 // has erased, and with ErrQuota for another author's value that does not fit, unless the file is this device's own.
-func (k *Keeper) Import(ctx context.Context, writer op.Key, h value.Handle, body []byte) (isNew bool, err error) {
+func (k *Keeper) Import(ctx context.Context, writer op.Key, v opfile.Value) (isNew bool, err error) {
+	h := v.Handle
 	n, isNamed := k.naming(h)
 	if !isNamed {
 		if n, err = k.origin(ctx, h); err != nil {
 			return false, err
+		}
+		if writer == k.self { // Another writer could name anyone, to spend their quota.
+			n.Author = cmp.Or(n.Author, v.Author)
 		}
 		n.Author, n.Sponsor = cmp.Or(n.Author, writer), cmp.Or(n.Sponsor, writer)
 	}
@@ -168,7 +182,7 @@ func (k *Keeper) Import(ctx context.Context, writer op.Key, h value.Handle, body
 		return false, err
 	}
 	defer k.release(w)
-	if err := k.store(h, label, body); err != nil {
+	if err := k.store(h, label, v.Body); err != nil {
 		return false, fmt.Errorf("the value %s: %w", h, err)
 	}
 	return true, nil
@@ -209,16 +223,15 @@ func (k *Keeper) claimForImport(h value.Handle, n Naming, writer op.Key) (*want,
 
 // Verify reads every value. It lists those that are damaged, which are then fetched again, and the device's own that are missing.
 func (k *Keeper) Verify(ctx context.Context) (checked int, problems []string, err error) {
-	if err := k.ReviewAll(ctx); err != nil {
+	missing, err := k.Missing(ctx)
+	if err != nil {
 		return 0, nil, err
 	}
-	k.mu.Lock()
-	for h, n := range k.named {
-		if !k.vault.Has(h) && n.Author == k.self {
+	for h, n := range missing {
+		if k.isLost(ctx, h, n) {
 			problems = append(problems, fmt.Sprintf("this device lacks its own value %s; sync, or import a backup", h))
 		}
 	}
-	k.mu.Unlock()
 	for h, e := range k.vault.Entries() {
 		if ctx.Err() != nil {
 			break

@@ -110,6 +110,7 @@ type Naming struct {
 	Group           string
 	Author, Sponsor op.Key
 	Written         uint32 // the write's position in the log
+	IsPlain         bool   // The cell's column is not erasable.
 }
 
 // A Standing is how well a replica knows the rows of a group. Each implies those before it, but for Left.
@@ -176,6 +177,8 @@ type Keeper struct {
 	errandBytes int64
 	// sent is how far peers have fetched each of the device's own values that is not shared yet.
 	sent map[value.Handle]int
+	// verifiedAt is when each value that a peer has offered was last read and found sound.
+	verifiedAt map[value.Handle]time.Time
 	// shared has the device's own values that a peer is said to keep.
 	shared map[value.Handle]bool
 	// offered has the values that the device wants a peer to take over, as of the last sweep. Of those, disowned has the ones
@@ -193,6 +196,7 @@ type Keeper struct {
 type want struct {
 	handle value.Handle
 	label  vault.Label
+	began  time.Time
 	// isClaimed is set while a session, a Put or an import is writing the value.
 	isClaimed bool
 	// waiters are the sessions that came to the value while it was claimed. Each tries it once the claim ends.
@@ -220,7 +224,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
 		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
 		pulled: map[value.Handle]bool{}, readAt: map[value.Handle]time.Time{}, sent: map[value.Handle]int{},
-		disowned: map[value.Handle]bool{}, shared: map[value.Handle]bool{},
+		disowned: map[value.Handle]bool{}, shared: map[value.Handle]bool{}, verifiedAt: map[value.Handle]time.Time{},
 	}
 	k.sessions.Store(new(map[Link]*session))
 	if k.erased, err = vault.OpenErased(folder); err != nil {
@@ -388,7 +392,11 @@ func (k *Keeper) AwaitSmall(ctx context.Context) (hasCome bool) {
 	wants := slices.Collect(maps.Values(k.wants))
 	k.mu.Unlock()
 	for _, w := range wants {
-		if w.handle.IsSmall() && ctx.Err() == nil && k.isSought(w) && k.await(ctx, w, 0) == nil {
+		var idleTime time.Duration
+		if len(*k.sessions.Load()) > 0 { // A peer that lacks a new value may be fetching it too.
+			idleTime = max(queryPatience-time.Since(w.began), 0)
+		}
+		if w.handle.IsSmall() && ctx.Err() == nil && (idleTime > 0 || k.isSought(w)) && k.await(ctx, w, idleTime) == nil {
 			hasCome = true
 		}
 	}

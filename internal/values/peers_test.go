@@ -40,8 +40,8 @@ type network struct {
 	revoked sync.Map // by key
 	origins sync.Map // the first Naming of each handle
 	// These hold for the devices that start from now on.
-	cacheBytes            int64
-	hasNoUptime, haveLeft bool
+	cacheBytes                       int64
+	hasNoUptime, haveLeft, areBehind bool
 }
 
 func inNetwork(t *testing.T, test func(*testing.T, *network)) {
@@ -119,6 +119,7 @@ func (n *network) add() *device {
 func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d := &device{net: n, disk: folder}
 	d.hasLeft.Store(n.haveLeft)
+	d.isBehind.Store(n.areBehind)
 	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
 	d.uptime = func() time.Duration { return time.Since(time.Unix(0, 0)) }
 	if n.hasNoUptime {
@@ -140,7 +141,7 @@ func (n *network) start(key op.Key, folder *disktest.FS) *device {
 func (d *device) name(h value.Handle, group string) value.Handle {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
-	d.net.named[h] = Naming{group, d.self, d.self, uint32(len(d.net.named) + 1)}
+	d.net.named[h] = Naming{group, d.self, d.self, uint32(len(d.net.named) + 1), false}
 	d.net.origins.LoadOrStore(h, d.net.named[h])
 	return h
 }

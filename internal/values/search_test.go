@@ -157,7 +157,7 @@ func (s *story) restore(i int) {
 	file.Next()
 	must(0, file.Values(func(v opfile.Value) (err error) {
 		if v.Absence == opfile.Present {
-			_, err = d.Import(s.t.Context(), d.self, v.Handle, v.Body)
+			_, err = d.Import(s.t.Context(), d.self, v)
 		}
 		return err
 	}))

@@ -87,6 +87,8 @@ type session struct {
 	// opened is closed once the peer has said that it listens.
 	opened chan struct{}
 	audit  audit
+	// refused has the whole values that the peer has asked for and not got. Only answer uses it.
+	refused map[value.Handle]bool
 
 	// queue has the values to ask the peer for. Keeper.mu guards it, and words.
 	queue queue
@@ -104,7 +106,8 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		if isNew {
 			s = &session{
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
-				reminded: make(chan struct{}, 1), opened: make(chan struct{}), words: map[value.Handle]word{}, queue: newQueue(), began: time.Now(),
+				reminded: make(chan struct{}, 1), opened: make(chan struct{}), words: map[value.Handle]word{}, refused: map[value.Handle]bool{},
+				queue: newQueue(), began: time.Now(),
 			}
 			s.life, s.end = context.WithCancel(ctx)
 		}
@@ -179,6 +182,20 @@ func (s *session) announce(h value.Handle, label vault.Label) {
 	s.send(m)
 }
 
+// announceRefused has the peer ask again for what could not be read, or not be given yet. It asks only once for each announcement.
+func (s *session) announceRefused() {
+	for h := range s.refused {
+		e, _ := s.keeper.vault.Entry(h)
+		isReadable := e.IsWhole && h.IsOf(e.Group) && s.currentPeer().mayRead(e.Group)
+		if isReadable {
+			s.announce(h, e.Label)
+		}
+		if isReadable || !e.IsWhole {
+			delete(s.refused, h)
+		}
+	}
+}
+
 // askForAll queues every value that the peer may have.
 func (s *session) askForAll() {
 	s.keeper.mu.Lock()
@@ -223,6 +240,7 @@ func (s *session) answer(ctx context.Context) {
 			}
 		case <-s.reminded:
 			s.resumeAudit()
+			s.announceRefused()
 			if len(offers) == 0 {
 				offers, offersDue = s.listOffers(), time.After(0)
 			}
@@ -279,6 +297,9 @@ func (s *session) handle(m message) {
 			k.sent[h] = max(k.sent[h], m.offset+m.length-h.ManifestBytes())
 			k.mu.Unlock()
 		}
+		if data == nil && e.IsWhole {
+			s.refused[h] = true
+		}
 		k.traffic.Add(int64(len(data)))
 		s.send(message{kind: kindData, number: m.number, data: data})
 	case kindHave:
@@ -297,7 +318,7 @@ func (s *session) handle(m message) {
 		}
 	case kindUnnamed:
 		if isReadable && k.hasLeft(e.Group) {
-			s.hearUnnamed(m)
+			s.hearUnnamed(h, m.number == hasWrite)
 		}
 	case kindFetch:
 		s.runErrand(h)
@@ -359,6 +380,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	k := s.keeper
 	e, _ := k.vault.Entry(h)
 	peer := s.currentPeer()
+	e.IsWhole = e.IsWhole && k.verify(h) // The peer may delete its copy on the answer.
 	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
 		s.announce(h, e.Label)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
@@ -105,7 +106,7 @@ func (k *Keeper) admit(h value.Handle, label vault.Label) bool {
 }
 
 func (k *Keeper) addWant(h value.Handle, label vault.Label) *want {
-	k.wants[h] = &want{handle: h, label: label, done: make(chan struct{})}
+	k.wants[h] = &want{handle: h, label: label, began: time.Now(), done: make(chan struct{})}
 	return k.wants[h]
 }
 

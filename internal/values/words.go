@@ -17,7 +17,7 @@ import (
 // Each new link begins with an audit, which asks the peer about the shared values. While a linked peer awaits a value that no linked
 // peer keeps, the value counts as unshared too, since its keeper may be gone for good.
 
-// A word is what a peer says about a value. The first three are also the bytes of a kindAudited.
+// A word is what a peer says about a value. These are also the bytes of a kindAudited.
 type word byte
 
 const (
@@ -110,12 +110,16 @@ func (s *session) hearRequest(h value.Handle) {
 	}
 }
 
-// hearUnnamed takes in a kindUnnamed, unless the peer may only lack the row.
-func (s *session) hearUnnamed(m message) {
-	k, h := s.keeper, m.handle
+// hearUnnamed takes in that no row of the peer's names a value of a group that this device has left, unless the peer may only lack the row.
+func (s *session) hearUnnamed(h value.Handle, hasWrite bool) {
+	k := s.keeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if mayLackRow := m.number != hasWrite && (k.written[h] || k.sweptAt.Load() == 0); !mayLackRow {
+	hasLiveWrite, isWritten := k.written[h]
+	// With no write here, the group may have been dropped. But an author may also have stored a value for no row, and deletes nothing on this word.
+	e, _ := k.vault.Entry(h)
+	needsNoRow := !hasLiveWrite && (isWritten || e.Author == k.self) && k.sweptAt.Load() > 0
+	if hasWrite || needsNoRow {
 		k.disowned[h], s.words[h] = true, needless
 	}
 }
@@ -232,7 +236,7 @@ func (s *session) resumeAudit() {
 	k.mu.Lock()
 	a.unasked = map[string][]value.Handle{}
 	for _, h := range unshared {
-		if e, _ := k.vault.Entry(h); !k.shared[h] && s.isAudited(e.Group) {
+		if e, _ := k.vault.Entry(h); !k.shared[h] && a.isAnswered && peer.mayRead(e.Group) {
 			a.unasked[e.Group] = append(a.unasked[e.Group], h)
 		}
 	}
@@ -286,9 +290,33 @@ func (s *session) hearAudit(m message) {
 		return
 	}
 	for i, h := range a.asked {
-		s.hear(h, min(word(m.data[i]), awaits))
+		if w := word(m.data[i]); w == needless && !s.keeper.host.Follows(a.group) {
+			s.hearUnnamed(h, true)
+		} else {
+			s.hear(h, min(w, awaits))
+		}
 	}
 	s.continueAudit()
+}
+
+// verifiedFor is how long a reading of a whole value stands, so that offers cannot keep the disk busy.
+const verifiedFor = 10 * time.Minute
+
+// verify reads a whole value unless that was done lately, and reports whether it is sound.
+func (k *Keeper) verify(h value.Handle) bool {
+	k.mu.Lock()
+	last := k.verifiedAt[h]
+	k.mu.Unlock()
+	if time.Since(last) < verifiedFor {
+		return true
+	}
+	if _, err := k.read(h, 0, h.BodyBytes()); err != nil {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.verifiedAt[h] = time.Now()
+	return true
 }
 
 // answerAudit tells the peer only of values that it may read, or has written.
@@ -298,19 +326,25 @@ func (s *session) answerAudit(m message) {
 		return
 	}
 	group := string(m.data[:m.offset])
+	knowsRows := k.host.Standing(group) >= Whole
 	answer := message{kind: kindAudited, number: m.number}
 	for h, rest, ok := value.Cut(m.data[m.offset:]); ok; h, rest, ok = value.Cut(rest) {
 		e, _ := k.vault.Entry(h)
 		k.mu.Lock()
 		isOverQuota := k.overQuota[h]
+		_, isWritten := k.written[h]
+		_, isNamed := k.named[h]
 		k.mu.Unlock()
 		w := declines
 		switch mayKnow := h.IsOf(group) && (peer.mayRead(group) || peer.Key == e.Author); {
 		case !mayKnow || isOverQuota || !k.wouldKeep(h, vault.Label{Group: group, Author: e.Author}):
 		case e.IsWhole:
 			w = keeps
+		case knowsRows && isWritten && !isNamed:
+			w = needless
 		default:
 			w = awaits
+			s.askFor(h)
 		}
 		answer.data = append(answer.data, byte(w))
 	}

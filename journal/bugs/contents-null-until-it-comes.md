@@ -15,3 +15,6 @@
 **Cost.** Such a query runs twice. A handle that names nothing keeps the queries that read it from saying `synced`.
 
 **What failed, and wrong guesses.** An error was considered. Any member can write a handle to nothing, and would so stop every search of the table. A device with no link therefore still gives NULL, as it also lacks rows, and says that it is not synced.
+
+An independent check then got NULL, not synced, in 12 of 200 reads two hops from the author, since the wait ended once the hub had said that it lacked the value too. A new value is now waited for all the same:
+`TestAQueryWaitsForANewValueThatItsHubHasYetToFetch`. At one hop, d1b82ab3 gave NULL in 40 of 40 reads just after the write, and the fix in none of 40.

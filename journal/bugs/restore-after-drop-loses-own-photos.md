@@ -12,6 +12,6 @@
 
 **Test.** `TestARestoreAfterADropBringsBackTheDevicesOwnValues`.
 
-**Cost.** Another author's value in a dropped group comes back as the device's own, and so is kept until the group is followed again.
+**Cost.** See [restore-adopts-others-values](restore-adopts-others-values.md), which the first fix caused.
 
 **What failed, and wrong guesses.** Refusing the drop was considered. A drop deletes no value, so that would protect nothing.

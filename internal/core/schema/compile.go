@@ -89,6 +89,7 @@ func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text stri
 	}
 	c.read(text)
 	c.requireWholeCells()
+	c.version.hasErasable = slices.ContainsFunc(c.columns, func(d columnDecl) bool { return IsErasableType(d.typeName) })
 	return c
 }
 

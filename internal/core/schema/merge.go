@@ -30,6 +30,8 @@ type Version struct {
 	joined     joinCache
 	// changesColumns says that it adds a column to an older table, drops a column, or creates a full-text index.
 	changesColumns bool
+	// hasErasable says that it declares an erasable column.
+	hasErasable bool
 	// pastTrials gives the trials that were open in the catalog of past. It is nil if there were none.
 	pastTrials func() []Trial
 }

@@ -61,6 +61,11 @@ func (c *Catalog) hasErasable(d columnDecl) bool {
 	return column != nil && IsErasableType(column.TypeName())
 }
 
+// HasHadErasable reports whether any version of the schema has had an erasable column. Only then can there be values for rows to name.
+func (c *Catalog) HasHadErasable() bool {
+	return slices.ContainsFunc(c.versions, func(v *Version) bool { return v.hasErasable })
+}
+
 // IsErasableType reports whether a type's name begins with ERASABLE.
 func IsErasableType(name string) bool {
 	const word, lowerCase = "erasable", 0x20

@@ -157,9 +157,6 @@ func (h Handle) Verify(from int, segment, manifest []byte) error {
 // IsErasable reports whether a column holds handles, which it does if its type begins with ERASABLE.
 func IsErasable(c *schema.Column) bool { return schema.IsErasableType(c.TypeName()) }
 
-// HasColumn reports whether a table has an erasable column.
-func HasColumn(t *schema.Table) bool { return slices.ContainsFunc(t.Columns, IsErasable) }
-
 // CheckWrite refuses a local change that would put personal data itself into an erasable column, or a handle that names nothing
 // there. It is no rule of validity: in a peer's operation, such a cell is merely ignored.
 func CheckWrite(t *schema.Table, change *op.Change) error {

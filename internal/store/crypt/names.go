@@ -33,3 +33,6 @@ func wholeNames(patterns ...string) *regexp.Regexp {
 
 // IsOwnFile reports whether an encrypted folder's file of this name is encrypted.
 func IsOwnFile(name string) bool { return ownFiles.MatchString(name) }
+
+// IsReserved reports whether a replica may use a file of this name in its folder.
+func IsReserved(name string) bool { return ownFiles.MatchString(name) || plainFiles.MatchString(name) }

@@ -2,16 +2,18 @@ package opfile
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 )
 
 // An export may go on after its end mark with erasable values. That section is valuesMagic, then for each value
-// either a line with its handle and then its body, or a line with its handle and its Absence, and then an empty line.
+// either a line with its handle and perhaps its author, and then its body, or a line with its handle and its Absence, and then an empty line.
 const valuesMagic = "tidewatch values 1\n"
 
 // An Absence says why a file that mentions a value does not have it.
@@ -28,6 +30,7 @@ const (
 type Value struct {
 	Handle  value.Handle
 	Absence Absence
+	Author  op.Key // by the writer's word, or zero
 	Body    []byte
 }
 
@@ -45,7 +48,7 @@ func NewValueWriter(to io.Writer) ValueWriter {
 
 // Write adds one entry.
 func (w ValueWriter) Write(v Value) error {
-	w.w.WriteString(strings.TrimSpace(v.Handle.String()+" "+string(v.Absence)) + "\n")
+	fmt.Fprintln(w.w, v.Handle, cmp.Or(string(v.Absence), v.Author.String()))
 	_, err := w.w.Write(v.Body)
 	return err
 }
@@ -95,14 +98,17 @@ func (r *Reader) Values(take func(Value) error) error {
 
 // value reads the rest of the entry that begins with a line.
 func (r *Reader) value(line string) (v Value, err error) {
-	handle, absence, _ := strings.Cut(line, " ")
+	handle, word, hasWord := strings.Cut(line, " ")
 	if err := v.Handle.UnmarshalText([]byte(handle)); err != nil {
 		return v, err
 	}
-	if v.Absence = Absence(absence); v.Absence == Present {
-		v.Body, err = r.take(v.Handle.BodyBytes())
-	} else if !slices.Contains([]Absence{Erased, Lacking, Lost}, v.Absence) {
-		err = fmt.Errorf("%w: the line of the value %s is damaged", ErrMalformed, handle)
+	if slices.Contains([]Absence{Erased, Lacking, Lost}, Absence(word)) {
+		v.Absence = Absence(word)
+		return v, nil
 	}
+	if hasWord && v.Author.UnmarshalText([]byte(word)) != nil {
+		return v, fmt.Errorf("%w: the line of the value %s is damaged", ErrMalformed, handle)
+	}
+	v.Body, err = r.take(v.Handle.BodyBytes())
 	return v, err
 }

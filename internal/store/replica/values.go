@@ -18,6 +18,8 @@ type Naming struct {
 	Group string
 	// Written is the position of the write that put the handle in the first such row.
 	Written Pos
+	// IsPlain says that the cell's column is not erasable.
+	IsPlain bool
 }
 
 // Mentions is an index of the changes that have written each handle. A row can name a value only if some
@@ -85,8 +87,10 @@ func (m *Mentions) Namings(ctx context.Context, s *Snapshot, handles []value.Han
 	named, isDone := map[value.Handle]Naming{}, map[value.Handle]bool{}
 	err := tables.WithCells(ctx, s.state, s.log, func(cells tables.Cells) {
 		for _, h := range handles {
-			names := func(_ *schema.Column, cell op.Value) bool {
+			isPlain := false
+			names := func(column *schema.Column, cell op.Value) bool {
 				held, isHandle := value.Of(cell)
+				isPlain = !value.IsErasable(column) // Find stops at the cell that it reports.
 				return isHandle && held == h
 			}
 			for _, at := range m.changes[h] {
@@ -94,7 +98,7 @@ func (m *Mentions) Namings(ctx context.Context, s *Snapshot, handles []value.Han
 					break
 				}
 				if group, written := cells.Find(at.pos, int(at.place), names); written != 0 && h.IsOf(group) {
-					named[h], isDone[h] = Naming{group, written}, true
+					named[h], isDone[h] = Naming{group, written, isPlain}, true
 				}
 			}
 			isDone[h] = true

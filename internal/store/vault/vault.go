@@ -122,14 +122,17 @@ func Open(folder disk.FS) (*Vault, error) {
 			err = errors.Join(err, folder.Remove(name))
 			continue
 		}
-		label, size := make([]byte, labelBytes), int64(0)
+		label, size := make([]byte, labelBytes), int64(-1)
 		err = errors.Join(err, v.withFile(h, !isPart, func(f disk.File) error {
 			_, _ = f.ReadAt(label, 0) // What cannot be read fails the checksum.
-			if isPart {
-				size, _ = f.Size()
+			if found, err := f.Size(); err == nil {
+				size = found
 			}
 			return nil
 		}))
+		if isCutShort := 0 <= size && size < int64(labelBytes+h.BodyBytes()); isCutShort && !isPart {
+			isPart = folder.Rename(name, name+partSuffix) == nil
+		}
 		v.setEntry(h, Entry{decodeLabel(label), !isPart, int32(max(int(size)-labelBytes, 0))})
 	}
 	return v, errors.Join(err, folder.Sync()) // A process that was killed may have left names that are not durable.

@@ -158,3 +158,19 @@ func TestOnlyAnErasureIsListedInABackup(t *testing.T) {
 		t.Error("a value stays erased though a row names it again")
 	}
 }
+
+func TestARestoreAfterADropDoesNotMakeOthersValuesTheDevicesOwn(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	d, handle := c.enrol("*", 0), c.hub.admit("south", "ana", []byte("Ana"))
+	d.awaitValue(handle)
+	narrowed := tidewatch.Options{Follow: []string{"north"}, Peers: must(c.hub.Status()).Addrs}
+	d.restart(narrowed)
+	c.eventually("the group is dropped", func() bool { return d.DropGroup(t.Context(), "south") == nil })
+	must(0, d.Ready(t.Context()))
+	backup := d.backUp()
+	d.loseDisk()
+	must(d.take(backup))
+	narrowed.Values = quickly
+	d.restart(narrowed)
+	c.eventually("the value is handed over", func() bool { return !d.has(handle) })
+}

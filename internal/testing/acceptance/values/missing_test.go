@@ -1,6 +1,9 @@
 package values_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,4 +49,50 @@ func TestADryRunDoesNotCallADevicesWorkHereWhileAValueIsNot(t *testing.T) {
 	}
 	c.hub.expect(handle, photo)
 	c.eventually("the leaver's work is here again", func() bool { return dryRun().Cut.Linked })
+}
+
+func TestAnAuthorThatHasLeftStillSyncsOnceItsHubHasErasedAValue(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	d := c.enrol("*", 0)
+	handle := d.admit("south", "ana", []byte("Ana"))
+	c.hub.awaitValue(handle)
+	c.eventually("the value is shared", func() bool { return d.values().Unshared == 0 })
+	d.restart(tidewatch.Options{Follow: []string{"north"}, Offline: true})
+	c.hub.exec(`DELETE FROM people WHERE id = 'ana'`)
+	c.hub.hurry()
+	c.eventually("the hub has erased the value", func() bool { return !c.hub.has(handle) })
+	acceptance.Link(d.DB, c.hub.DB)
+	var state tidewatch.SyncState
+	c.eventually("the sync is done", func() bool {
+		state = must(d.CheckSync(t.Context(), state.Since))
+		return state.Done
+	})
+}
+
+func TestANewDeviceFetchesValuesOnceTheLastErasableColumnIsDropped(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	d := c.enrol("north", 0)
+	must(0, d.Pause())
+	handle := c.hub.admit("north", "ana", []byte("Ana"))
+	for _, sql := range []string{`UPDATE people SET bed = details WHERE id = 'ana'`, `DROP TABLE photos`, `ALTER TABLE people DROP COLUMN details`} {
+		c.hub.exec(sql)
+	}
+	rows, _, _ := bytes.Cut(c.hub.backUp(), []byte("tidewatch values"))
+	d.take(rows)
+	must(0, d.Close())
+	must(0, os.RemoveAll(filepath.Join(d.dir, "values")))
+	d.restart(tidewatch.Options{Peers: must(c.hub.Status()).Addrs})
+	d.awaitValue(handle)
+}
+
+func TestABackupDoesNotFailForAHandleThatTheDeviceHasOnlyCopied(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	phone := c.enrol("north", 1<<20)
+	handle := c.hub.admit("north", "ana", photoOf("roof", 99_000))
+	c.eventually("the phone has the row", func() bool { return second(phone.ValueInfo(t.Context(), handle)) == nil })
+	must(0, phone.Pause())
+	phone.exec(`UPDATE people SET id = 'anna', bed = ? WHERE id = 'ana'`, c.hub.put("north", nil))
+	if phone.backUp(); !must(phone.Verify(t.Context(), nil)).OK {
+		t.Error("verify takes another's value for the phone's own")
+	}
 }

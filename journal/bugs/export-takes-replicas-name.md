@@ -1,0 +1,15 @@
+# export-takes-replicas-name: `export` could take a name in the folder that the replica had yet to use
+
+**Status:** fixed.
+
+**Found by** an independent check of the operator's tools.
+
+**How it showed.** A backup named `ops.log.part-000001` was deleted at the next start, and one named `encryption` kept the folder from opening.
+
+**Cause.** Only files that existed were protected.
+
+**Fix.** Every name that a replica may use is refused in its folder.
+
+**Test.** internal/cli/testdata/backup_is_kept.txtar.
+
+**Cost.** None.
