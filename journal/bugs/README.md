@@ -856,6 +856,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [cut-log-answers-without-peers](cut-log-answers-without-peers.md): a damaged folder that knew of no peer answered with 16 of its 100 rows
+- [damaged-keeper-frees-last-copy](damaged-keeper-frees-last-copy.md): a follower whose file was damaged said that it kept the value, so a leaver deleted the last sound copy
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
@@ -874,6 +875,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [encrypt-passes-over-subfolders](encrypt-passes-over-subfolders.md): `encrypt` reports success, and leaves a subfolder with a readable backup and key
 - [encrypt-scrambles-users-files](encrypt-scrambles-users-files.md): `encrypt` turns the owner's `key.txt` or `ops.backup` into ciphertext
 - [except-never-brings-photos](except-never-brings-photos.md): once a row had come by file without its photo, no `export --except` brought the photo
+- [export-takes-replicas-name](export-takes-replicas-name.md): `export` could take a name in the folder that the replica had yet to use
 - [extra-live-query-restarts-all](extra-live-query-restarts-all.md): a 4,097th live query made the client restart all the others without end
 - [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
 - [failed-read-panics](failed-read-panics.md): a failed read of the log could panic or hang a call, or falsify its answer
@@ -901,6 +903,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
 - [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
+- [leaver-never-syncs-again](leaver-never-syncs-again.md): once a value was erased in a group that its author had left, the author's `sync` always failed
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [left-group-counts-as-seen](left-group-counts-as-seen.md): a device that had left a group removed that group's rows, unlisted
 - [live-query-keeps-synced](live-query-keeps-synced.md): a live query went on saying `synced` after the replica had lost its peers
@@ -916,9 +919,11 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
 - [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md): a hub took a group for complete on the word of a phone that had fetched it from that hub
+- [newcomers-free-leavers-copy](newcomers-free-leavers-copy.md): a device that had dropped a group deleted a live photo on the word of members who lacked its row
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
 - [notice-outlasts-its-cause](notice-outlasts-its-cause.md): a notice of a lost change stayed after the change was back
 - [old-hub-answers-unmarked](old-hub-answers-unmarked.md): a restored hub read its groups without its own writes, through calls that cannot say so
+- [old-label-stays-shared](old-label-stays-shared.md): a value that was shared under d1b82ab3 stayed shared after its keeper was revoked
 - [one-call-transaction-is-locked](one-call-transaction-is-locked.md): a libSQL transaction in one call could still fail because of a peer's write
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
@@ -927,12 +932,15 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [phone-import-hides-failure](phone-import-hides-failure.md): on a phone, the import of half a backup threw nothing
 - [phone-stream-ends-at-repair](phone-stream-ends-at-repair.md): a phone's stream of changes ended at a repair, with no error
 - [plain-column-erases-value](plain-column-erases-value.md): a handle in a column that is not erasable named nothing, so its value was erased
+- [plain-column-value-stays-home](plain-column-value-stays-home.md): once the last erasable column was dropped, a new device fetched no value that a plain column named
 - [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [pool-hides-abandoned-transaction](pool-hides-abandoned-transaction.md): half of a transaction that SQL left open on a pool was saved alone
 - [quick-taps-dropped](quick-taps-dropped.md): quick taps on "10 arrived" were dropped in silence
+- [race-detector-crashes-in-bubble](race-detector-crashes-in-bubble.md): the tests of values sometimes crashed in Go's runtime under the race detector
 - [race-detector-slows-sqlite](race-detector-slows-sqlite.md): under the race detector, a statement of 7,000 rows passed the product's ten seconds
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
+- [refused-value-is-never-asked-again](refused-value-is-never-asked-again.md): after one failed read, a value did not travel while the link lasted
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [regrant-stays-overruled](regrant-stays-overruled.md): a member who was granted a role again by a granter who had not been renewed never synced
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
@@ -942,6 +950,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [replace-beside-dropped-key-keeps-children](replace-beside-dropped-key-keeps-children.md): a `REPLACE` in the transaction that dropped a foreign key did not cascade
 - [replace-buries-revived-work](replace-buries-revived-work.md): work that a mended cut brought back was in no row and in no conflict
 - [replace-hides-left-out-row](replace-hides-left-out-row.md): after `REPLACE` removes one left-out row, a search in that transaction misses the others
+- [restore-adopts-others-values](restore-adopts-others-values.md): a device that was restored after a drop took others' values for its own, and never erased them
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
@@ -977,5 +986,6 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [unheard-group-passes-hubs-guards](unheard-group-passes-hubs-guards.md): a restored hub cancelled work in a group of which it had not heard, and forked its key there
 - [unreadable-erasure-resets-settings](unreadable-erasure-resets-settings.md): one failed read of `values/erasure` reset the settings
 - [unrecognised-backup-is-replaced](unrecognised-backup-is-replaced.md): `export` replaced a backup that it did not recognise
+- [upgrade-calls-erased-values-lost](upgrade-calls-erased-values-lost.md): `export` and `verify` failed over a value whose handle the device had only copied
 - [values-lag-on-lossy-links](values-lag-on-lossy-links.md): thousands of small values spread slowly on busy links that lose packets
 - [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole
