@@ -8,8 +8,8 @@
 
 **Cause.** A handover moves one table at a time. The trigger took 9 off the old key's total, found no row for the new key, and the 0 was then moved.
 
-**Fix.** A table's triggers are off during its move if one of them writes a table that is being handed over too. Turning all triggers off would have left behind a total that no policy ties to its owner, which its trigger moves rightly.
+**Fix.** A trigger is off during a move if it writes a table that is being handed over too. Turning all triggers off would have left behind a total that no policy ties to its owner, which its trigger moves rightly.
 
-**Cost.** An audit trigger on such a table does not record the move.
+**Cost.** Such a trigger's writes to other tables are left out too.
 
 **Test.** `TestAHandoverKeepsATotalThatATriggerKeeps` in internal/testing/acceptance/members.

@@ -38,8 +38,8 @@ type Statement struct {
 	// MovesCounts lets the statement change the key of a row that has a counter, which is then recounted under the new key.
 	// Only the replacement of a lost device sets it, and no client can.
 	MovesCounts bool
-	// MovesWith names the tables whose rows other such statements move. If a trigger of this statement's
-	// table writes one of those, no trigger fires, since the trigger's own rows are moved as they are.
+	// MovesWith names the tables whose rows other such statements move. A trigger that
+	// writes one of those does not fire, since the rows that it keeps are moved as they are.
 	MovesWith []string
 }
 

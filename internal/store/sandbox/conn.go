@@ -44,8 +44,6 @@ type conn struct {
 	stop    stopper
 	broken  bool // SQLite panicked, and must not be called again
 	swollen bool
-	// isSilenced says that the schema's triggers are off, as the last statement of a scratch needed.
-	isSilenced bool
 
 	// These belong to the client's statement that is running.
 	tally        Tally

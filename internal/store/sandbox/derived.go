@@ -148,7 +148,7 @@ func withoutFeeds(catalog *schema.Catalog, t *schema.Trigger) []string {
 // full-text index, which keeps itself.
 func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 	writes := slices.ContainsFunc(t.Body, IsWrite)
-	body := ""
+	body, when := "", t.When
 	for i, sql := range t.Body {
 		if writes {
 			sql = announcingExits(t, sql)
@@ -170,8 +170,9 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 	}
 	if writes {
 		body += "SELECT " + stepOf(t, leaving) + ";\n"
+		when = unlessSilenced(t)
 	}
-	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), t.When, body)
+	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), when, body)
 }
 
 // soleWriter is the only statement that writes a table or a view, or nil. It must be the client's, or

@@ -71,6 +71,7 @@ func (c *conn) defineFunctions() (err error) {
 	define(clauseFunction, 1, c.noteClause)
 	define(deletedFunction, 1, c.nextDeleted)
 	define(schema.FitsFunction, -1, requireFit)
+	define(silencedFunction, 1, c.isSilenced)
 	define(totalFunction, 2, c.checkTotal)
 	define("author", 0, func(arguments) (op.Value, error) { return op.Text(c.device.Key().String()), nil })
 	define("tidewatch_spent", 1, func(args arguments) (op.Value, error) { return op.Int(c.device.Spent(args[0].Int())), nil })

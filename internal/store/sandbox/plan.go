@@ -40,13 +40,12 @@ type planKey struct {
 	trusted bool
 	// defersKeys is part of the key because SQLite leaves RESTRICT out of what it compiles under that pragma.
 	defersKeys bool
-	isSilenced bool // see conn
 }
 
 // plan finds or compiles a statement. The caller must run it before it asks for
 // another.
 func (c *conn) plan(sql string) (*plan, error) {
-	key := planKey{sql, c.trusted, c.scratch != nil && c.scratch.defersKeys, c.isSilenced}
+	key := planKey{sql, c.trusted, c.scratch != nil && c.scratch.defersKeys}
 	p := c.plans[key]
 	if p != nil && p.catalog != nil && p.catalog != c.plannedCatalog() {
 		c.evict(key)

@@ -48,6 +48,7 @@ type Scratch struct {
 
 	running     *plan              // the client's statement, while it runs
 	movesCounts bool               // its MovesCounts
+	movesWith   []string           // and its MovesWith
 	frames      callStack          // it, and the statements of its triggers that are running
 	moved       map[rowID]bool     // the keys to which it has moved rows
 	deleted     map[string][]int64 // the rows that it has deleted, by each full-text index that may still have them
@@ -209,11 +210,8 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	}
 	st = withLiteralsBound(st)
 	before := s.changes.mark()
-	s.changes.began, s.movesCounts = s.changes.now, st.MovesCounts
+	s.changes.began, s.movesCounts, s.movesWith = s.changes.now, st.MovesCounts, st.MovesWith
 	err = s.conn.guarded(ctx, func() (err error) {
-		if err := s.conn.silenceTriggers(s.wouldDisturbMove(st)); err != nil {
-			return err
-		}
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
 		}

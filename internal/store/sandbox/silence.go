@@ -3,29 +3,31 @@ package sandbox
 import (
 	"slices"
 
-	"github.com/ncruces/go-sqlite3"
-
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// wouldDisturbMove reports whether a trigger of a statement's table writes one of the tables in Statement.MovesWith.
-func (s *Scratch) wouldDisturbMove(st Statement) bool {
-	if len(st.MovesWith) == 0 {
-		return false
+// silencedFunction takes a trigger's name, and says whether the trigger writes a table in the running statement's MovesWith.
+const silencedFunction = "tidewatch_silenced"
+
+func (c *conn) isSilenced(args []op.Value) (op.Value, error) {
+	if c.scratch == nil || len(c.scratch.movesWith) == 0 {
+		return op.Int(0), nil
 	}
-	target := parseWrite(st.SQL).table
-	writesMoved := func(sql string) bool { return IsWrite(sql) && hasName(st.MovesWith, parseWrite(sql).table) }
-	return slices.ContainsFunc(s.catalog.Triggers, func(t *schema.Trigger) bool {
-		return s.catalog.Target(t) == target && hasWord(t.Event, "UPDATE") && slices.ContainsFunc(t.Body, writesMoved)
-	})
+	writesMoved := func(sql string) bool { return IsWrite(sql) && hasName(c.scratch.movesWith, parseWrite(sql).table) }
+	if t := c.scratch.catalog.Trigger(args[0].Text()); t != nil && slices.ContainsFunc(t.Body, writesMoved) {
+		return op.Int(1), nil
+	}
+	return op.Int(0), nil
 }
 
-// silenceTriggers turns the schema's triggers off or on. Those that keep full-text indexes are temporary, and always fire.
-func (c *conn) silenceTriggers(isSilenced bool) error {
-	if c.isSilenced == isSilenced {
-		return nil
+// unlessSilenced is a trigger's When, with the further condition that the trigger is not silenced.
+func unlessSilenced(t *schema.Trigger) string {
+	when := "WHEN NOT " + silencedFunction + "(" + literal(op.Text(t.Name)) + ")"
+	for word := range tokens(t.When) {
+		if word.is("WHEN") {
+			return when + " AND (" + t.When[word.end():] + "\n)"
+		}
 	}
-	c.isSilenced = isSilenced
-	_, err := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, !isSilenced)
-	return err
+	return when
 }

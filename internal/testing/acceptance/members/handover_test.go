@@ -32,13 +32,16 @@ func replaceKeepingAll(c *County, lost tidewatch.Key) *tidewatch.DB {
 func TestAHandoverKeepsATotalThatATriggerKeeps(t *testing.T) {
 	c, ctx, lost := foundWithHub(t, shifts+`CREATE TRIGGER adding AFTER UPDATE ON shifts BEGIN
 		UPDATE totals SET hours = hours - old.hours WHERE who = old.who;
-		UPDATE totals SET hours = hours + new.hours WHERE who = new.who; END`), t.Context(), must(tidewatch.DeviceKey(t.TempDir()))
+		UPDATE totals SET hours = hours + new.hours WHERE who = new.who; END;
+		CREATE TABLE moves (who TEXT);
+		CREATE TRIGGER noting AFTER UPDATE ON shifts FOR EACH ROW WHEN old.who <> new.who BEGIN INSERT INTO moves VALUES (new.who); END`), t.Context(), must(tidewatch.DeviceKey(t.TempDir()))
 	c.Grant(lost, "member", "north")
 	must(c.Hub.Exec(ctx, `INSERT INTO shifts VALUES ('monday', ?, 9)`, lost))
 	must(c.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 9)`, lost))
 	phone := replaceKeepingAll(c, lost)
 	WantRows(t, `[[9]]`, must(c.Hub.Query(ctx, `SELECT hours FROM totals WHERE who = ?`, phone.Key())))
 	Play(t, c.Hub, "UPDATE shifts SET hours = 10\nSELECT hours FROM totals => [[10]]")
+	WantRows(t, `[[1]]`, must(c.Hub.Query(ctx, `SELECT count(*) FROM moves WHERE who = ?`, phone.Key())))
 }
 
 func TestAnInviterHandsOverOnlyWhileItFollowsTheGroup(t *testing.T) {
