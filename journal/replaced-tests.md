@@ -261,3 +261,13 @@ That assumes that a real device has other links which keep it busy. It makes the
 | --- | --- | --- |
 | `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared` | The bug false-counted-twice: the note was gone, with a notice | `TestTheAppRestoresANote…` demands the note. `TestTheAppTellsOfAFirstNoteThatAnotherFirstNoteHasReplaced` demands the same notice where the other insert has a note |
 | `TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount` | 4 unsent changes | 5, of which one begins the headcount. It waits for the count before the note, which would otherwise race to make the row |
+
+## Tests that the fixes of files and transactions changed
+
+An independent check read each of these, and found it as strict.
+
+| test | what it expected | now |
+| --- | --- | --- |
+| `TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained` | The bug regained-group-saves-half-transaction: its second commit passed | That transaction also has an update, and must be refused |
+| `rowfiles.txtar` | Texts that look like numbers were printed bare | They are in quotes |
+| `TestAValueIsStoredAsItsTypeOrRefused` | A quoted `7` under a bare header was a number | The header is quoted too |
