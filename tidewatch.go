@@ -182,11 +182,12 @@ type Options struct {
 	// peers are gone for good, or the work cannot wait. The gain was not measured. See
 	// journal/bugs/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
-	// ExportOldDisk lets a copied or restored folder export all that it has before it has caught up. The file says that it is not whole.
+	// AsTool says that this run is a tool's, and not that of the folder's service or app. It leaves a spent AcceptOldDisk spent.
+	// It also lets a copied or restored folder export all that it has before it has caught up, in a file that says that it is not whole.
 	//
-	// A tool can then get the operations out of a backup of a folder. It is off because the file might replace a later backup.
-	// Turn it on only if the old file is compared first, as the commands do. See journal/one-rule-for-old-disks.md.
-	ExportOldDisk bool
+	// It is off because such a file might replace a later backup. Turn it on only if the old file is compared first, as
+	// the commands do. See journal/one-rule-for-old-disks.md.
+	AsTool bool
 	// GiveUpLostWork has Open forget the work that the folder is known to lack, so that the device can revoke and change policies without
 	// that work. It is off because the work may be cancelled if it turns up. Set it only if the work is lost for good. The gain was not
 	// measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
@@ -265,7 +266,7 @@ func Open(dir string, o Options) (*DB, error) {
 		ValuesPath: filepath.Join(dir, valuesFolder), Values: values.Settings(o.Values),
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
-		GiveUpLostWork: o.GiveUpLostWork, ExportOldDisk: o.ExportOldDisk, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
+		GiveUpLostWork: o.GiveUpLostWork, AsTool: o.AsTool, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {
 		return nil, wrap(errors.Join(err, lock.Close()))
@@ -282,7 +283,11 @@ func Open(dir string, o Options) (*DB, error) {
 		db.replacing.Lock()
 		defer db.replacing.Unlock()
 		last := db.node.Load()
-		err := errors.Join(last.Close(), lock.Close())
+		err := last.Close()
+		if err == nil && !db.IsCopy() {
+			local.MarkClosed(dir)
+		}
+		err = errors.Join(err, lock.Close())
 		db.node.Store(last.Remains())
 		flat.Reclaim()
 		return wrap(err)

@@ -22,10 +22,7 @@ func TestOnlyARestoreVoidsTheOpenTickets(t *testing.T) {
 		"cp -al hq backup && rm -r hq && mv backup hq":   "void",
 	} {
 		f, dir := &field{t: t}, t.TempDir()
-		var stat unix.Statx_t
-		if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-			t.Skip("the file system keeps no times of birth")
-		}
+		needTimesOfBirth(t, dir)
 		_, err := tidewatch.Init(dir+"/hq", `CREATE ROLE clerk GRANTED BY founder;`)
 		f.check(err)
 		db, err := tidewatch.Open(dir+"/hq", tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDiscovery: true})
@@ -54,10 +51,7 @@ func TestABackupThatIsMovedIntoTheFolderReopensNoUsedTicket(t *testing.T) {
 // wantUsedTicketAfterRestore backs up the folder hq, uses a ticket, and runs the shell command restore.
 func wantUsedTicketAfterRestore(t *testing.T, restore string) {
 	f, dir := &field{t: t}, t.TempDir()
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		t.Skip("the file system keeps no times of birth")
-	}
+	needTimesOfBirth(t, dir)
 	open := func(name string, id tidewatch.ID) *tidewatch.DB {
 		db, err := tidewatch.Open(dir+"/"+name, tidewatch.Options{DB: id, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true})
 		f.check(err)
@@ -79,7 +73,6 @@ func wantUsedTicketAfterRestore(t *testing.T, restore string) {
 	f.check(err)
 	f.check(hq.Close())
 	run("tidewatch tickets --dir hq && sleep 0.1 && cp -al hq backup && mkdir new && cp -a hq/ops.* hq/tables.db new && mv new/* hq")
-	run("tidewatch status --dir hq --accept-old-disk") // The links have made it pass for a copy.
 
 	hq = open("hq", id)
 	status, err := hq.Status()
@@ -93,5 +86,32 @@ func wantUsedTicketAfterRestore(t *testing.T, restore string) {
 
 	if out := run(restore + " && tidewatch tickets --dir hq"); strings.Contains(out, "open") {
 		t.Errorf("the used ticket is open again:\n%s", out)
+	}
+}
+
+func TestAnIntactFolderAnswersAfterItsFilesGetOtherModesOrLinks(t *testing.T) {
+	const query = "tidewatch sql --dir hq 'SELECT 1'"
+	for command, answers := range map[string]bool{
+		"chmod -R go-rwx hq": true,
+		"cp -al hq backup":   true,
+		"cp -a hq backup && " + query + " && cp -a backup/. hq/":            false,
+		"cp -al hq backup && " + query + " && rm -r hq/* && mv backup/* hq": false,
+	} {
+		f, dir := &field{t: t}, t.TempDir()
+		needTimesOfBirth(t, dir)
+		_, err := tidewatch.Init(dir+"/hq", `CREATE ROLE clerk GRANTED BY founder;`)
+		f.check(err)
+		shell := exec.Command("sh", "-c", query+" && sleep 0.1 && "+command+" && "+query)
+		shell.Dir = dir
+		if out, err := shell.CombinedOutput(); answers != (err == nil) || answers == strings.Contains(string(out), "is a copy") {
+			t.Errorf("after %s, the query gives %v\n%s", command, err, out)
+		}
+	}
+}
+
+func needTimesOfBirth(t *testing.T, dir string) {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("the file system keeps no times of birth")
 	}
 }

@@ -195,7 +195,7 @@ func (g *globals) attachOffline(ctx context.Context, values tidewatch.ValueOptio
 	if err := g.needKey(); err != nil {
 		return nil, err
 	}
-	return g.attachWith(ctx, tidewatch.Options{Offline: true, ExportOldDisk: true, LeaveOutParts: true, Values: values})
+	return g.attachWith(ctx, tidewatch.Options{Offline: true, LeaveOutParts: true, Values: values})
 }
 
 // attachOnline is attach for a command that needs the peers. It reads the options once the flags have been parsed.
@@ -211,6 +211,7 @@ func (g *globals) attachOnline(o *tidewatch.Options) func(context.Context) (*cli
 
 func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.Client, error) {
 	o.Logger = slog.New(slog.NewTextHandler(g.notes, &slog.HandlerOptions{Level: slog.LevelError}))
+	o.AsTool = true
 	c, err := client.Attach(ctx, g.dir, o, g.wait)
 	if err != nil {
 		return nil, err

@@ -15,8 +15,8 @@ import (
 const version = 2
 
 const (
-	flagAllOpen = 1 << iota
-	flagAccepted
+	flagAllOpen  = 1 << iota
+	flagAccepted // Only version 1 sets it.
 	flagGivenUp
 )
 
@@ -27,7 +27,7 @@ const (
 
 // Encode gives the floor's durable state. Equal floors give equal bytes.
 func (f *Floor) Encode() []byte {
-	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.wasAccepted, flagAccepted) | flagIf(f.hasGivenUp, flagGivenUp)}
+	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.hasGivenUp, flagGivenUp)}
 	b = codec.AppendInt(codec.AppendInt(b, f.generation), len(f.open))
 	for _, partition := range slices.Sorted(maps.Keys(f.open)) {
 		b = codec.AppendBytes(b, partition)
@@ -61,13 +61,12 @@ type Former struct {
 	// IsWaiting is set if it did not answer, and IsOld if its key may have had more. Neither holds for the Vouched groups, or then for the root.
 	IsWaiting, IsOld bool
 	Vouched          []string
-	WasAccepted      bool
 }
 
 // Derive returns the floor that a Former amounts to. The caller calls Refresh next.
 func Derive(log Log, former Former) *Floor {
 	f := New(log)
-	f.isAllOpen, f.other.isOld, f.wasAccepted = !former.IsWaiting, former.IsOld, former.WasAccepted
+	f.isAllOpen, f.other.isOld = !former.IsWaiting, former.IsOld
 	for _, group := range former.Vouched {
 		for _, partition := range []string{Root, group} {
 			f.editRow(partition).isOld, f.open[partition] = false, true
@@ -95,7 +94,7 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 		r.Failf("its version is %d", found)
 	}
 	flags := r.AtMost(flagAllOpen|flagAccepted|flagGivenUp, "its flags")
-	f.isAllOpen, f.wasAccepted, f.hasGivenUp = flags&flagAllOpen != 0, flags&flagAccepted != 0, flags&flagGivenUp != 0
+	f.isAllOpen, f.hasGivenUp = flags&flagAllOpen != 0, flags&flagGivenUp != 0
 	f.generation = r.Uvarint()
 	for range r.Count(math.MaxInt32, 1, "the number of open partitions") {
 		f.open[string(r.Bytes(limit.NameBytes, "a partition's name"))] = true
@@ -135,7 +134,7 @@ func (f *Floor) readWordsAndKeepers(r *codec.Reader) {
 }
 
 func readRow(r *codec.Reader) *row {
-	read := &row{fill: fill(r.AtMost(uint64(waived), "a fill"))}
+	read := &row{fill: fill(r.AtMost(uint64(stalled), "a fill"))}
 	flags := r.AtMost(flagOld|flagSkipped, "a row's flags")
 	read.isOld, read.isSkipped = flags&flagOld != 0, flags&flagSkipped != 0
 	for range r.Count(math.MaxInt32, 3, "the number of claims") {

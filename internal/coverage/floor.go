@@ -61,8 +61,6 @@ type Floor struct {
 	// Only a restore or a cut takes a partition out.
 	open      map[string]bool
 	isAllOpen bool
-	// wasAccepted is set from when the owner goes on from an old folder, until the folder is next known to be a copy.
-	wasAccepted bool
 	// hasGivenUp is set from when the owner gives up lost work, until the folder is next found to be old or damaged.
 	hasGivenUp bool
 	// generation is that of the folder's Progress.
@@ -185,10 +183,7 @@ func (f *Floor) NoteVerdictsChanged() {
 }
 
 // MarkCopied takes in that the folder was copied or restored, or began empty with a key that was made elsewhere.
-func (f *Floor) MarkCopied() {
-	f.markOld()
-	f.wasAccepted = false
-}
+func (f *Floor) MarkCopied() { f.markOld() }
 
 func (f *Floor) markOld() {
 	for r := range f.everyRow() {
@@ -266,34 +261,33 @@ func (f *Floor) Open() {
 	f.revision++
 }
 
-// Accept is the owner's word that the folder is the latest there is, and that the absent keepers are gone. The replica answers and writes.
+// Accept is the owner's word that the folder is the latest there is, whatever the absent keepers have. The replica answers and writes.
 // What is missing stays missing, so no partition becomes whole that lacks anything.
 func (f *Floor) Accept() {
 	for r := range f.everyRow() {
-		f.wasAccepted = f.wasAccepted || r.isOld
 		r.isOld, r.isSkipped = false, false
 		for _, c := range r.take(ofKind(had | proved)) {
 			r.add(origin{kind: accepted, isOwn: c.isOwn}, c.ids...)
 		}
 	}
-	f.giveUpUnasked()
+	f.setInquiries(asked)
 	clear(f.open)
 	f.isAllOpen, f.isAccepted = true, true
 	f.revision++
 }
 
-// GiveUp is the owner's word that what is missing in the followed partitions is gone for good.
+// GiveUp is the owner's word that what is missing in the followed partitions is gone for good. So are the whole followers of
+// a stalled partition. A hub has many groups, so its owner is taken to mean that only if there is nothing else to give up.
 func (f *Floor) GiveUp() {
+	meansStalled := !f.following.IsHub || !f.MissesAny()
 	f.hasGivenUp = true
 	for _, partition := range f.following.Partitions() {
 		r := f.editRow(partition)
 		for _, id := range f.missing(r, anyKind) {
 			f.givenUp[id] = true
 		}
-		if r.misses(lacked) {
+		if r.misses(lacked) || r.fill == stalled && meansStalled {
 			r.fill = filled
-		} else if r.fill != filled {
-			r.fill = waived
 		}
 		r.claims = nil
 	}

@@ -8,7 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A keeper is a member that has ever acknowledged something to this device, and so may be the only one to have a later write
+// A keeper is a member that has ever synced with this device, and so may be the only one to have a later write
 // of the device's. An old folder stays old until it has asked each keeper. No timer and no other member stands in for one.
 
 // Unlisted stands for the keepers for which the floor has had no room. No device has this key, so only the owner ends the wait for it.
@@ -24,7 +24,7 @@ const (
 	askedNarrowly
 )
 
-// NoteKeeper takes in that a member has acknowledged something.
+// NoteKeeper takes in that a member has acknowledged something, or has told of its own log.
 func (f *Floor) NoteKeeper(member op.Key) {
 	if _, isKnown := f.keepers[member]; isKnown {
 		return
@@ -44,7 +44,7 @@ func (f *Floor) NoteKeeper(member op.Key) {
 
 // InheritKeepers gives some keepers to a floor that has none, since it was lost or was saved by an earlier build.
 func (f *Floor) InheritKeepers(members []op.Key) {
-	if len(f.keepers) > 0 || f.wasAccepted {
+	if len(f.keepers) > 0 {
 		return
 	}
 	for _, member := range members {
@@ -82,10 +82,4 @@ func (f *Floor) Unasked() (keys []op.Key) {
 	}
 	slices.SortFunc(keys, op.Key.Compare)
 	return keys
-}
-
-// giveUpUnasked forgets the keepers that have not been asked. One that comes back is a keeper again.
-func (f *Floor) giveUpUnasked() {
-	maps.DeleteFunc(f.keepers, func(_ op.Key, state inquiry) bool { return state == unasked })
-	f.setInquiries(asked)
 }

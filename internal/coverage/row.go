@@ -63,8 +63,8 @@ const (
 	unfilled fill = iota
 	_             // Version 1 has a second value for unfilled.
 	filled
-	// waived is unfilled, where the owner has given up on meeting a whole follower. Any follower then fills the partition.
-	waived
+	// stalled is unfilled, though the replica has been level with a follower, who was not whole.
+	stalled
 )
 
 // A row is what the floor knows of one partition.

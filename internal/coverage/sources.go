@@ -155,11 +155,7 @@ func (f *Floor) Settle(source op.Key, p Part) {
 		return
 	}
 	if !p.IsWhole && !f.mayGoByPart(p.Partition) {
-		if was.isOld && f.isYetToBeOpened(p.Partition) {
-			r := f.editRow(p.Partition)
-			r.isOld, r.isSkipped = false, false
-			f.revision++
-		}
+		f.noteOnlyPart(p.Partition)
 		return
 	}
 	r := f.editRow(p.Partition)
@@ -174,11 +170,23 @@ func (f *Floor) Settle(source op.Key, p Part) {
 }
 
 // mayGoByPart reports whether a follower that is not whole may settle a partition. That follower may have had all it
-// knows from this very replica, so its word fills nothing unless the owner has given up the rest. But restored copies that
+// knows from this very replica, so its word fills nothing. But restored copies that
 // were once filled, and that wait for each other, have all that either knows of if nothing is missing.
 func (f *Floor) mayGoByPart(partition string) bool {
 	r := f.rowOf(partition)
-	return !r.misses(lacked) && (r.fill == waived && !r.isOld || r.fill == filled && !f.isOpen(partition))
+	return !r.misses(lacked) && r.fill == filled && !f.isOpen(partition)
+}
+
+// noteOnlyPart takes in that the replica is level with a follower whose word fills nothing.
+func (f *Floor) noteOnlyPart(partition string) {
+	switch r := f.editRow(partition); {
+	case f.isYetToBeOpened(partition):
+		f.noteChange(r.isOld)
+		r.isOld, r.isSkipped = false, false
+	case r.fill != filled:
+		f.noteChange(r.fill != stalled)
+		r.fill = stalled
+	}
 }
 
 // isYetToBeOpened reports whether the device is narrowed to a group that nobody has opened, and in which nobody can be whole.

@@ -202,7 +202,7 @@ func (w *world) giveUpWhereStuck(members []*device) {
 		}
 		return false
 	}
-	for _, d := range members {
+	for _, d := range slices.Concat(members, members) { // One word ends a loss, and another the wait for a whole follower.
 		if isStuck(d) {
 			w.accept(d, true)
 			w.restart(d, ordinary) // The way out must outlast the run that was accepted.

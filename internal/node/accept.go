@@ -28,7 +28,7 @@ func (c *catchUp) takeWords() {
 	if n.config.GiveUpLostWork {
 		given |= coverage.GivesUp
 	}
-	if given == 0 && n.config.Offline && k.IsOpen() {
+	if given == 0 && n.config.AsTool {
 		return // A command says nothing of what is in the service's file.
 	}
 	c.words = k.Fresh(given)

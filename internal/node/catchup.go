@@ -38,6 +38,8 @@ type catchUp struct {
 	words, staleWords coverage.Words
 	// asked has the peers from which this run has had all that they have, since the floor last closed.
 	asked map[op.Key]bool
+	// dropped has a followed group for each unasked keeper that has dropped one, and so may have this device's writes only in a file.
+	dropped map[op.Key]string
 	// carriersBy is until when the first opening waits for members of the followed groups. It is zero until the floor may open.
 	carriersBy time.Time
 
@@ -172,20 +174,24 @@ func (c *catchUp) callRoll() (unreached int) {
 		return 0
 	}
 	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(), given...)
-	if roll.isOld {
+	roll.superiors = slices.DeleteFunc(slices.Clone(roll.needed), func(k op.Key) bool { return !c.floor.IsSuperior(k, schema.Root) })
+	if !c.floor.IsOld() && c.floor.MayOpen() { // A hub whose log was cut knows what it lacks, and in which groups.
+		roll.needed, roll.superiors = nil, nil
+	} else if roll.isOld {
 		return max(n.unreached()-unreachedGiven, 0)
 	}
 	return n.unreached()
 }
 
-// noteAsked takes in the peers from which the log has saved all that they have. A peer that waits may have lost
-// something that it will get back, so that peer counts only once nobody within reach misses a peer.
+// noteAsked takes in the peers from which the log has saved all that they have. A superior that waits may have lost
+// something that it will get back, so it counts only once nobody within reach misses a peer.
 // A peer that will not let this device read, though a working member does, has none of its grants, and so none of its writes.
 func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 	k, isVouchedFor := c.floor, slices.ContainsFunc(peers, isCaughtUp)
 	for _, p := range peers {
 		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
-		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0)
+		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || !k.IsSuperior(p.Key, schema.Root))
+		hasGivenAll = hasGivenAll && !c.hasDropped(p)
 		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor
 		if !hasGivenAll && !hasNothing {
 			continue
@@ -198,6 +204,22 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 			c.asked[p.Key] = true
 		}
 	}
+}
+
+func (c *catchUp) noteRetraction(r engine.Retraction) {
+	if r.From != 0 || !c.floor.following.Has(r.Group) || !slices.Contains(c.floor.Unasked(), r.Peer) {
+		return
+	}
+	if c.dropped == nil {
+		c.dropped = map[op.Key]string{}
+	}
+	c.dropped[r.Peer] = r.Group
+}
+
+// hasDropped reports whether a keeper has dropped a followed group, and has not fetched that again.
+func (c *catchUp) hasDropped(p engine.PeerStatus) bool {
+	group, found := c.dropped[p.Key]
+	return found && (!p.CaughtUpIn.Has(group) || p.WaitsIn.Has(group))
 }
 
 // review lets the floor give way as far as the peers allow. It returns how ready the replica then is, and when to review again at the latest, or zero.
@@ -385,7 +407,7 @@ func (c *catchUp) whyUnsynced(peers []engine.PeerStatus) string {
 		if o.Cause != coverage.None && (partition == schema.Root || !k.following.IsHub) {
 			return describe(o)
 		}
-		if !k.IsSynced(partition) && !k.following.IsHub && hasOnlyPartialFollowers(peers, partition) {
+		if !k.IsSynced(partition) && hasOnlyPartialFollowers(peers, partition) {
 			return fmt.Sprintf("it has met no member who is known to have all of %s; if none is left, give --give-up-lost-work once", ledger.DescribePartition(partition))
 		}
 	}
@@ -410,11 +432,14 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 	o, awaitsPeers := c.floor.ToOpening(), c.roll.isOld && c.roll.absence > 0
 	unasked, absent := c.floor.Unasked(), c.roll.absent(peers)
 	named := slices.DeleteFunc(slices.Clone(absent), func(k op.Key) bool { return k == op.Key{} })
-	switch {
+	switch dropper := slices.IndexFunc(peers, c.hasDropped); {
 	case o.Cause == coverage.Proved:
 		return describe(o) + "; to go on without it, and so fork the key, start with --accept-old-disk"
 	case awaitsPeers && len(named) > 0:
 		return "it has yet to catch up with " + someOf(named)
+	case o.Cause == coverage.Old && dropper >= 0:
+		return fmt.Sprintf("%s has dropped the group %q, and may have this device's writes in its dropped.*.ops; "+
+			"have it follow the group again, or import those files and give --accept-old-disk", peers[dropper].Key.Short(), c.dropped[peers[dropper].Key])
 	case o.Cause == coverage.Old && slices.Contains(unasked, coverage.Unlisted):
 		return "it has had more peers than it can remember, so only its owner can end the wait"
 	case awaitsPeers && len(absent) > 0:
@@ -469,7 +494,7 @@ func (c *catchUp) checkBackup() error {
 		return nil
 	}
 	var excused []coverage.Cause
-	if c.node.config.ExportOldDisk {
+	if c.node.config.AsTool {
 		excused = append(excused, coverage.Old)
 	}
 	switch k.ToOpening(excused...).Cause {

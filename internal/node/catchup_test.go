@@ -333,3 +333,26 @@ func TestACutLogWaitsForItsOwnerAndThenGoesOnWhenTheRestIsBack(t *testing.T) {
 		t.Error("it answers, though it has turned out to be old")
 	}
 }
+
+// The member has given all that it has, and says that it is a copy which misses a peer.
+func TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder(t *testing.T) {
+	hub, _ := hubAndPhone(t)
+	s := playStart(hub, op.Key{1}, op.Key{2})
+	s.floor.MarkCopied()
+	waiting := s.whole(2, "north")
+	waiting.Waits, waiting.Absence = true, wire.MaxAbsence
+	if !s.answersDuring(0, 30, s.whole(1, "north"), waiting) {
+		t.Error("the founder does not answer")
+	}
+}
+
+func TestACutInOneGroupStopsAHubOnlyForItsOwnWrites(t *testing.T) {
+	for _, isOwn := range []bool{false, true} {
+		hub, _ := hubAndPhone(t)
+		s := playStart(hub, op.Key{1}, op.Key{2})
+		s.floor.NoteCut([]coverage.Had{{Partition: "north", ID: op.ID{9}, IsOwn: isOwn}})
+		if answers := s.answersDuring(0, 100, s.whole(1), s.whole(3)); answers == isOwn {
+			t.Errorf("the north's member is away, the lost write is the hub's own: %t, and it answers: %t", isOwn, answers)
+		}
+	}
+}

@@ -31,6 +31,10 @@ type floorKeeper struct {
 	// following is what Refresh was last told, in that generation of the ledger.
 	following  coverage.Following
 	generation uint64
+	// revoked remembers the answers of IsRevoked in that generation, since one may read every cancelled grant.
+	revoked map[op.Key]bool
+	// unopened is the groups to which the device is narrowed, and that nobody had opened by then.
+	unopened []string
 	// dropping is what the log has of a group that is to be dropped once the node has closed, if isDropping is set.
 	dropping   []coverage.Had
 	isDropping bool
@@ -50,7 +54,7 @@ type floorKeeper struct {
 
 // newFloorKeeper reads the floor, and tells it what has happened to the folder since the last run. The repair is nil if the log needs none.
 func newFloorKeeper(n *Node, r *repair) *floorKeeper {
-	k := &floorKeeper{node: n, isDue: make(chan struct{}, 1), savedRevision: 1 << 63}
+	k := &floorKeeper{node: n, revoked: map[op.Key]bool{}, isDue: make(chan struct{}, 1), savedRevision: 1 << 63}
 	n.floor, k.wasEmpty = k, n.replica.Log.Len() == 0 && r == nil
 	k.saysKeyIsNew = replica.IsNewKey(n.folder, n.key)
 	k.recall(r)
@@ -120,7 +124,24 @@ func (k *floorKeeper) Has(id op.ID) bool {
 }
 
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }
-func (k *floorKeeper) IsRevoked(key op.Key) bool   { return k.node.isRevoked(key) }
+
+// IsRevoked also counts a key that has never written, and whose grants have fallen with their granter's.
+func (k *floorKeeper) IsRevoked(key op.Key) bool {
+	if k.IsMember(key) {
+		return false
+	}
+	isRevoked, isKnown := k.revoked[key]
+	if isKnown {
+		return isRevoked
+	}
+	if isRevoked = k.node.isRevoked(key); !isRevoked {
+		for range k.node.replica.Ledger.Roster().CancelledGrants(key) {
+			isRevoked = true
+		}
+	}
+	k.revoked[key] = isRevoked
+	return isRevoked
+}
 
 func (k *floorKeeper) IsOpened(partition string) bool {
 	return partition == schema.Root || k.node.replica.Ledger.HasGroup(partition)
@@ -179,7 +200,7 @@ func describe(o coverage.Obstacle) string {
 // afterSave takes in a batch that has been saved, or the empty one of a save that has failed.
 func (k *floorKeeper) afterSave(batch ledger.Batch) {
 	n := k.node
-	if was := n.following.Load(); n.noteGroups(n.replica.Ledger, batch.Ops) && was.All && !k.mayHaveLostGroup() {
+	if was := n.following.Load(); n.noteGroups(n.replica.Ledger, batch.Ops) && was.All && !k.mayHaveLostGroup() || len(k.unopened) > 0 {
 		k.noteOpened(batch, was)
 	}
 	if len(batch.Ops) > 0 {
@@ -195,7 +216,8 @@ func (k *floorKeeper) noteOpened(batch ledger.Batch, before *following) {
 			continue
 		}
 		for _, g := range grants {
-			if !before.has(g.Scope) && k.node.following.Load().has(g.Scope) {
+			isNew := before.All && !before.has(g.Scope) || slices.Contains(k.unopened, g.Scope)
+			if isNew && k.node.following.Load().has(g.Scope) {
 				k.NoteOpened(g.Scope)
 			}
 		}
@@ -208,10 +230,12 @@ func (k *floorKeeper) refresh() {
 	if l.Generation() != k.generation || !k.following.IsGranted {
 		k.generation, k.following.IsGranted = l.Generation(), n.history.Logged() > 0 && l.Membership(n.key).Member
 		k.following.AreGrantsInRoot = k.following.IsGranted && (k.following.AreGrantsInRoot || foundingRules(n.replica.Log) > 1)
+		clear(k.revoked)
 		k.NoteVerdictsChanged()
 	}
 	k.following.Groups, k.following.IsHub = f.groups, f.All
 	k.following.Narrowing = l.Narrowed()
+	k.unopened = slices.DeleteFunc(slices.Clone(k.following.Narrowing), func(group string) bool { return k.IsOpened(group) || k.Holds(group) })
 	before := k.Revision()
 	if k.Refresh(k.following); k.Revision() != before {
 		k.noteLackedGroups()

@@ -20,9 +20,9 @@ const formerFile = "catching-up.json"
 
 // formerState is the content of formerFile.
 type formerState struct {
-	Restored, Filling, Accepted bool
-	Vouched, Unfetched          []string
-	Fill                        struct {
+	Restored, Filling  bool
+	Vouched, Unfetched []string
+	Fill               struct {
 		Final, Provisional struct {
 			Whole wire.Scope
 			Begun []string
@@ -85,7 +85,7 @@ func (k *floorKeeper) former(s formerState, peers formerPeers) coverage.Former {
 	l, fill := k.node.replica.Ledger, s.Fill
 	f := coverage.Former{
 		Left:      slices.Concat(s.Unfetched, peers.Unfetched, peers.Dropped, fill.Old),
-		IsWaiting: s.Restored || s.Filling, IsOld: s.Restored || s.Filling && !fill.IsFirstJoin, Vouched: s.Vouched, WasAccepted: s.Accepted,
+		IsWaiting: s.Restored || s.Filling, IsOld: s.Restored || s.Filling && !fill.IsFirstJoin, Vouched: s.Vouched,
 	}
 	if s.Filling && len(s.Vouched) == 0 {
 		f.Unfinished = append(f.Unfinished, schema.Root)

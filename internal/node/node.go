@@ -104,7 +104,7 @@ type Config struct {
 	AfterOwnSave  func() // see oplog.Options
 	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
 
-	ExportOldDisk bool // export everything though the folder is old
+	AsTool bool // the run is a command's
 
 	GiveUpLostWork bool // see Floor.GiveUp and Author.WaiveMarks
 

@@ -83,6 +83,7 @@ func (b *notary) Kept(k op.Key) (wire.Note, bool) {
 
 // Keep does not check the signature. Only the member can have sent the note, and only the member is ever shown it.
 func (b *notary) Keep(member op.Key, note wire.Note) {
+	b.node.floor.NoteKeeper(member)                                   // A brief link may end before any review sees it.
 	if last, _ := b.Kept(member); note.Generation > last.Generation { // The member's disk was restored, or its log has got shorter.
 		b.node.peers.acks.forget(member)
 		b.node.peers.unsaid = true

@@ -272,10 +272,11 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
 	for _, r := range n.engine.TakeRetractions() {
 		w.unsaid = w.acks.takeBack(r) || w.unsaid
+		n.catchUp.noteRetraction(r)
 	}
 	for _, p := range peers {
 		w.newAcks = w.acks.note(p) || w.newAcks
-		if p.Member && p.Acked > 0 {
+		if p.Member && (p.Acked > 0 || len(p.Statement.Parts) > 0) {
 			n.floor.NoteKeeper(p.Key)
 		}
 		if _, isSeen := w.seen[p.Key]; isSeen && p.Acked > 0 && !w.keepers[p.Key] {

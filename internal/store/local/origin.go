@@ -83,6 +83,12 @@ func IsCopy(dir string) bool {
 // skips unchanged files leaves the stamp alone, if the backup was made in a run that was then killed.
 // It must come before the folder is opened, which writes to the log.
 func NoteRestore(dir string) {
+	if takeClosedMark(dir) {
+		if IsCopy(dir) {
+			MarkOrigin(dir)
+		}
+		return
+	}
 	entries, _ := os.ReadDir(dir)
 	var lastPart string
 	for _, entry := range entries {

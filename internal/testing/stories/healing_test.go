@@ -126,7 +126,8 @@ func (w *world) checkWaits() {
 func (w *world) awaitsAbsentPeer(d *device, members []*device) bool {
 	return w.epochs[d.id] > 0 && !d.view.answers && slices.ContainsFunc(slices.Collect((d.truth.met|d.given).all()), func(peer int) bool {
 		isNamed := strings.Contains(d.view.reason, signers[peer].Key().Short()) || d.given.has(peer) && strings.Contains(d.view.reason, "an address")
-		return isNamed && !slices.Contains(members, &w.devices[peer]) && !w.isRevoked(d.view.held, peer)
+		hasDropped := w.devices[peer].truth.dropped != 0 && strings.Contains(d.view.reason, "has dropped")
+		return isNamed && (hasDropped || !slices.Contains(members, &w.devices[peer])) && !w.isRevoked(d.view.held, peer)
 	})
 }
 
@@ -136,7 +137,7 @@ func (w *world) doubtsLiar(d *device) bool {
 }
 
 func (w *world) giveUpWhereStuck() {
-	for _, d := range w.members() {
+	for _, d := range slices.Concat(w.members(), w.members()) { // One word ends a loss, and another the wait for a whole follower.
 		if w.tally("needs its owner", w.isStuck(d)) {
 			w.narrate("== %s gives up", deviceNames[d.id])
 			w.accept(d, true)

@@ -67,7 +67,7 @@ func TestACopyThatItsOwnerAcceptsWithoutAnAbsentPeerLosesNothingAndIsTold(t *tes
 	})
 }
 
-// The option is left in a service's file after one restore. A command runs before each backup.
+// The option is left in a service's file after one restore. A command runs before the backup, and another after its restore.
 func TestAnOptionThatIsLeftOnAcceptsNoLaterRestore(t *testing.T) {
 	for name, standing := range map[string]tidewatch.Options{
 		"accepts":      {AcceptOldDisk: true, Copied: true},
@@ -78,9 +78,11 @@ func TestAnOptionThatIsLeftOnAcceptsNoLaterRestore(t *testing.T) {
 			must(0, c.Hub.Close())
 			hub := c.Open(c.Dir, standing)
 			wantAnswer(t, hub)
-			must(0, errors.Join(hub.Close(), OpenOffline(t, c.Dir).Close()))
+			must(0, errors.Join(hub.Close(), c.Open(c.Dir, tidewatch.Options{AsTool: true}).Close()))
+			restored := BackUp(t, c.Dir)
+			must(0, c.Open(restored, tidewatch.Options{AsTool: true, Offline: true, Copied: true}).Close())
 
-			hub = c.Open(BackUp(t, c.Dir), standing)
+			hub = c.Open(restored, standing)
 			wantNoAnswer(t, hub, limit.StartPatience+2*time.Second)
 			if reason := must(hub.Status()).Reason; !strings.Contains(reason, "give it anew") {
 				t.Errorf("the refusal does not say why the option is ignored: %s", reason)
@@ -89,4 +91,69 @@ func TestAnOptionThatIsLeftOnAcceptsNoLaterRestore(t *testing.T) {
 			wantAnswer(t, hub)
 		})
 	}
+}
+
+// The hub is synced, and so looks at its links only once a second.
+func TestACopyWaitsForAPeerThatHasSyncedOnlyBriefly(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	steady, _ := c.Enrol("clerk", "*")
+	Eventually(t, "the hub is synced", func() bool { return must(c.Hub.Status()).Synced })
+	brief, _ := c.Enrol("clerk", "*")
+	key := brief.Key()
+	must(0, brief.Close())
+	Eventually(t, "the link has ended", func() bool { return len(must(c.Hub.Status()).Peers) == 1 })
+	must(0, c.Hub.Close())
+
+	hub := c.Open(c.Dir, tidewatch.Options{Copied: true, Peers: must(steady.Status()).Addrs})
+	wantNoAnswer(t, hub, limit.StartPatience+2*time.Second)
+	if reason := must(hub.Status()).Reason; !strings.Contains(reason, key.Short()) {
+		t.Errorf("the refusal does not name that peer: %s", reason)
+	}
+}
+
+func TestACopyDoesNotWaitForAPeerWhoseGrantWasCancelled(t *testing.T) {
+	c, ctx, puppetDir := newHub(t, sheltersAndTasks), t.Context(), t.TempDir()
+	steady, _ := c.Enrol("clerk", "*")
+	thief, _ := c.Enrol("lead", "*")
+	Await(t, c.Hub, must(thief.Grant(ctx, tidewatch.Grant{Key: must(tidewatch.DeviceKey(puppetDir)), Role: "clerk", Scope: "*"})))
+	puppet := c.Open(puppetDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	write := *must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('hall')`)).Op
+	Eventually(t, "the puppet acknowledges a write", func() bool { return slices.Contains(must(c.Hub.Op(ctx, write)).AckedBy, puppet.Key()) })
+	must(0, errors.Join(puppet.Close(), thief.Close()))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	must(0, c.Hub.Close())
+	wantAnswer(t, c.Open(c.Dir, tidewatch.Options{Copied: true, Peers: must(steady.Status()).Addrs}))
+}
+
+// The phone's write is with the hub, which is away, and in the file that the laptop's drop has left.
+func TestACopyDoesNotGoByAPeerThatHasDroppedItsGroup(t *testing.T) {
+	c, ctx := newHub(t, sheltersAndTasks), t.Context()
+	newClerk(c, "north")
+	dir := newClerk(c, "south")
+	laptop, laptopDir := c.Enrol("lead", "*")
+	stale, _ := c.Enrol("clerk", "south")
+	must(0, stale.Pause())
+	write := func(id string) {
+		phone := c.Open(dir, tidewatch.Options{Peers: must(laptop.Status()).Addrs})
+		wantAnswer(t, phone)
+		Await(t, c.Hub, must(phone.Exec(ctx, `INSERT INTO tasks VALUES ('south', ?, NULL)`, id)))
+		awaitAck(t, phone)
+		must(0, phone.Close())
+	}
+	write("earlier")
+	backup := BackUp(t, dir)
+	write("later")
+	laptop = OnlyNorth(c, laptop, laptopDir, c.Hub)
+	Eventually(t, "the south is dropped", func() bool { return laptop.DropGroup(ctx, "south") == nil })
+	must(0, errors.Join(c.Hub.Pause(), stale.Resume()))
+	Link(stale, laptop)
+
+	phone := c.Open(backup, tidewatch.Options{Copied: true, Peers: must(stale.Status()).Addrs})
+	Link(laptop, phone)
+	wantNoAnswer(t, phone, 4*limit.CatchUpPatience)
+	must(0, laptop.Close())
+	laptop = c.Open(laptopDir, tidewatch.Options{Peers: must(phone.Status()).Addrs})
+	Link(laptop, c.Hub)
+	wantAnswer(t, phone)
+	WantRows(t, `[["south" 2]]`, TasksOf(t, phone))
 }

@@ -102,3 +102,10 @@ func TestAPeerThatHasLostItsDiskHasAcknowledgedNothing(t *testing.T) {
 	c.Open(keyOnly(t, c.Dir), tidewatch.Options{Peers: slices.Concat(must(north.Status()).Addrs, must(south.Status()).Addrs), Follow: []string{"north"}})
 	Eventually(t, "the write counts as unacknowledged", func() bool { return must(south.Status()).Unacknowledged == 1 })
 }
+
+func TestADeviceIsSyncedInAGroupThatNobodyHasOpenedAndInOneThatItOpens(t *testing.T) {
+	c := newHub(t, sheltersAndTasks)
+	lead, _ := c.Enrol("lead", "*", "east")
+	Await(t, c.Hub, must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "clerk", Scope: "east"})))
+	Eventually(t, "both are synced in the east", func() bool { return TasksOf(t, lead).Synced && len(TasksOf(t, c.Hub).UnsyncedGroups) == 0 })
+}

@@ -142,6 +142,9 @@ func startAtRandom(t *testing.T, random *rand.Rand, p past) {
 		wantAnswer(t, s.db)
 		s.wantNoWrongAnswer(t, !s.isHalf())
 		Eventually(t, "it has everything, and says so", func() bool {
+			if p.founderIsRestored && slices.Contains(TasksOf(t, c.Hub).UnsyncedGroups, "north") { // Its lost disk was the north's only follower.
+				must(0, c.Hub.GiveUpLostWork(t.Context()))
+			}
 			bulk, own, unsynced, _ := s.count(t)
 			return len(unsynced) == 0 && (bulk == bulkNotes) == s.follows("north") && (own == 1) == s.isRestored()
 		})
@@ -178,9 +181,6 @@ func prepareStarters(c *County, random *rand.Rand, p past) (devices []*starter, 
 		// A restored key writes in a group only once it has met a follower, or its owner has said so.
 		c.Hub = c.Open(c.Dir, tidewatch.Options{Peers: must(outsider.Status()).Addrs, AcceptOldDisk: p.founderIsRestored})
 		wantAnswer(t, c.Hub)
-		if p.founderIsRestored { // Its lost disk was the north's only follower.
-			must(0, c.Hub.GiveUpLostWork(t.Context()))
-		}
 		must(0, outsider.Close())
 		must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, '')`, 2*bulkNotes))
 	}

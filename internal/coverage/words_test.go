@@ -1,0 +1,66 @@
+package coverage_test
+
+import (
+	"slices"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
+)
+
+// restore returns the floor of a copy of a folder.
+func restore(t *testing.T, f *coverage.Floor) *coverage.Floor {
+	copied, err := coverage.Decode(aLog{}, f.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	copied.MarkCopied()
+	copied.Refresh(coverage.Following{IsGranted: true})
+	return copied
+}
+
+func TestAcceptingOneRestoreExcusesNoKeeperFromTheNext(t *testing.T) {
+	f := coverage.New(aLog{})
+	f.NoteKeeper(equal)
+	f = restore(t, f)
+	if f.Accept(); len(f.Unasked()) > 0 {
+		t.Fatal("the accepted copy still waits")
+	}
+	if unasked := restore(t, f).Unasked(); !slices.Equal(unasked, []op.Key{equal}) {
+		t.Errorf("the next copy waits for %v", unasked)
+	}
+}
+
+func TestACopyThatHasHadTooManyKeepersWaitsForItsOwner(t *testing.T) {
+	f := coverage.New(aLog{})
+	keys := manyIDs(1, limit.AwaitedPeers+1)
+	for _, id := range keys {
+		f.NoteKeeper(op.Key(id))
+	}
+	f = restore(t, f)
+	for _, id := range keys {
+		f.NoteAsked(op.Key(id))
+	}
+	if f.Settle(equal, coverage.Part{Follows: true, IsWhole: true}); f.MayOpen() {
+		t.Error("it answers, though it cannot know that it has asked all")
+	}
+}
+
+func TestAHubThatGivesUpADoubtInOneGroupFillsNoOther(t *testing.T) {
+	f := coverage.New(aLog{})
+	f.NoteOpened(coverage.Root)
+	f.NoteOpened("north")
+	f.Refresh(coverage.Following{Groups: []string{"north", "south"}, IsHub: true, IsGranted: true})
+	f.Open()
+	newcomers := coverage.Part{Partition: "south", Follows: true}
+	f.Hear(equal, []coverage.Part{{Partition: "north", Lacks: manyIDs(1, 1)}})
+	f.Settle(equal, newcomers)
+	f.GiveUp()
+	if f.Settle(equal, newcomers); f.IsDoubted("north") || f.MayCut("south") {
+		t.Fatalf("the north is doubted: %t, and the south may be cut: %t", f.IsDoubted("north"), f.MayCut("south"))
+	}
+	if f.GiveUp(); !f.MayCut("south") {
+		t.Error("a second word does not end the wait for a whole follower of the south")
+	}
+}
