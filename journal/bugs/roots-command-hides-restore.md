@@ -8,7 +8,7 @@
 
 **Cause.** The command left the file `origin` readable only by root, and a mark that could not be read counted as none.
 
-**Fix.** Such a mark counts as a copy's. The mark is now readable by all who can enter the folder, so root's command alone stops nothing.
+**Fix.** Such a mark counts as a copy's. Root now gives the mark to the folder's owner, so root's command alone stops nothing.
 
 **Test.** `TestAFolderWhoseMarkCannotBeReadIsACopy` in internal/store/local fails without the fix.
 

@@ -18,7 +18,7 @@ func closedMark(dir string) string {
 	if born == "" || err != nil {
 		return ""
 	}
-	facts := fmt.Sprintln(born, fileBirth(dir), fileBirth(filepath.Join(dir, stampFile)))
+	facts := fmt.Sprintln(born, fileBirth(dir), fileBirth(filepath.Join(dir, stampFile)), ticketsOrigin(dir))
 	for _, entry := range entries {
 		name := entry.Name()
 		isRecord := strings.HasPrefix(name, "ops.log") || strings.HasPrefix(name, "journal") || name == originFile || name == pulseFile

@@ -132,7 +132,7 @@ func MarkOrigin(dir string) {
 	}
 	_ = rewrite(folder, stampFile, rand.Text()) // The old stamp is better than no mark.
 	_ = rewrite(folder, originFile, origin(dir))
-	_ = os.Chmod(filepath.Join(dir, originFile), 0o644) // The mark is no secret, and the folder's owner must be able to read one of root's.
+	giveToOwner(dir, originFile)
 	markTickets(dir)
 }
 
