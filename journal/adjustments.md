@@ -15,10 +15,11 @@ Where a tie could not be made, it was skipped in silence. Five bugs had these tw
 **A delete can end one life.** [Lives](lives.md) took a delete to end every life of its key, and so wrote over hidden lives. But a delete ends only the lives that were entered before it.
 Behind the hidden life's inserts it ends that life, with its counts and children, and spares a row that an offline device has entered since.
 
-That fails for a hidden life that is no older than its row. A backdated recount there would erase older additions that are on their way, so each amount is subtracted instead.
-A later value of that life cannot be undone without beating somebody, so the change is refused until a person has set that column.
+That fails for a hidden life that is no older than its row. We first let such a life rejoin, and subtracted each of its amounts. That had three bugs: two submitters subtracted twice,
+late writes to the life changed the row, and a subtracted write was in no list once its dismissal was cancelled. So it was deleted, and the change is refused until a person has entered the row again.
 
 **A wrong guess.** A tie that repeats a `UNIQUE` value claims it again, and claims go by depth, not by time. It took the value from a row to which a person had just given it. So a tie writes NULL where the column allows.
+Ties were also first anchored on the writes that they replace, and so [outlasted a thief whose value they repeated](bugs/tie-launders-thiefs-value.md).
 
 **Evidence.** `TestOnlyAPersonsWriteBeatsAnother` failed 10 of 100 stories before.
 
@@ -28,4 +29,5 @@ A later value of that life cannot be undone without beating somebody, so the cha
 
 - A tie in a `UNIQUE` column that refuses NULL still claims the value. A row that loses by that is listed as `hidden`.
 - A purge's delete also ends an unsent insert of its key that is no later than the hidden life's. That insert is listed as `stranded`.
-- Two devices that submit one proposal while they are apart both subtract a rejoining life's amounts.
+- A sole founder's NULL stays if the parent's delete turns out to be a thief's, and no conflict lists the reference.
+- A submitter's deletes lapse if its work is cancelled, though the drop stays.

@@ -17,6 +17,7 @@ One of 100 stories of thefts found that. Claims were first given no time, which 
 And a removal first counted for good. But a concurrent move, or the revocation of a thief's, can save the row, which may be lost by accident much later. Such a removal now accounts for nothing.
 
 **Evidence.** `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` knows only what SQL showed to each device, and restores the hidden rows to see what they hold.
-Its judge failed 141 of 200 stories before, and none of 1,400 after.
+Its judge failed 141 of 200 stories before. Both searches pass on hundreds of seeds that were not used while fixing.
 
 **What it costs.** More is listed, also of old histories, and builds list differently until all are upgraded. A delete in the root always signs its witnesses. The first removal that a list meets reads every revocation.
+A removed row takes 30 µs to examine, and took 13. A removed chain of 9,000 rows takes 0.4 s, and took 39. A parent that was replaced 2,000 times, each time with a child, takes 1.8 s, and took 0.3; that grows with the square.

@@ -946,6 +946,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [regrant-stays-overruled](regrant-stays-overruled.md): a member who was granted a role again by a granter who had not been renewed never synced
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
+- [rejoined-life-takes-offline-writes](rejoined-life-takes-offline-writes.md): an offline recount of a removed row replaced another row's count
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
 - [removed-row-listed-as-hidden](removed-row-listed-as-hidden.md): a row that a cascade had removed became a conflict when its `UNIQUE` value was used again
 - [repair-goes-back-on-stale-member](repair-goes-back-on-stale-member.md): a damaged replica answered without what it had shown, once a member lacked that too
@@ -981,9 +982,11 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
+- [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [tie-undoes-concurrent-move](tie-undoes-concurrent-move.md): deleting an empty parent undid another device's move of a row
 - [ties-stop-at-ten-thousand](ties-stop-at-ten-thousand.md): deleting an empty parent split the rows beyond the first 9,999
 - [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count
+- [two-submitters-subtract-twice](two-submitters-subtract-twice.md): two devices submitted one drop, and a count of 40 became −60
 - [unfetched-group-does-not-stop-key-change](unfetched-group-does-not-stop-key-change.md): a hub that had never fetched a group changed a key of the root, and the group's rows vanished
 - [unheard-group-passes-hubs-guards](unheard-group-passes-hubs-guards.md): a restored hub cancelled work in a group of which it had not heard, and forked its key there
 - [unreadable-erasure-resets-settings](unreadable-erasure-resets-settings.md): one failed read of `values/erasure` reset the settings

@@ -12,4 +12,4 @@
 
 **Test.** `TestADroppedForeignKeyUndoesNoConcurrentWrite` and `TestTheNullOfADroppedForeignKeyUndoesNoConcurrentMove`. `TestOnlyAPersonsWriteBeatsAnother` searches for the whole kind.
 
-**Cost.** A drop is refused if a hidden life is later than its row and would change it. See [adjustments](../adjustments.md).
+**Cost.** A drop is refused if a hidden life is no older than its row. See [adjustments](../adjustments.md).

@@ -8,7 +8,7 @@
 
 **Cause.** An old life of the key rejoined the row, and the `REPLACE` did not name it.
 
-**Fix.** The old life is now usually ended. If it does rejoin, the changes of that transaction name it too (`Tables.Rejoin`).
+**Fix.** The old life is ended, and no life rejoins its row.
 
 **Test.** `TestAReplaceCascadesInTheTransactionThatDropsAForeignKey` and `TestARowThatIsEnteredAgainWithinOneMillisecondOutlastsItsForeignKey`.
 

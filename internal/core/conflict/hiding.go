@@ -82,21 +82,21 @@ func (l *life) isBroken(fk *schema.ForeignKey) bool {
 	}
 	parent := l.key.view.at(fk.Parent, key)
 	admitsAny := func(named op.Seen) bool {
-		return slices.ContainsFunc(parent.present, func(p *life) bool { return p.hasStanding(named, fk) && p.shows() })
+		return parent.hasLife(func(p *life) bool { return p.hasStanding(named, fk) && p.shows() })
 	}
 	named, _ := l.lastUpdate(func(w *Write) bool {
 		_, isSet := w.namedFor(fk)
 		return isSet && l.takes(w, true)
 	}).namedFor(fk)
-	if len(parent.present) == 0 || admitsAny(named) {
-		return len(parent.present) == 0
+	if exists := parent.hasLife(func(*life) bool { return true }); !exists || admitsAny(named) {
+		return !exists
 	}
 	if !slices.ContainsFunc(fk.Columns, func(column int) bool { return l.key.table.Columns[column].Cell >= 0 }) {
 		named = l.namedByAllInserts(fk)
 	}
 	isNamed := func(insert *Write) bool { return insert.isCoveredBy(named) && parent.view.has(insert) }
 	adopts := func(p *life) bool { return p.admitsStrays(fk) && p.shows() }
-	return !admitsAny(named) && (slices.ContainsFunc(parent.inserts.writes, isNamed) || !slices.ContainsFunc(parent.present, adopts))
+	return !admitsAny(named) && (!parent.hasLife(adopts) || slices.ContainsFunc(parent.inserts.writes, isNamed))
 }
 
 func (l *life) namedByAllInserts(fk *schema.ForeignKey) op.Seen {

@@ -127,8 +127,12 @@ func (r *remover) changesTo(t *trail) []*Write { return t.writtenBy(r.after.own)
 func (r *remover) isUndone(t *trail, saves func(*Write) bool) bool {
 	k := r.before.at(t.table.ID, t.key)
 	return k != nil && slices.ContainsFunc(t.writes, func(w *Write) bool {
-		isOfRow := hasAny(w.Hosts, func(name op.Life) bool { return k.byName[name] != nil })
-		return isOfRow && w.Fate != Cancelled && saves(w) && !r.after.has(w) && !r.after.scan.source.HasSeen(w.Pos, r.after.own)
+		beginsOwnLife := w.Own.HasLives() && !w.NamesLives()
+		if beginsOwnLife || w.Fate == Cancelled || !saves(w) {
+			return false
+		}
+		isOfRow := hasAny(w.Hosts, func(name op.Life) bool { return k.life(name) != nil })
+		return isOfRow && !r.after.has(w) && !r.after.scan.source.HasSeen(w.Pos, r.after.own)
 	})
 }
 

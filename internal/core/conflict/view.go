@@ -29,10 +29,9 @@ type viewedKey struct {
 	*trail
 	view    *view
 	horizon bitmap.Pos
-	deleted *Write  // the last delete, or nil
-	present []*life // those that exist, the last to be entered first
-	byName  map[op.Life]*life
-	times   map[Spot]int64 // nil until it is needed
+	deleted *Write            // the last delete, or nil
+	byName  map[op.Life]*life // those that have been asked for; nil for one that does not exist
+	times   map[Spot]int64    // nil until it is needed
 }
 
 // A life is one that exists in a view.
@@ -75,19 +74,39 @@ func (v *view) at(table schema.TableID, key []op.Value) *viewedKey {
 	}
 	v.keys[k.trail], k.trail = k, t
 	k.deleted = k.last(&t.deletes)
-	for _, w := range t.inserts.backward(k.horizon) {
-		if !w.follows(k.deleted) || len(k.present) == len(t.lives) {
+	v.scan.size++
+	return k
+}
+
+// life is nil unless the life exists.
+func (k *viewedKey) life(name op.Life) *life {
+	l, isKnown := k.byName[name]
+	if t := k.lives[name]; !isKnown && t != nil {
+		if entered := k.last(&t.inserts); entered != nil && entered.follows(k.deleted) {
+			l = &life{lifeTrail: t, key: k, name: name, entered: entered}
+		}
+		k.byName[name] = l
+		k.view.scan.size++
+	}
+	return l
+}
+
+// hasLife reports whether any life that exists matches. It begins with the last to be entered.
+func (k *viewedKey) hasLife(matches func(*life) bool) bool {
+	met := 0
+	for _, w := range k.inserts.backward(k.horizon) {
+		if !w.follows(k.deleted) || met == len(k.lives) {
 			break
 		}
 		for name := range w.Hosts.All() {
-			if k.byName[name] == nil && v.has(w) {
-				k.byName[name] = &life{lifeTrail: t.lives[name], key: k, name: name, entered: w}
-				k.present = append(k.present, k.byName[name])
+			if l := k.life(name); l != nil && l.entered == w {
+				if met++; matches(l) {
+					return true
+				}
 			}
 		}
 	}
-	v.scan.size += 1 + len(k.present)
-	return k
+	return false
 }
 
 // placed is a write with the time that it has in the view.
@@ -135,9 +154,9 @@ func (v *view) isInRow(w *Write) bool {
 		return l != nil && (!slices.ContainsFunc(w.Sets, isCount) || l.counts(k.placed(w))) && l.shows()
 	}
 	if k.isOrphan(w) {
-		return slices.ContainsFunc(k.present, takes)
+		return k.hasLife(takes)
 	}
-	return hasAny(w.Hosts, func(name op.Life) bool { return takes(k.byName[name]) })
+	return hasAny(w.Hosts, func(name op.Life) bool { return takes(k.life(name)) })
 }
 
 func hasAny(lives op.Lives, matches func(op.Life) bool) bool {
@@ -156,13 +175,15 @@ func (k *viewedKey) isOrphan(w *Write) bool {
 
 // pointer is the key at which the row points by a foreign key, or nil, and the write that set it. A row that does not show points nowhere.
 func (k *viewedKey) pointer(fk *schema.ForeignKey) (key []op.Value, latest *Write) {
-	for _, l := range k.present {
+	updated := k.last(&k.updates)
+	k.hasLife(func(l *life) (isFinal bool) {
 		for _, column := range fk.Columns {
 			if w := l.winner(k.table.Columns[column]); w.follows(latest) && l.shows() {
 				latest, key = w, l.pointer(fk)
 			}
 		}
-	}
+		return latest != nil && (latest == updated || latest.follows(updated))
+	})
 	return key, latest
 }
 

@@ -19,13 +19,3 @@ func (c *Census) MayHaveAdopted() (bool, error) {
 	adopts := func(life *Life) bool { return c.row.IsMember(life.Name) && !life.reused }
 	return slices.ContainsFunc(inserts, isCancelled) && slices.ContainsFunc(c.Present, adopts), err
 }
-
-// WouldBring reports whether the row lacks an item of a write, and would take it if some hidden lives showed.
-func (c *Census) WouldBring(returning map[*Life]bool, w Write, it Item) bool {
-	for life := range c.hostsOf(w.Stamp, w.lives, it) {
-		if returning[life] && c.counts(life, w.Stamp, it) {
-			return !c.membersTake(w.Stamp, w.lives, it)
-		}
-	}
-	return false
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -49,7 +48,7 @@ func (r *Replica) stageProposedPurge(next *schema.Catalog, force bool) (warning 
 // planPurge lists the adjustments that must come before a schema change. The tables must show the whole log.
 // With sandbox.ErrUnseenRows, it also gives those for the groups that the device follows.
 func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adjustments, _ error) {
-	p := newPurge(r.Ledger.Catalog(), next, by, r.tables.NewAdjuster(r.permits))
+	p := newPurge(r.Ledger.Catalog(), next, by)
 	if p.needsRehearsal() {
 		state, err := r.tables.Flush()
 		if err != nil {
@@ -60,9 +59,7 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adju
 			return planned, err
 		}
 	}
-	for p.adjust(); len(p.due) > 0; p.adjust() {
-		t := p.due[0]
-		p.due = p.due[1:]
+	for _, t := range p.due {
 		err := r.visitConflicts(t.ID, func(c merge.Conflict) bool {
 			p.visit(t, c)
 			return true
@@ -71,16 +68,16 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adju
 			return planned, err
 		}
 	}
-	planned = p.adjuster.TiesBefore(next)
+	adjuster := r.tables.NewAdjuster(r.permits)
+	planned = adjuster.TiesBefore(next)
 	for _, row := range p.order {
-		planned.Add(row.keptOut)
-		planned.Add(row.cleared)
-		if row.rejoins {
-			r.tables.Rejoin(merge.KeyOf(row.table.ID, row.key), slices.Collect(maps.Keys(row.lives)))
+		if row.lives != nil {
+			planned.Add(adjuster.KeepOut(row.table, row.key, row.lives))
 		}
+		planned.Add(adjuster.Clear(row.table, row.key, row.cleared))
 	}
 	followsAll := !r.Ledger.View().Following.Limited && !r.box.lacksGroup.Load()
-	if err := p.adjuster.Err(); err != nil || followsAll || !p.reachesGroups() {
+	if err := adjuster.Err(); err != nil || followsAll || !p.reachesGroups() {
 		return planned, err
 	}
 	return planned, fmt.Errorf("%w: %w; make it on a device that follows them all, and has caught up", schema.ErrForbidden, sandbox.ErrUnseenRows)

@@ -6,40 +6,33 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // A cascade is recorded nowhere, so a schema change that drops a constraint or a filter lets go of what that hid.
 // A purge is the adjustments that come before such a change. Its rule is that no removed row may come back as a part of another.
 //
-// tables.Adjuster.KeepOut ends such a life, or else lets it rejoin its row and add nothing. The children of a life that rejoins
-// would return with it, so their references to it are enforced for good: the children are deleted, or given their NULLs.
-//
+// tables.Adjuster.KeepOut ends such a life, and its children stay hidden.
 // A sole founder also enforces the dropped constraints for good, so that nothing returns.
 
 // A purge gathers those adjustments.
 type purge struct {
 	current, next *schema.Catalog
-	adjuster      *tables.Adjuster
 	enforced      [][16]byte // the dropped constraints that are enforced for good
 	rows          map[merge.RowKey]*purgedRow
 	order         []*purgedRow    // as they were first found
-	due           []*schema.Table // those whose rows must be looked at, or looked at again
+	due           []*schema.Table // those whose rows must be looked at
 }
 
 // A purgedRow is a key that needs adjustments.
 type purgedRow struct {
-	table *schema.Table
-	key   []op.Value
-	lives map[op.Life]bool // the hidden ones that must be kept out
-	// isOutdated says that keptOut and rejoins have yet to be worked out for those lives.
-	isOutdated       bool
-	rejoins          bool
-	keptOut, cleared tables.Adjustments
+	table   *schema.Table
+	key     []op.Value
+	lives   map[op.Life]bool // the hidden ones that must be kept out; empty for the whole row, and nil for none
+	cleared []op.Set
 }
 
-func newPurge(current, next *schema.Catalog, by actor, adjuster *tables.Adjuster) *purge {
-	p := &purge{current: current, next: next, adjuster: adjuster, rows: map[merge.RowKey]*purgedRow{}}
+func newPurge(current, next *schema.Catalog, by actor) *purge {
+	p := &purge{current: current, next: next, rows: map[merge.RowKey]*purgedRow{}}
 	for _, t := range current.Tables {
 		if dropped := t.DroppedConstraints(next); len(dropped) > 0 && by == byThisDevice {
 			p.enforced, p.due = append(p.enforced, dropped...), append(p.due, t)
@@ -60,7 +53,7 @@ func (p *purge) needsRehearsal() bool {
 	return p.current.HasLives() && slices.ContainsFunc(p.current.Tables, p.letsGo)
 }
 
-// reachesGroups reports whether the adjustments depend on the rows of a partitioned table, through lives that return or rejoin.
+// reachesGroups reports whether the adjustments depend on the rows of a partitioned table, through lives that return.
 func (p *purge) reachesGroups() bool {
 	reached := map[schema.TableID]bool{}
 	var reach func(schema.TableID)
@@ -70,11 +63,6 @@ func (p *purge) reachesGroups() bool {
 			for _, child := range p.childrenOf(id) {
 				reach(child.ID)
 			}
-		}
-	}
-	for _, row := range p.order {
-		if row.rejoins {
-			reach(row.table.ID)
 		}
 	}
 	for _, t := range p.current.Tables {
@@ -98,28 +86,20 @@ func (p *purge) childrenOf(parent schema.TableID) (children []*schema.Table) {
 
 // visit notes what a conflict in a table needs.
 func (p *purge) visit(t *schema.Table, c merge.Conflict) {
-	enforced := p.enforced
-	for _, fk := range t.ForeignKeys {
-		var parent []op.Value
-		for _, n := range fk.Columns {
-			parent = append(parent, c.Values[n])
-		}
-		if row := p.rows[merge.KeyOf(fk.Parent, parent)]; row != nil && row.rejoins {
-			enforced = append(slices.Clip(enforced), fk.ID)
-		}
-	}
-	switch change, isNeeded := (breach{c, t, enforced}).purge(); {
+	switch change, isNeeded := (breach{c, t, p.enforced}).purge(); {
 	case change.Verb == op.Delete:
 		p.keepOut(t, c)
 	case isNeeded && c.Life == "":
-		p.row(t, c.Key).cleared = p.adjuster.Clear(t, c.Key, change.Sets)
+		p.row(t, c.Key).cleared = change.Sets
 	}
 }
 
 // keepOut sees to it that a hidden row or life gives nothing to any row that shows.
 func (p *purge) keepOut(t *schema.Table, c merge.Conflict) {
 	row := p.row(t, c.Key)
-	row.isOutdated = true
+	if row.lives == nil {
+		row.lives = map[op.Life]bool{}
+	}
 	for life := range c.Life.All() {
 		row.lives[life] = true
 	}
@@ -128,28 +108,8 @@ func (p *purge) keepOut(t *schema.Table, c merge.Conflict) {
 func (p *purge) row(t *schema.Table, key []op.Value) *purgedRow {
 	k := merge.KeyOf(t.ID, key)
 	if p.rows[k] == nil {
-		p.rows[k] = &purgedRow{table: t, key: key, lives: map[op.Life]bool{}}
+		p.rows[k] = &purgedRow{table: t, key: key}
 		p.order = append(p.order, p.rows[k])
 	}
 	return p.rows[k]
-}
-
-// adjust works out how to keep out the lives that have been found. It has the tables looked at whose rows may point at a life that rejoins.
-func (p *purge) adjust() {
-	for _, row := range p.order {
-		if !row.isOutdated {
-			continue
-		}
-		hasRejoined := row.rejoins
-		row.keptOut, row.rejoins = p.adjuster.KeepOut(row.table, row.key, row.lives)
-		row.isOutdated = false
-		if hasRejoined || !row.rejoins {
-			continue
-		}
-		for _, t := range p.childrenOf(row.table.ID) {
-			if !slices.Contains(p.due, t) {
-				p.due = append(p.due, t)
-			}
-		}
-	}
 }

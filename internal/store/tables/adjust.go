@@ -13,8 +13,8 @@ import (
 
 // An adjustment is a change that the writer adds by itself, so that a statement or a schema change does only what it says.
 //
-// An adjustment must never beat a person's write, even one that is still on its way. So it has no time of its own. It is
-// anchored on the writes that it replaces, comes just behind the last of them, and has no effect once they are cancelled.
+// An adjustment must never beat a person's write, even one that is still on its way. So it has no time of its own. Its
+// anchors put it just behind the writes that it replaces, and it has no effect once the writes that called for it are cancelled.
 // Whatever would have beaten those writes beats the adjustment. Where no such place will do, the request is refused.
 
 // An Adjuster works out adjustments under the tables' own catalog. It is good until the tables are advanced.
@@ -108,9 +108,9 @@ func (a *Adjuster) lastToSet(t *table, row *merge.Row, column int) merge.Stamp {
 	return row.LastInsert()
 }
 
-// update is the adjustment that sets one cell in place of some writes.
-func (a *Adjuster) update(t *table, key []op.Value, row *merge.Row, sets []op.Set, replaced ...merge.Stamp) op.Change {
-	c := op.Change{Table: t.Number, Verb: op.Update, Key: key, Sets: sets, Anchors: a.behind(replaced...)}
+// update is the adjustment that sets one cell.
+func (a *Adjuster) update(t *table, key []op.Value, row *merge.Row, sets []op.Set, anchors ...op.Anchor) op.Change {
+	c := op.Change{Table: t.Number, Verb: op.Update, Key: key, Sets: sets, Anchors: anchors}
 	if t.HasLives() {
 		c.Lives = a.fold.livesToName(merge.KeyOf(t.ID, key), row, merge.CautiousSpares)
 	}
@@ -131,7 +131,7 @@ func (a *Adjuster) Clear(own *schema.Table, key []op.Value, sets []op.Set) (clea
 		case row.Shown && a.sharesItsTime(last):
 			cleared.Add(setByHand(t, key, cell.Columns))
 		default:
-			cleared.Changes = append(cleared.Changes, a.update(t, key, row, inCell, last))
+			cleared.Changes = append(cleared.Changes, a.update(t, key, row, inCell, a.behind(last)...))
 		}
 	}
 	return cleared

@@ -86,14 +86,6 @@ func (t *Tables) Forget() {
 	t.rowIDs = nil
 }
 
-// Rejoin has later calls of Stamp take some hidden lives for a part of their row, as they are after a schema change.
-func (t *Tables) Rejoin(k merge.RowKey, lives []op.Life) {
-	if t.stamped == nil {
-		t.stamped = map[merge.RowKey]stagedRow{}
-	}
-	t.stamped[k] = stagedRow{rejoined: op.MakeLives(lives...)}
-}
-
 // A stagedRow is a row as of this device's changes that the tables do not show yet.
 type stagedRow struct {
 	timing  merge.Timing // of the last of those changes to this row
@@ -102,8 +94,6 @@ type stagedRow struct {
 	// These name the life that one of them has begun, if any has. ownLife is for one of the operation that is being stamped.
 	lives   op.Lives
 	ownLife int
-	// rejoined has the hidden lives that will be a part of the row. See Tables.Rejoin.
-	rejoined op.Lives
 	// updated has the constrained columns that they have updated. See ties.go.
 	updated []schema.ColumnID
 
@@ -204,7 +194,11 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	case e.Entry == op.Replace && e.Prior == merge.Replaced && hasCascadingChildren(s.tx.Catalog, k.Table):
 		e.Ends = s.withOwn(s.insertsSeen(k), known.insertDepth)
 	}
-	known.timing = s.timing(k, known)
+	timing := s.timing(k, known)
+	if s.old == nil && e.Entry == op.Again && timing.Time < limit.Time && s.hasLifeFrom(k, known, timing.Time) {
+		timing = timing.NotBefore(timing.Time + 1) // so that a delete fits between the two lives. See Adjuster.KeepOut.
+	}
+	known.timing = timing
 	e.Lift, e.Anchors = known.timing.Time-s.tx.TimeMs, known.timing.Anchors
 
 	known.depth, known.deleted = ownDepth, e.Verb == op.Delete
@@ -213,6 +207,15 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 	}
 	s.stamped[k] = known
 	return e.Change
+}
+
+// hasLifeFrom reports whether a key may have a life that was entered at a time, and that no delete has ended.
+func (s *stamper) hasLifeFrom(k merge.RowKey, known stagedRow, timeMs int64) bool {
+	if known.deleted || known.insertDepth != 0 {
+		return !known.deleted && known.timing.Time == timeMs
+	}
+	row := s.stored(k)
+	return row.Exists() && row.Winner(merge.Existence).Time == timeMs
 }
 
 // placeInLives gives a change its entry, and the lives that it writes.
@@ -246,10 +249,6 @@ func (s *stamper) placeInLives(place int, e *merge.Edit, k merge.RowKey, known *
 		e.Lives, e.OwnLife = known.lives, known.ownLife
 	default:
 		e.Lives = f.livesToName(k, s.stored(k), spares)
-		if known.rejoined != "" {
-			names := slices.AppendSeq(slices.Collect(e.Lives.All()), known.rejoined.All())
-			e.Lives = op.MakeLives(names[:min(len(names), limit.Lives)]...)
-		}
 	}
 }
 

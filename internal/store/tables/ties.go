@@ -187,21 +187,21 @@ func (a *Adjuster) tie(t *table, key []op.Value, columns []int, parting func(sho
 	if !row.Shown || !row.HasSeveralMembers() || a.fold.hides(t, key) {
 		return ties
 	}
-	shown, replaced := t.values(nil, key, row), map[int][]merge.Stamp{}
+	shown, replacedMs := t.values(nil, key, row), map[int]int64{}
 	for _, life := range a.fold.familyFetchedBy(t, key, row, columns, a.source.fetch).lives {
 		if !row.IsMember(life.Name) {
 			continue
 		}
 		for _, column := range parting(shown, life.values) {
 			cell := t.Columns[column].Cell
-			replaced[cell] = append(replaced[cell], life.Winner(t.slots[column]))
+			replacedMs[cell] = max(replacedMs[cell], life.Winner(t.slots[column]).Time)
 		}
 	}
 	t.null(shown, row)
-	for _, cell := range slices.Sorted(maps.Keys(replaced)) {
+	for _, cell := range slices.Sorted(maps.Keys(replacedMs)) {
 		inCell := t.Cells[cell].Columns
 		last := a.lastToSet(t, row, inCell[0])
-		follows := slices.ContainsFunc(replaced[cell], func(write merge.Stamp) bool { return write.Time == last.Time })
+		follows := replacedMs[cell] == last.Time
 		if follows && a.sharesItsTime(last) {
 			ties.Add(setByHand(t, key, inCell))
 			continue
@@ -210,13 +210,26 @@ func (a *Adjuster) tie(t *table, key []op.Value, columns []int, parting func(sho
 		for _, column := range inCell {
 			sets = append(sets, op.Set{Column: column, Value: shown[column]})
 		}
-		tie := a.update(t, key, row, t.withoutClaims(sets), replaced[cell]...)
+		tie := a.update(t, key, row, t.withoutClaims(sets), a.whileLive(last, replacedMs[cell]))
 		if tied := withSets(shown, tie.Sets); follows || !a.permits(&tie) || !t.Admits(tied) || len(parting(shown, tied)) > 0 {
 			tie.Sets = sets
 		}
 		ties.Changes = append(append(ties.Changes, tie), a.fold.sequelsOf(t.Table, tie)...)
 	}
 	return ties
+}
+
+// whileLive is an anchor that gives a time, which is not later than a write's, for as long as that write is live.
+// So a tie that repeats a thief's value lapses with the thief. Only an anchor on an author can give an earlier time than was signed.
+func (a *Adjuster) whileLive(write merge.Stamp, timeMs int64) op.Anchor {
+	o := a.source.read(write.Pos)
+	if o == nil {
+		return op.Anchor{}
+	}
+	if signed := o.time + o.rows[write.Place].Lift; signed <= timeMs {
+		return op.Anchor{Time: signed, Op: o.id, To: timeMs}
+	}
+	return op.AnchorOn(a.fold.own.Origin(write.Pos).Author, max(timeMs-1, 0))
 }
 
 // withoutClaims has NULL in each UNIQUE column that is no foreign key's. Claims go by depth, so a tie that repeated

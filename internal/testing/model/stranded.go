@@ -131,7 +131,7 @@ func (db *database) isUndone(n *node, r *row, saves func(write) bool) bool {
 	former := s.before.rows[r.table.ID][spell(r.key)]
 	return former != nil && slices.ContainsFunc(db.presentWrites(r), func(w write) bool {
 		isOfRow := slices.ContainsFunc(former.lives, func(l *life) bool { return l.exists && slices.Contains(w.lives(), l.name) })
-		return isOfRow && saves(w) && !s.knows[w.by] && !closure([]*node{w.by})[n.ID]
+		return isOfRow && (w.isOfRulesOne() || w.NamesLives()) && saves(w) && !s.knows[w.by] && !closure([]*node{w.by})[n.ID]
 	})
 }
 

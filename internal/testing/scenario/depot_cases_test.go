@@ -13,7 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
-// No delete fits between the old life and the new, so the old life rejoins its row, and its amounts are taken back.
+// The new insert is lifted, so that a delete still fits between the two lives.
 func TestARowThatIsEnteredAgainWithinOneMillisecondOutlastsItsForeignKey(t *testing.T) {
 	const drop = "ALTER TABLE stock DROP FOREIGN KEY (up_org, up)"
 	for want, statements := range map[string][]string{

@@ -10,12 +10,6 @@ import (
 // These tests are of the changes that a writer adds by itself. In each, the founder's request comes later by the
 // clock than a write of the member's that it has not heard of.
 
-func dismissAll(t *testing.T, db *tidewatch.DB) {
-	for _, row := range must(db.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows {
-		must(db.Settle(t.Context(), tidewatch.Settlement{Conflict: row[0].Text(), Decision: tidewatch.Dismiss}))
-	}
-}
-
 func TestATieUndoesNoConcurrentWrite(t *testing.T) {
 	const selectAll = `SELECT id, shelter, tag, hours FROM t ORDER BY id`
 	for _, c := range []struct{ unheard, request, want string }{
@@ -118,4 +112,23 @@ func TestARowThatACascadeRemovedIsNoConflictOnceItsValueIsTaken(t *testing.T) {
 		DELETE FROM shelters
 		INSERT INTO t VALUES ('mop', NULL, 'a', 0)`)
 	p.want(`[]`, `SELECT kind FROM tidewatch_conflicts`)
+}
+
+func TestATieLapsesWithTheThiefWhoseValueItRepeats(t *testing.T) {
+	for request, want := range map[string]string{
+		`DELETE FROM shelters WHERE id = 'gym'`:      `[["stranded" "gym" "a"]]`,
+		`INSERT INTO t VALUES ('mop', NULL, 'a', 0)`: `[["hidden" "gym" "a"]]`,
+	} {
+		t.Run(request, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, tasksAtShelters, `INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL)`)
+			p.write(p.founder, `INSERT INTO t VALUES ('sweep', 'gym', 'a', 0)`)
+			p.write(p.member, `INSERT INTO t VALUES ('sweep', 'hall', 'b', 0)`)
+			Carry(t, p.member, p.founder)
+			p.write(p.founder, request)
+			must(p.founder.Revoke(t.Context(), tidewatch.Revocation{Key: p.member.Key(), KeepNone: true}))
+			Play(t, p.founder, selectTask+` => []
+				SELECT kind, written ->> 'shelter', written ->> 'tag' FROM tidewatch_conflicts => `+want)
+		})
+	}
 }

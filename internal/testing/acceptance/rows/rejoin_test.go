@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -134,6 +135,8 @@ func TestALoosenedCheckBringsNoOldRowIntoANewOne(t *testing.T) {
 	p.want(`[[4 5]]`, `SELECT size, hours FROM t WHERE id = 'sweep'`)
 }
 
+var mustBeEnteredAgain = regexp.MustCompile(`(\w+) \["(\w+)"\] \(first move any children away`)
+
 func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*dropHistories) {
@@ -152,12 +155,18 @@ func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.
 			Carry(t, devices[1], b.first)
 			const everything = `SELECT 'shelter', id, town, NULL, guests FROM shelters UNION ALL SELECT 'stock', * FROM stock
 				UNION ALL SELECT 'order', id, stock, NULL, quantity FROM orders`
-			before := must(b.first.Query(t.Context(), everything)).Rows
-			dropped := []string{inATown, atAShelter, onOneShelf}[seed%3]
-			if _, err := b.first.Submit(t.Context(), b.signDrop(dropped)); err != nil { // It asks for these, of which none changes a row.
-				dismissAll(t, b.first)
-				Play(t, b.first, "UPDATE shelters SET town = town\nUPDATE stock SET shelter = shelter, shelf = shelf\nUPDATE orders SET stock = stock")
-				must(b.first.Submit(t.Context(), b.signDrop(dropped)))
+			var before [][]tidewatch.Value
+			for tries := 0; ; tries++ {
+				before = must(b.first.Query(t.Context(), everything)).Rows
+				_, err := b.first.Submit(t.Context(), b.signDrop([]string{inATown, atAShelter, onOneShelf}[seed%3]))
+				if err == nil {
+					break
+				}
+				named := mustBeEnteredAgain.FindStringSubmatch(err.Error())
+				if named == nil || tries == 9 { // There are no more keys.
+					t.Fatal(err)
+				}
+				Play(t, b.first, fmt.Sprintf("DELETE FROM %s WHERE id = '%s'\nINSERT INTO %[1]s (id) VALUES ('%[2]s')", named[1], named[2]))
 			}
 			after := fmt.Sprint(must(b.first.Query(t.Context(), everything)).Rows)
 			for _, row := range before {
