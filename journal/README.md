@@ -162,6 +162,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs that an independent review found
+- [one-list-of-bugs.md](one-list-of-bugs.md): what counts as an open bug, and the reports that have no entry of their own
 - [replaced-tests.md](replaced-tests.md): each fault test that was changed, and whether it is as strict
 - [tests-on-two-cores.md](tests-on-two-cores.md): where the time of the tests goes, and why the long ones need `LONG_TESTS`
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): three benchmarks before and after the fixes

@@ -1,6 +1,6 @@
 # both-seem-revoked: two reinstated devices that each take the other for revoked do not sync until a third brings the news
 
-**Status:** fixed, but for one case that is a stated limit.
+**Status:** open in one case, and fixed in the others.
 
 **How it showed.** Both were revoked, and each has heard only of the withdrawal of its own revocation. Linked to each other alone, neither gets anything.
 
@@ -28,3 +28,5 @@ Nor may a device show a lifter just because it is concurrent with its peer's rev
 **Cost.** None.
 
 **Attempts to break it.** An independent check found, by reading, that it broke the promise, and undid it.
+
+**What is still open.** `TestBugTwoReinstatedDevicesThatCannotJudgeEachOtherNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail. It passes if both devices hold the cuts. Left to try: let credentials carry the cut of a lifting revocation.

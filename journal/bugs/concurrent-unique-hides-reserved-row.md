@@ -1,6 +1,6 @@
 # concurrent-unique-hides-reserved-row: a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 
-**Status:** fixed.
+**Status:** open under rules 1, and fixed under rules 2.
 
 **Found by.** An independent check that attacked the fix of [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), on real processes. That fix left it, and did not cause it.
 
@@ -14,3 +14,5 @@ A member then hid a founder's row under `sys.`, by giving a row of its own the s
 **Fix.** Under rules 2 a merge drops a `UNIQUE` that leaves out a key column which a concurrent policy reads, and the alert `dropped_unique` says so. A raise does the same for a clash from before it. See [merging-schemas.md](../merging-schemas.md).
 
 **Test.** `TestAMemberCannotHideAReservedRowByAConcurrentUnique` and `TestARaiseDropsAUniqueThatRules1HaveKept` in internal/testing/acceptance/schemas/concurrent_test.go.
+
+**What is still open.** `TestBugUnderRulesOneAConcurrentUniqueHidesAReservedRow` in internal/testing/acceptance/schemas/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: an alert to the founders, since `migrate` can already find such a `UNIQUE`.

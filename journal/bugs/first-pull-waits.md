@@ -1,6 +1,6 @@
 # first-pull-waits: a large rejoin over a lossy link often shows its first operation after more than five round trips
 
-**Status:** the cause is fixed. A meeting that loses one of its first packets can still take over five round trips, since a timeout of TCP's is two.
+**Status:** open, though its main cause is fixed. A meeting that loses one of its first packets can still take over five round trips, since a timeout of TCP's is two.
 
 **Found by.** The outside check of the promises, with the lab's `rejoin`.
 
@@ -21,3 +21,5 @@ The quickest went from 3.7 to 3.4. So the fix shortens a meeting that loses noth
 **What it cost.** If the guess is over 768 entries early, the reader's credit must ask for more, which is a round trip. That can happen once the two have been apart for over about 300,000 operations.
 
 **Test.** `TestARejoinsFirstOperationFitsInTCPsFirstWindow` in internal/sync/engine/foretaste_test.go, which is the test that was expected to fail.
+
+**What is still open.** `TestBugAMeetingThatLosesAPacketTakesOverFiveRoundTrips` in internal/sync/engine/bug_late_test.go is expected to fail. It has up to 60 meetings on a simulated path with 2% loss. Left to try: send the first operations with the foretaste, unasked, which saves one of the three exchanges.

@@ -1,6 +1,6 @@
 # hasty-liars-take-processor: members who feed valid writes quickly keep a replica behind that is short of processor time
 
-**Status:** a stated limit. Honest links now get their equal part of the processor, which they did not.
+**Status:** open. Honest links now get their equal part of the processor, which they did not.
 
 **Found by.** The outside check, with the tactic `own haste` of its `eclipses`, on a loaded machine.
 
@@ -36,3 +36,5 @@ That also answers liars who list each other's writes. The last row was found by 
 In one more run of the outside check's `own haste`, with four liars, the replica caught up in 8.5 s. It has not been run with twelve, and the change has had no independent check.
 
 **What it showed elsewhere.** `TestAShortOutageMakesNoLeaf` then failed on one seed. A receipt that was late just before an outage made the outage pass for a narrow line. Two seconds without receipts now end such a run of late receipts. One second was tried first, and slowed a phone that takes a backlog, whose receipts do come that far apart.
+
+**What is still open.** `TestBugHastyLiarsKeepAReplicaWithOneHonestPeerBehind` in internal/sync/engine/bug_late_test.go is expected to fail. With one honest peer, the replica has 30,287 of the honest 41,000 operations after 30 simulated seconds. Whatever the argument above, that breaks P8.

@@ -1,6 +1,6 @@
 # hops-add-up: 50,000 cancelled ancestors take over 30 s to cross more than three hops
 
-**Status:** a stated limit.
+**Status:** open.
 
 **How it showed.** Nobody lies. Over five hops in a line the last replica has the write after 46 s.
 
@@ -28,3 +28,5 @@ Any cure gives up the bound on how far a liar's operations spread, or makes the 
 **Cost.** None.
 
 **Attempts to break it.** An independent check noted that the argument accounts for five of the nine seconds a hop. Shorter forms could save some of the rest, which would move the limit from three hops to five or six, and not remove it. It stands.
+
+**What is still open.** `TestBugCancelledAncestorsCrossFiveHopsLate` in internal/sync/engine/bug_late_test.go is expected to fail. The five hops take 45.6 simulated seconds. Whatever the argument above, that breaks P8.

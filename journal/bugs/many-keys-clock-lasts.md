@@ -1,6 +1,6 @@
 # many-keys-clock-lasts: a fast clock outlasts its revocation if several stolen keys work together
 
-**Status:** fixed under rules 2.
+**Status:** open under rules 1. Under rules 2 it takes over 12,000 keys.
 
 **How it showed.** 129 stolen keys write one row at the greatest time, and an honest device writes it before they are revoked. The row keeps that time, as every such row did before [lifted-clock-lasts](lifted-clock-lasts.md) was fixed.
 
@@ -33,3 +33,5 @@ To refuse the write would let thieves lock a row until they are revoked, and wou
 **Fix.** [An anchor may name an author](../anchors-on-authors.md), and gives only a time that a live write of that author has. A change has one for each key that is ahead. Two bounds remain, and docs/protocol.md states them: a transaction has 12,000 anchors, and a change has 16 on authors whose writes are all cancelled.
 
 **Test.** `TestTheClocksOfManyThievesDoNotOutlastThem` and `TestAnAccompliceHangsNoThiefsClockOnAKeptWrite` in acceptance/rows/clocks_test.go.
+
+**What is still open.** `TestBugUnderRulesOneTheClocksOfManyThievesLast` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen, and the attempts above are all that their format allows, as far as we know.

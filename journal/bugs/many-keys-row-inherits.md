@@ -1,6 +1,6 @@
 # many-keys-row-inherits: dozens of stolen keys can make a row that is entered again inherit its old counts or children
 
-**Status:** fixed under rules 2. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
+**Status:** open under rules 1, and fixed under rules 2. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
 
 **How it showed.** An honest cascade removes a task and its assignment. 256 keys each point that task at a new shelter, and are revoked. When the task is entered again, it has the old assignment. Nothing is lost, and a delete or a recount mends the row.
 It first showed with 400 bottles that a delivery of 5 inherited.
@@ -30,3 +30,5 @@ To refuse the insert would let revoked keys bar that key for ever, since a hidde
 **Fix.** Each insert begins a [life](../lives.md) of its key, and a foreign key judges each life by itself. An insert has no cause, so no number of keys can overflow one.
 
 **Test.** `TestNoNumberOfRevokedKeysMakesARetypedRowInherit` and `TestNoNumberOfRevokedKeysMakesARetypedTaskInherit` in acceptance/rows/stale_inserts_test.go.
+
+**What is still open.** `TestBugUnderRulesOneManyKeysMakeARowInherit` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: list the row as a conflict when its writer has had to leave an alternative out of the cause.

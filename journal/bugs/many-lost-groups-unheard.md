@@ -1,6 +1,6 @@
 # many-lost-groups-unheard: a device that is revoked in over 64 groups does not hear of them all
 
-**Status:** fixed under rules 2.
+**Status:** open for grants that were made under rules 1, until they are renewed.
 
 **Found by.** The work on [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md), in the simulator. It is the same without that fix.
 
@@ -13,3 +13,5 @@
 **Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. A former member reads the root up to its last revocation, and so has them all. Grants that were made in groups are still as described above.
 
 **Test.** `TestADeviceThatIsRevokedInSeventyGroupsHearsOfAll` in internal/testing/sim/manygroups_test.go, with the grants and revocations in the root.
+
+**What is still open.** `TestBugADeviceThatIsRevokedWithinSeventyGroupsDoesNotHearOfAll` in internal/testing/sim/bug_grants_in_groups_test.go is expected to fail. The device hears of 65 revocations of 70.

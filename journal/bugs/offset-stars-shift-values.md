@@ -1,6 +1,6 @@
 # offset-stars-shift-values: a new text shifts values if two tables change alike and it puts their stars in different places
 
-**Status:** fixed.
+**Status:** open for changes that were made under rules 1, also after a raise.
 
 **Found by.** An independent check that attacked the fix of [position-escapes-check](position-escapes-check.md). That fix left it, and did not cause it.
 
@@ -14,3 +14,5 @@ Never widening together would, by reading, stop both. It would also fail each ne
 **Fix.** Under rules 2 no merge mends a text. One that takes columns by position from a table that was changed concurrently fails, with an alert, until it is created again. Changes that were made under rules 1 keep their old verdicts, this one included, since a stricter check would fail texts that work. See [merging-schemas.md](../merging-schemas.md).
 
 **Test.** `TestANewViewShiftsNoValueBetweenOffsetStars` in internal/testing/acceptance/schemas/concurrent_test.go.
+
+**What is still open.** `TestBugUnderRulesOneAViewShiftsValuesBetweenOffsetStars` in internal/testing/acceptance/schemas/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: raise an alert for a text that rules 2 would fail.

@@ -1,6 +1,6 @@
 # revocations-carry-branches: a second stolen key that can revoke carries in a thousand branches with each revocation
 
-**Status:** fixed under rules 2.
+**Status:** open in any database that began under rules 1, and fixed in the others.
 
 **How it showed.** While [grant-ladder](grant-ladder.md) was being fixed. Each of 1,000 branches of a revoked coordinator's key enrols a puppet. A second revoked coordinator of that group revokes those grants, and a volunteer's write names that revocation. All are valid, and are stored.
 The second key pays about 220 bytes of its allowance for each branch. The branches are cancelled, and change no table.
@@ -26,3 +26,5 @@ with no revocation at all, 250 puppets of the second key carried the same 1,000 
 **Cost.** A coordinator needs `--partial`, or a superior, to revoke a key that has cancelled grants on more than 12 branches of one granter.
 
 **Attempts to break it.** Before the fix, an independent check measured this in the root, with the flood schema for groups and two stolen coordinators of one group, of which one is revoked. The other's allowance paid for 4,000 branches under rules 1, and for 19,000 under rules 2, where each can also hold 5 MB in place of 1. That was on one ledger, and not over links. Nobody else has attacked the fix yet.
+
+**What is still open.** `TestBugUnderRulesOneARevocationCarriesInManyBranches` in internal/core/ledger/named_test.go is expected to fail. Left to try: a founders' barrier that cancels the operations of rules 1 which it has not seen. That needs a new rules number.

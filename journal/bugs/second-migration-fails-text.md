@@ -1,6 +1,6 @@
 # second-migration-fails-text: an older trigger fails if two founders each make its table anew, and one then changes that again
 
-**Status:** fixed.
+**Status:** open under rules 1, and fixed under rules 2.
 
 **Found by.** An independent check that attacked the fix of [twice-remade-fails-text](twice-remade-fails-text.md), on real processes. That fix left it, and did not cause it.
 
@@ -16,3 +16,5 @@ The first build was not kept. It loosens the rule whose earlier loosening let a 
 **Fix.** Under rules 2 a text works if all that it uses is as some author has seen it. The table that keeps the name is as its own author left it, so the trigger works. Under rules 1 it still fails clearly, and now with an alert. See [merging-schemas.md](../merging-schemas.md).
 
 **Test.** `TestAnOlderTriggerOutlivesTwoRemakesByEachFounder` in internal/testing/acceptance/schemas/concurrent_test.go.
+
+**What is still open.** `TestBugUnderRulesOneATriggerFailsAfterASecondRemake` in internal/testing/acceptance/schemas/bug_rules1_test.go is expected to fail. Rules 1 are frozen. The failure is clear, and creating the trigger again mends it.

@@ -1,6 +1,6 @@
 # stale-insert-adds-up: an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 
-**Status:** fixed under rules 2. An earlier fix caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
+**Status:** open under rules 1, and fixed under rules 2. An earlier fix caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
 
 **Found by.** The work on [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it. That fix stays, since its bug lost deliveries.
 
@@ -53,3 +53,5 @@ An update names no parent, and a writer's causes cannot foresee which inserts wi
 **Test.** The first five in acceptance/rows/stale_inserts_test.go, of which the first is the reproduction. Those in nested_keys_test.go hold what the earlier attempt broke.
 Those in reopened_parent_test.go hold that revoking a thief restores the counts and children, with or without this bug.
 `TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.
+
+**What is still open.** `TestBugUnderRulesOneAStaleInsertAddsUp` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: list a row that has inherited counts as a conflict.

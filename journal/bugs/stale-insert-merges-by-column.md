@@ -1,6 +1,6 @@
 # stale-insert-merges-by-column: an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 
-**Status:** fixed under rules 2. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
+**Status:** open under rules 1, and fixed under rules 2. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
 
 **Found by.** An attempt to fix that bug.
 
@@ -25,3 +25,5 @@ It then shows there with only the founder's 5, and no child, where now it has 40
 **Fix.** Each insert begins a [life](../lives.md) of its key, and a foreign key judges each life by itself. A child names the inserts of one life, and goes with that.
 
 **Test.** `TestAnUnseenTaskAtAnOldShelterGivesTheNewOneNoAssignments` in acceptance/rows/stale_inserts_test.go.
+
+**What is still open.** `TestBugUnderRulesOneAStaleInsertGivesItsChildren` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: list a row that has inherited children as a conflict.

@@ -1,6 +1,6 @@
 # thousand-groups-slow-on-phones: on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 
-**Status:** fixed under rules 2.
+**Status:** open for grants that were made under rules 1, until they are renewed.
 
 **Found by.** An independent check that attacked the fix of [many-groups-slow-on-phones](many-groups-slow-on-phones.md), on real processes. No fix caused it.
 
@@ -13,3 +13,5 @@
 **Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. One grant opens the root, and the peer fetches the rest from there. A grant that was made in the root is never shown for the sake of its group. Grants that were made in groups are still as described above.
 
 **Test.** `TestTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines` in internal/testing/sim/manygroups_test.go, with the grants in the root.
+
+**What is still open.** `TestBugGrantsWithinOverAThousandGroupsConvergeLateOnPhonesLines` in internal/testing/sim/bug_grants_in_groups_test.go is expected to fail. After 30 simulated seconds each device holds 1,103 operations of 2,203.

@@ -9,12 +9,21 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // Each branch of one revoked coordinator's key enrols a puppet, and a second revoked coordinator revokes them all.
 func TestARevocationCannotCarryInManyBranches(t *testing.T) {
-	g := newGroup()
+	carryInManyBranches(t, newGroup())
+}
+
+func TestBugUnderRulesOneARevocationCarriesInManyBranches(t *testing.T) {
+	knownbug.Expect(t, "revocations-carry-branches")
+	carryInManyBranches(t, newGroupUnder(1))
+}
+
+func carryInManyBranches(t *testing.T, g *group) {
 	forker, revoker := g.enrol(g.lead, "forker", "coordinator", "a"), g.enrol(g.lead, "revoker", "coordinator", "a")
 	g.ops = append(g.ops, g.lead.Revoke(forker), g.lead.Revoke(revoker))
 	var puppets []op.GrantRef

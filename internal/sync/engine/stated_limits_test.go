@@ -10,13 +10,13 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
-// docs/guarantees.md states two cases in which no design converges in 30 s. These tests hold that each
+// In the open bugs slow-seeds and hops-add-up, replicas take over 30 s to converge. These tests hold that each case
 // does converge, and that a replica does not say meanwhile that it has caught up. All times are simulated.
 
 // A wait is a reader, and the honest peer from which it must get an operation.
 type wait struct{ reader, source *replica }
 
-func awaitHonestly(t *testing.T, net *syncnet.Net, v op.Verified, waits ...wait) {
+func awaitHonestly(t *testing.T, net *syncnet.Net, v op.Verified, waits ...wait) time.Duration {
 	t.Helper()
 	took := net.Until(10*time.Minute, "every reader has the operation", func() bool {
 		allHave := true
@@ -32,6 +32,7 @@ func awaitHonestly(t *testing.T, net *syncnet.Net, v op.Verified, waits ...wait)
 		return allHave
 	})
 	t.Logf("it took %v", took)
+	return took
 }
 
 // A phone has a backlog that its uplink carries in about eleven seconds. Of its six readers one is
@@ -54,6 +55,11 @@ func TestEveryReaderOfACrowdedPhoneIsServedInTheEnd(t *testing.T) {
 // No replica passes on a cancelled ancestor before it has judged the descendant, so each hop waits for the last.
 func TestFiftyThousandCancelledAncestorsCrossFiveHopsInTheEnd(t *testing.T) {
 	long.Test(t)
+	crossFiveHops(t)
+}
+
+// crossFiveHops returns how long a write with 50,000 cancelled ancestors takes to reach the last of six replicas in a line.
+func crossFiveHops(t *testing.T) time.Duration {
 	thieves := syncnet.Authors("thief", 4)
 	net := syncnet.New(t, simnet.FieldPath)
 	replicas := append([]*replica{net.Add(syncnet.Weave(thieves, 50_000)...)}, add(net, 5)...)
@@ -66,6 +72,6 @@ func TestFiftyThousandCancelledAncestorsCrossFiveHopsInTheEnd(t *testing.T) {
 			net.Link(replicas[i-1], r)
 		}
 	}
-	awaitHonestly(t, net, write, wait{replicas[1], replicas[0]})
-	net.Spread(10*time.Minute, write, replicas...)
+	firstHop := awaitHonestly(t, net, write, wait{replicas[1], replicas[0]})
+	return firstHop + net.Spread(10*time.Minute, write, replicas...)
 }

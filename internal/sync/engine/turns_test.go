@@ -14,6 +14,10 @@ import (
 func TestLiarsWhoWriteQuicklyGetOnlyTheirOwnTurns(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
+	catchUpAmongHastyLiars(t, 2)
+}
+
+func catchUpAmongHastyLiars(t *testing.T, honestPeers int) {
 	ops := weave("member", 40, 41_000)
 	net := syncnet.New(t, syncnet.Lossless)
 	reader := net.Add()
@@ -33,11 +37,14 @@ func TestLiarsWhoWriteQuicklyGetOnlyTheirOwnTurns(t *testing.T) {
 		net.Link(reader, liar)
 	}
 	net.Run(4500 * time.Millisecond)
-	honest := add(net, 2, ops...)
+	honest := add(net, honestPeers, ops...)
 	net.Link(reader, honest...)
 	net.Run(30 * time.Second)
 	if !reader.Has(last(ops)) {
-		fetched := reader.Peer(honest[0]).Fetched + reader.Peer(honest[1]).Fetched
+		fetched := reader.Peer(honest[0]).Fetched
+		for _, peer := range honest[1:] {
+			fetched += reader.Peer(peer).Fetched
+		}
 		t.Errorf("after 30 s the reader holds %d operations, and only %d of the honest %d", reader.Len(), fetched, len(ops))
 	}
 }

@@ -38,8 +38,11 @@ func WantCode(t *testing.T, want tidewatch.Code, err error) {
 // These tests pin down cases in which one device must behave as SQLite does. The
 // differential fuzzer looks for more.
 
-// IsUnderRulesOne reports whether a test is a part of TestUnderRulesOne, whose databases are founded under rules 1.
-func IsUnderRulesOne(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestUnderRulesOne/") }
+// IsUnderRulesOne reports whether a test founds its databases under rules 1, as the parts of TestUnderRulesOne
+// and the tests of the bugs of rules 1 do.
+func IsUnderRulesOne(t *testing.T) bool {
+	return strings.HasPrefix(t.Name(), "TestUnderRulesOne/") || strings.HasPrefix(t.Name(), "TestBugUnderRulesOne")
+}
 
 func Found(t *testing.T, schema string) *tidewatch.DB {
 	t.Helper()

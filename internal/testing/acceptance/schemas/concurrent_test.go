@@ -157,6 +157,10 @@ func TestANewViewShiftsNoValueBetweenOffsetStars(t *testing.T) {
 // Both founders migrate twice while they are apart.
 func TestAnOlderTriggerOutlivesTwoRemakesByEachFounder(t *testing.T) {
 	t.Parallel()
+	remakeATriggersTableTwice(t, 2)
+}
+
+func remakeATriggersTableTwice(t *testing.T, rules uint32) {
 	const (
 		log    = `CREATE TABLE log (n INT PRIMARY KEY, note TEXT)`
 		tables = log + `; CREATE TABLE t (id INT PRIMARY KEY);
@@ -164,7 +168,7 @@ func TestAnOlderTriggerOutlivesTwoRemakesByEachFounder(t *testing.T) {
 		remake = "BEGIN\nDROP TABLE log\n" + log + "\nCOMMIT\n"
 	)
 	for _, second := range []string{remake + remake, remake} {
-		for db := range mergedInEitherOrder(t, 2, tables, remake+remake, second) {
+		for db := range mergedInEitherOrder(t, rules, tables, remake+remake, second) {
 			Play(t, db, "INSERT INTO t VALUES (1)\nSELECT n FROM log => [[1]]")
 		}
 	}
