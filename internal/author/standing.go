@@ -46,15 +46,10 @@ func (p *proposer) checkAbsentMarks(theirs []authority.Grant) {
 	}
 }
 
-// leavesAlone reports whether a grant of the target's is no concern of the plan. A move is only about the grants that
-// are revoked, and those that the key has led to itself, which a wider cut could bring back.
+// leavesAlone reports whether a grant of the target's is no concern of the plan: a move ends no live grant.
+// It does end the cancelled grants, since a wider or a tighter cut could bring any of those back.
 func (r *revoker) leavesAlone(g authority.Grant) bool {
-	a := r.a
-	if !r.moves || a.desk.IsRevoked(g.ID) {
-		return false
-	}
-	isByTarget := func(maker Pos) bool { return a.desk.AuthorAt(maker) == r.target }
-	return !a.desk.Now().Cancelled.Has(g.ID.Pos()) || !slices.ContainsFunc(a.desk.Makers(g.ID), isByTarget)
+	return r.moves && !r.a.desk.IsRevoked(g.ID) && !r.a.desk.Now().Cancelled.Has(g.ID.Pos())
 }
 
 // withdrawStanding takes back the standing revocations of the grants that the plan ends anew. A revoker who has one

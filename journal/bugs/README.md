@@ -913,6 +913,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
+- [late-submit-cancels-bystander](late-submit-cancels-bystander.md): submitting a thief's revocation cancelled a member's work that no signer had seen
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
 - [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
 - [leaver-never-syncs-again](leaver-never-syncs-again.md): once a value was erased in a group that its author had left, the author's `sync` always failed
@@ -951,6 +952,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [race-detector-crashes-in-bubble](race-detector-crashes-in-bubble.md): the tests of values sometimes crashed in Go's runtime under the race detector
 - [race-detector-slows-sqlite](race-detector-slows-sqlite.md): under the race detector, a statement of 7,000 rows passed the product's ten seconds
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
+- [recut-lets-thief-back-in](recut-lets-thief-back-in.md): a tighter cut made a revoked thief a member again
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
 - [refused-value-is-never-asked-again](refused-value-is-never-asked-again.md): after one failed read, a value did not travel while the link lasted
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`

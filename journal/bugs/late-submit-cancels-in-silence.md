@@ -15,3 +15,5 @@
 **Cost.** A proposal does not say whether it is for a leaver or a thief, and one in the root descends from no work in a group. So the founders also need `force` for a thief who has worked only in groups, or only since the draft.
 
 **Not chosen.** Comparing the time at which work was received with the proposal's time misses a drafter who was out of date, and rests on two clocks.
+
+**Attempts to break it.** An independent check found [late-submit-cancels-bystander](late-submit-cancels-bystander.md).

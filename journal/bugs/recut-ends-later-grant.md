@@ -8,8 +8,10 @@
 
 **Cause.** A move was planned like a revocation, over every grant that the key ever had.
 
-**Fix.** A move names the revoked grants, and those cancelled grants that rest on the key's own operations, which a wider cut could revive. It warns if the key holds a live grant.
+**Fix.** A move leaves out the grants that are live, and warns if there are any. It still names the cancelled grants.
 
 **Test.** `TestHonestWorkIsCancelledOnlyWhenSomeoneAsksForThat`, in internal/core/ledger, a seeded search of revocations, moves and late proposals by revokers who hear only some groups.
 
 **Cost.** A move no longer ends a live grant that the first revoker had not seen. That takes a revocation, as the warning says.
+
+**A wrong guess.** The first fix also left out the cancelled grants that do not rest on the key's own operations. An independent check showed [recut-lets-thief-back-in](recut-lets-thief-back-in.md).

@@ -162,3 +162,36 @@ func (c *county) propose() {
 		c.Fatalf("a retirement that was submitted without force has cancelled operations %v", lost)
 	}
 }
+
+func TestALateRevocationOfAThiefNeedsForceOnlyIfAMemberWouldLoseUnseenWork(t *testing.T) {
+	for _, isUsed := range []bool{false, true} {
+		g := newGroup()
+		enrolment := g.last()
+		planted := g.enrol(g.coordinator, "volunteer", "volunteer", "a")
+		proposal := g.founder.Next(op.Revocation{Grants: g.coordinator.Uses, Cut: ledgertest.IDs(enrolment)}, g.last())
+		g.add(g.coordinator.Next(shelter("a", "loot")))
+		if isUsed {
+			g.add(planted.Next(report("a", "gym", 1)))
+		}
+		if _, _, err := g.replica(t).Reviewer().SubmitProposal(proposal, false); (err != nil) != isUsed {
+			t.Errorf("the planted grant is used: %v; the submission gives %v", isUsed, err)
+		}
+	}
+}
+
+func TestAMoveThatRevivesAGranterLetsNoThiefBackIn(t *testing.T) {
+	g := newGroup()
+	ousting := g.add(g.lead.Revoke(g.coordinator))
+	granter := g.enrol(g.founder, "granter", "coordinator", "a")
+	ousting = g.add(g.lead.Next(op.Revocation{Grants: granter.Uses}, ousting))
+	g.add(g.founder.Revoke(g.lead, ousting))
+	g.enrol(granter, "lead", "volunteer", "a")
+	r := g.replica(t)
+	plan := must(r.PlanRevocation(g.founder.Key(), g.lead.Key(), author.Keep{None: true, Move: true}))
+	for _, body := range plan.Revocations {
+		r.Do(g.founder.Signer, body)
+	}
+	if r.Membership(g.lead.Key()).Member {
+		t.Error("the thief is a member again")
+	}
+}

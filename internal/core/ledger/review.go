@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -116,14 +117,23 @@ func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
 }
 
 // unforeseenLosses doubts an act that cancels work here, and none of the work that it descends from. Its signers may have
-// meant to cancel nothing, as for someone who is leaving. An act in the root descends from no work in a group.
+// meant to cancel nothing, as for someone who is leaving. It also doubts an act that cancels work which it does not descend
+// from, by another key that stays a member. An act in the root descends from no work in a group.
 func (r Reviewer) unforeseenLosses(a *act, before *View) []string {
 	lost, _ := bitmap.Diff(before.Cancelled, r.l.now.Cancelled)
 	if len(lost) == 0 {
 		return nil
 	}
 	unseen := r.l.Desk().Unseen(a.Pos, lost, []Pos{a.Pos})
-	if slices.ContainsFunc(lost, func(p Pos) bool { return !unseen.Has(p) }) {
+	isSeen := func(p Pos) bool { return !unseen.Has(p) }
+	if slices.ContainsFunc(lost, isSeen) {
+		lost = slices.DeleteFunc(lost, func(p Pos) bool {
+			key := r.l.Roster().AuthorAt(p)
+			isTarget := slices.ContainsFunc(a.Revokes, func(t authority.Target) bool { return t.Key == key })
+			return isSeen(p) || isTarget || !r.l.HoldsGrant(key)
+		})
+	}
+	if len(lost) == 0 {
 		return nil
 	}
 	return []string{fmt.Sprintf("it would cancel %d operations that it does not descend from, such as %s, and that its signers may not have seen",

@@ -130,7 +130,12 @@ func (d *delivery) revoke(revocation apitype.Revocation) (isRefused bool) {
 	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
 		return true
 	}
+	if errors.Is(err, schema.ErrForbidden) && strings.Contains(err.Error(), "that has not reached this device") {
+		revocation.Partial = true // Some of the history's marks never come.
+		return d.revoke(revocation)
+	}
 	if err == nil {
+		revocation.CancelBystanders = len(effect.Cut.Bystanders) > 0
 		_, err = d.StageAction(time.Time{}, action)
 	}
 	if errors.Is(err, schema.ErrForbidden) || errors.Is(err, replica.ErrNotFound) {

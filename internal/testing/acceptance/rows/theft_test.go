@@ -107,7 +107,7 @@ func (w *floodTown) exec(db *tidewatch.DB, sql string, args ...any) {
 }
 
 func (w *floodTown) revoke(thief tidewatch.Key) op.ID {
-	return *must(w.hq.Revoke(w.t.Context(), tidewatch.Revocation{Key: thief, KeepNone: true})).Op
+	return *must(w.hq.Revoke(w.t.Context(), tidewatch.Revocation{Key: thief, KeepNone: true, CancelBystanders: true})).Op
 }
 
 // want checks what the founder sees.
