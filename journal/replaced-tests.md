@@ -253,6 +253,8 @@ That assumes that a real device has other links which keep it busy. It makes the
 | test | what it expected | now |
 | --- | --- | --- |
 | The story "a grant from a new granter waits to be accepted" | The bug planted-grant-chosen: `keep_none` of a lead at once cancelled work of a volunteer who stayed a member | That call must be refused. The same cut is then given by `tips`, and the same rows are demanded |
+| `revoke` in testing/scenario's random histories | A cut cancelled other members' work unconfirmed, and kept all though a mark had not come | It confirms the bystanders that its dry run lists, and adds `partial` after that refusal. The seeds, and the comparison of the dry run with the effect, are the same |
+| `floodTown.revoke` in acceptance/rows | The same of `keep_none` | It gives `CancelBystanders`. The same rows are demanded |
 | `actHonestly` in core/ledger's random histories | The bug keep-all-recuts-old-group: the founder could keep all of a key's work while a standing revocation's mark had not come | After that refusal it adds `partial`, as the refusal asks, and the revocation must then succeed. The seeds and the assertions are the same |
 
 ## Tests that the app's first counts replaced
