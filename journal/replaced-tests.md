@@ -243,9 +243,9 @@ That assumes that a real device has other links which keep it busy. It makes the
 | --- | --- | --- |
 | `TestAWriterWhoMayNotTieTheLivesStillDeletesTheParent` | The bug root-delete-splits-merged-row: a count of 405 fell to 5 | `…MayNotDeleteTheParent` expects a refusal that names the row, and 405 before and after |
 | `TestDroppingAForeignKeyChangesNoCount` | The drop succeeded, and took an unsettled conflict off the list | It is refused until the row has been entered again, and the conflict stays. The same count is then demanded |
-| `TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop` | Every drop succeeded at once | After a refusal it does what the refusal asks, and the drop must then succeed. The seeds and the assertion are the same |
+| `TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop` | Every drop succeeded at once | A refusal must change nothing, and must name a row for which the test's own record has a hidden insert that is no older. Only that row is entered again, and the drop must in the end succeed. The seeds and the assertion are the same |
 | Four cases of two tests in `netting_test.go` | A count of 400 that a thief had moved or deleted was in no row after the revocation, and not listed | It must be listed, as in those tests' other cases |
-| `valid-taken` in check/judge | A shelter's delete was never refused, though it split another organisation's task | It may be refused, if the error names a row that has several lives and that the replica may be unable to tie. The workload is the same |
+| `valid-taken` in check/judge | A shelter's delete was never refused, though it split another organisation's task | It may be refused, if the error names a row of several lives that people have pointed both at the removed parent and elsewhere, and its reason is true of that row. Ties excuse nothing. The workload is the same |
 | `hasChanges` in check/judge | An operation could begin with ties | It must have exactly its transaction's changes |
 
 ## Tests that the confirming of cuts replaced

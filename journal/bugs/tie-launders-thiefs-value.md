@@ -1,6 +1,6 @@
 # tie-launders-thiefs-value: a thief's value outlasted the thief, in a tie
 
-**Status:** fixed.
+**Status:** open.
 
 **Found by.** An independent attempt to break adjustments, on real processes.
 
@@ -8,8 +8,11 @@
 
 **Cause.** Nothing made a tie lapse with the write whose value it repeats.
 
-**Fix.** A tie is anchored on that write, or on its author, since only such an anchor can give an earlier time. After the revocation the honest life is hidden and listed. A cut that keeps another of the thief's writes to the row, later than the honest one, keeps the tie too.
+**Fix.** A tie is anchored on that write, or on its author, since only such an anchor can give an earlier time. After the revocation the honest life is hidden and listed.
 
 **Test.** `TestATieLapsesWithTheThiefWhoseValueItRepeats`.
 
 **Cost.** None.
+
+**What is left.** The tie stays if the cut keeps another of the thief's writes to the row that is later than the honest one. It also stays if the life whose value showed is hidden later, and not cancelled, and a tie's NULL then shows.
+`TestBugNoRowShowsAValueThatOnlyATieGivesIt` shows the second. Left to try: list the replaced write as a conflict while a tie is the winner of its cell.

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
@@ -137,6 +140,25 @@ func TestALoosenedCheckBringsNoOldRowIntoANewOne(t *testing.T) {
 
 var mustBeEnteredAgain = regexp.MustCompile(`(\w+) \["(\w+)"\] \(first move any children away`)
 
+var depotInsert = regexp.MustCompile(`^INSERT INTO (\w+) VALUES \('(\d)'.* (\d+)\)$`)
+
+type enteredAmount struct {
+	amount       int64
+	began, ended time.Time
+}
+
+// isOfTheLatest reports whether a count is that of a key's last few inserts, and every other insert is clearly earlier.
+func isOfTheLatest(count int64, inserts []enteredAmount) bool {
+	const lifted = 3 * time.Millisecond // Closer inserts may have one time in the order of writes.
+	for i, insert := range slices.Backward(inserts) {
+		if count -= insert.amount; count == 0 {
+			return i == 0 || insert.began.Sub(inserts[i-1].ended) > lifted
+		}
+	}
+	return false
+}
+
+// The drop may be refused only for a row that has a hidden insert which is no older than the row.
 func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*dropHistories) {
@@ -145,9 +167,14 @@ func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.
 			random := rand.New(rand.NewPCG(seed, 0))
 			b := newBoard(t)
 			devices := []*tidewatch.DB{b.first, b.rival()}
+			entered := map[string][]enteredAmount{} // by table and key
 			for range 120 {
 				n := random.IntN(len(devices))
-				_, _ = devices[n].Write(t.Context(), TransactionOf(randomDepotWrite(random))) // Many break a constraint.
+				sql, began := randomDepotWrite(random), time.Now()
+				_, err := devices[n].Write(t.Context(), TransactionOf(sql)) // Many break a constraint.
+				if insert := depotInsert.FindStringSubmatch(sql); insert != nil && err == nil {
+					entered[insert[1]+insert[2]] = append(entered[insert[1]+insert[2]], enteredAmount{must(strconv.ParseInt(insert[3], 10, 64)), began, time.Now()})
+				}
 				if random.IntN(8) == 0 {
 					Carry(t, devices[n], devices[1-n])
 				}
@@ -165,6 +192,11 @@ func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.
 				named := mustBeEnteredAgain.FindStringSubmatch(err.Error())
 				if named == nil || tries == 9 { // There are no more keys.
 					t.Fatal(err)
+				}
+				WantRows(t, fmt.Sprint(before), must(b.first.Query(t.Context(), everything)))
+				row := must(b.first.Query(t.Context(), "SELECT * FROM "+named[1]+" WHERE id = ?", named[2])).Rows[0]
+				if isOfTheLatest(row[len(row)-1].Int(), entered[named[1]+named[2]]) {
+					t.Fatalf("no hidden insert is later than the row, and yet: %v", err)
 				}
 				Play(t, b.first, fmt.Sprintf("DELETE FROM %s WHERE id = '%s'\nINSERT INTO %[1]s (id) VALUES ('%[2]s')", named[1], named[2]))
 			}
