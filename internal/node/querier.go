@@ -37,7 +37,7 @@ func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replic
 	wasBehind := q.Stale && r.catchingUp() != nil
 	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
 	switch {
-	case wasBehind && mayNeedLaterSchema(err):
+	case wasBehind && mayNeedLaterSchema(q.Statement, err):
 		return apitype.Rows{}, nil, fmt.Errorf("%w: what has arrived so far does not fit this query (%v); try again", ErrCatchingUp, err)
 	case !errors.Is(err, tables.ErrUnflushed):
 		return rows, outdated, err
@@ -48,11 +48,17 @@ func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replic
 	return r.runOn(ctx, q, r.projector.flushed)
 }
 
-// unknownNames matches SQLite's words for a statement that does not fit the schema. SQLite gives those no code of their own.
-var unknownNames = regexp.MustCompile(`no such (table|column|index)|has no column named|values were supplied|ON CONFLICT clause does not match`)
+// misfit matches SQLite's words for a statement that does not fit the schema, and captures any unknown name. SQLite gives those no code of their own.
+var misfit = regexp.MustCompile(`(?:no such (?:table|column|index):|has no column named) "?(?:\w+\.)*(\w{0,256})|values were supplied|ON CONFLICT clause does not match`)
 
-func mayNeedLaterSchema(err error) bool {
-	return errors.Is(err, sandbox.ErrSyntax) && unknownNames.MatchString(err.Error())
+// mayNeedLaterSchema reports whether a statement has failed as one does that was written for a later schema. If the
+// statement lacks the unknown name, then the fault is in a view or a trigger that the replica holds.
+func mayNeedLaterSchema(st sandbox.Statement, err error) bool {
+	if !errors.Is(err, sandbox.ErrSyntax) {
+		return false
+	}
+	found := misfit.FindStringSubmatch(err.Error())
+	return found != nil && regexp.MustCompile(`(?i)\b`+found[1]+`\b`).MatchString(st.SQL)
 }
 
 // runOn is run with the latest snapshot, as take gives it.

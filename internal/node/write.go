@@ -29,7 +29,8 @@ func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement,
 	wasBehind := n.CatchingUp() != nil
 	result, err := n.execute(ctx, statements, after, requestID, n.mayWriteStale)
 	lacksRights := errors.Is(err, schema.ErrForbidden) || errors.Is(err, ledger.ErrAllowanceSpent)
-	if wasBehind && (lacksRights || mayNeedLaterSchema(err)) {
+	isAhead := func(st sandbox.Statement) bool { return mayNeedLaterSchema(st, err) }
+	if wasBehind && (lacksRights || slices.ContainsFunc(statements, isAhead)) {
 		return result, fmt.Errorf("%w: what has arrived so far does not allow this write (%v); try again", ErrCatchingUp, err)
 	}
 	return result, err

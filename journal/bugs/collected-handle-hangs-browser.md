@@ -28,3 +28,7 @@ Under `gc()` with nothing kept, `getDirectory`, `getDirectoryHandle`, an iterato
 **Cost.** None.
 
 **What else was considered.** Three guesses were wrong. A lost message between the tabs and the Worker: the log showed each one arriving. A deadlock among Go's own locks: the dump had one root. A lost turn in `turn.Yield`, if the collector switched goroutines inside it: 160,000 turns over 36 collections lost none. A deadline on the opening would have hidden the cause, and cost a stall each time.
+
+**After the fix** the unchanged test passed 30 times in a row on a busy machine. Before it, the test had also failed once among the other tests of its package, at the same line and after the same 72 s as in CI, with no dump.
+
+**Unexplained.** With the fix, `TestBrowsersThatAreKilledUnderLoadAmongLiarsLoseNothing` once met its deadline while it added a peer. The page ran no script at all afterwards, so its renderer had died or stopped, which is not this hang. About 400 further runs of that step, with Chromium's log kept, all passed.

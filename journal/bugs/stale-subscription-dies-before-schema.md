@@ -13,3 +13,5 @@
 **Test.** `TestAStaleQueryWaitsForItsTable` in mobile covers queries. Writes share the rule.
 
 **Cost.** A misspelt name shows as `syntax` only once the replica has caught up.
+
+**What failed.** At first a broken view's error was put off too, which the tests of released folders caught. The unknown name must now be in the statement itself.
