@@ -43,7 +43,7 @@ func TestAwarenessIsBoundedWhenParentsAreOld(t *testing.T) {
 	}
 
 	log, view := replica.Log().Snapshot(), replica.View()
-	watch := newOverwriteWatch(founder.Key(), nil, nil)
+	watch := newOverwriteWatch(founder.Key(), nil, insertFinder{})
 	watch.awareness.remembered = 4
 	truth := map[oplog.Pos]oplog.Pos{}
 	for p, record := range log.Scan(first, log.Len()) {

@@ -63,7 +63,7 @@ type revival struct {
 
 // NewCursor makes a cursor that starts after a bookmark.
 func NewCursor(s Source, after Bookmark) *Cursor {
-	return &Cursor{source: s, after: after, conflicts: newConflictWatch(s), watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertsIn(s))}
+	return &Cursor{source: s, after: after, conflicts: newConflictWatch(s), watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertFinder{s})}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid

@@ -71,7 +71,7 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 		return beaten
 	}
 	change := w.decodeChange(table, raw, stamp)
-	var facts *tables.KeyInserts
+	var facts *tables.KeyLives
 	cascade := w.cascadeBefore(raw.Cause, stamp.Pos)
 	for _, watched := range owns {
 		own := watched

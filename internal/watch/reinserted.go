@@ -14,19 +14,25 @@ import (
 // A delete that precedes one of this device's updates still ends its row, unless the row has been
 // inserted again since. That insert may be anywhere in the log, so an overwriteWatch asks the row's history.
 
-// An insertFinder describes the inserts of a row. It fails with tables.ErrNoTable after a drop.
-type insertFinder func(table schema.TableID, key string) (tables.KeyInserts, error)
+// An insertFinder asks a source about the inserts of a row. Each call takes a flush, and fails with tables.ErrNoTable after a drop.
+type insertFinder struct{ source Source }
 
-// insertsIn is a source's insertFinder. Each call takes a flush.
-func insertsIn(s Source) insertFinder {
-	return func(table schema.TableID, key string) (tables.KeyInserts, error) {
-		latest, err := s.Flushed()
-		if err != nil {
-			return tables.KeyInserts{}, err
-		}
-		defer latest.Release()
-		return latest.Inserts(s.Life(), table, []byte(key))
+func (f insertFinder) list(table schema.TableID, key string) ([]oplog.Pos, error) {
+	latest, err := f.source.Flushed()
+	if err != nil {
+		return nil, err
 	}
+	defer latest.Release()
+	return latest.Inserts(f.source.Life(), table, []byte(key))
+}
+
+func (f insertFinder) livesAt(c tables.Clash) (tables.KeyLives, error) {
+	latest, err := f.source.Flushed()
+	if err != nil {
+		return tables.KeyLives{}, err
+	}
+	defer latest.Release()
+	return latest.LivesAt(f.source.Life(), c)
 }
 
 // isInsertedAfter reports whether a live insert of own's row, among the operations that
@@ -42,11 +48,11 @@ func (w *overwriteWatch) isInsertedAfter(deleted merge.Stamp, own *ownChange) bo
 
 // findInserts brings own.inserted up to date.
 func (w *overwriteWatch) findInserts(own *ownChange) error {
-	found, err := w.inserts(own.table, own.key)
+	found, err := w.inserts.list(own.table, own.key)
 	if errors.Is(err, tables.ErrNoTable) {
 		return w.searchForInserts(own)
 	}
-	for _, p := range found.Ops {
+	for _, p := range found {
 		if err == nil && p <= w.taken && p != own.inserted.Pos {
 			err = w.noteInserts(p, own)
 		}
@@ -100,15 +106,15 @@ const (
 	ownIsHidden                 // This device's write is in a hidden life, and the other in one that shows.
 )
 
-// meet finds out from the tables whether another device's change and one of this device's are in one row.
+// meet finds out from the tables whether another device's change and one of this device's were in one row when they met.
 // Facts keeps the answer for the next call about the same change.
-func (w *overwriteWatch) meet(c *rowChange, table *schema.Table, own *ownChange, facts **tables.KeyInserts) meeting {
+func (w *overwriteWatch) meet(c *rowChange, table *schema.Table, own *ownChange, facts **tables.KeyLives) meeting {
 	mayBeApart := c.table == own.table && c.lives != "" && own.lives != "" && !c.lives.Meets(own.lives)
 	if !mayBeApart || !table.MayHideRows() || w.isOwn(c.stamp.Pos) {
 		return inOneRow
 	}
 	if *facts == nil {
-		found, err := w.inserts(own.table, own.key)
+		found, err := w.inserts.livesAt(tables.Clash{Row: merge.RowKey{Table: own.table, Key: own.key}, At: w.taken, Earlier: own.lives, Later: c.lives})
 		if *facts = &found; !errors.Is(err, tables.ErrNoTable) {
 			w.err = cmp.Or(w.err, err)
 		}

@@ -1,6 +1,6 @@
 # reentered-chain-stalls-every-replica: deleting linked rows whose keys were used before stalls every replica's writes
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the stated limits, on real processes.
 
@@ -8,6 +8,9 @@
 
 **Cause.** A cascade settles one level of a list at a time. Each level needs the inserts of its rows' earlier lives, and `settleTable` decoded those operations afresh, whole, for each level.
 
-**Fix.** None has been built. Left to try: keep the decoded operations for the whole step.
+**Fix.** While the fold settles tables that point at each other, it keeps the operations that it has decoded, up to 64 MiB (internal/store/tables/keptops.go). The list of conflicts already did so, and now shares the code.
 
-**Test.** `TestBugDeletingAReenteredChainCostsTheSquareOfItsLength` in internal/store/tables/reentered_test.go is expected to fail.
+**Test.** `TestDeletingAReenteredChainCostsInProportionToItsLength` in internal/store/tables. The third delete of 2,000 rows allocated 4.6 GB, and now allocates 56 MB.
+
+**Cost.** Up to 64 MiB during such a step, whose earlier operations are now read on one core. A row still costs more with each life that its key has had, which is [crowded-row-slows-writes](crowded-row-slows-writes.md).
+By reading, that includes the old cost once a list's earlier operations exceed 64 MiB, after some dozens of rounds.

@@ -118,8 +118,13 @@ func keyIn(t *schema.Table, key []op.Value) ([]op.Value, error) {
 	return key, nil
 }
 
-// Inserts describes the inserts of a row, given its encoded primary key. S must come from Flush.
-func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) (tables.KeyInserts, error) {
+// LivesAt says which lives of a key showed just after a clash. S must come from Flush.
+func (s *Snapshot) LivesAt(ctx context.Context, c tables.Clash) (tables.KeyLives, error) {
+	return tables.LivesAt(ctx, s.state, s.log, c)
+}
+
+// Inserts lists the operations that insert a row, given its encoded primary key. S must come from Flush.
+func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) ([]Pos, error) {
 	return tables.Inserts(ctx, s.state, s.log, table, key)
 }
 

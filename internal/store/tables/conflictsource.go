@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"unsafe"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -22,10 +21,9 @@ type conflictSource struct {
 	fold       *fold
 	scan       *conflict.Scan
 	ancestry   oplog.Ancestry
-	seen       KnownPasts      // the answers of HasSeen, since all the rows of one operation ask the same
-	hasMarkers bool            // there is some settlement
-	ops        map[Pos]*rowsOp // see read
-	opBytes    int
+	seen       KnownPasts // the answers of HasSeen, since all the rows of one operation ask the same
+	hasMarkers bool       // there is some settlement
+	ops        keptOps
 	lastKey    string // see rowAt
 	lastState  []byte
 	// These are nil until they are needed.
@@ -36,7 +34,7 @@ type conflictSource struct {
 }
 
 func newConflictSource(f *fold) *conflictSource {
-	s := &conflictSource{fold: f, ops: map[Pos]*rowsOp{}, seen: KnownPasts{}, hasMarkers: exists(f.db, anyMarker)}
+	s := &conflictSource{fold: f, seen: KnownPasts{}, hasMarkers: exists(f.db, anyMarker)}
 	s.scan = conflict.NewScan(s, f.catalog)
 	return s
 }
@@ -77,20 +75,7 @@ func (s *conflictSource) conflictsAt(t *table, key string, isWanted func(*confli
 
 // read is the operation at a position, or nil after a failure.
 func (s *conflictSource) read(p Pos) *rowsOp {
-	const keptBytes, bytesPerOp, bytesPerChange = 64 << 20, 4 << 10, int(unsafe.Sizeof(op.RawChange{}))
-	if o := s.ops[p]; o != nil {
-		return o
-	}
-	o, err := read(s.fold.log, s.fold.view, p)
-	if !s.fold.db.ok(err) {
-		return nil
-	}
-	if s.opBytes > keptBytes {
-		clear(s.ops)
-		s.opBytes = 0
-	}
-	s.ops[p], s.opBytes = &o, s.opBytes+bytesPerOp+o.bytes+len(o.rows)*bytesPerChange
-	return &o
+	return s.ops.read(s.fold, p)
 }
 
 func (s *conflictSource) isSuspect(key string, row *merge.Row) (isSuspect bool) {

@@ -79,6 +79,7 @@ type fold struct {
 	refused   map[*table][]string // the keys of rows that show, and that SQLite would not take
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
+	kept      *keptOps // nil but while a cyclic stratum is settled
 	outcome   outcome
 	output    output
 	parent    merge.Row
@@ -105,6 +106,8 @@ type rowsOp struct {
 	catalog *schema.Catalog
 	bytes   int
 	found   map[op.ID]Pos // see watchCause
+	// onlyPlaces, unless it is nil, has the places of the changes that are to be folded.
+	onlyPlaces map[int]bool
 }
 
 // read is safe on several goroutines.
@@ -346,7 +349,11 @@ func (f *fold) readWrites(writes []merge.Stamp, visit func(merge.Stamp, *binding
 	for i, w := range writes {
 		positions[i] = w.Pos
 	}
-	f.readEach(slices.Compact(positions), func(o *rowsOp) bool {
+	readEach := (*fold).readEach
+	if f.kept != nil {
+		readEach = f.kept.readEach
+	}
+	readEach(f, slices.Compact(positions), func(o *rowsOp) bool {
 		more := true
 		for ; len(writes) > 0 && writes[0].Pos == o.pos; writes = writes[1:] {
 			if w := writes[0]; w.Place < len(o.rows) {

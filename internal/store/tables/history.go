@@ -60,23 +60,13 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 // ErrNoTable says that a table has been dropped, and the histories of its rows with it.
 var ErrNoTable = errors.New("the table has been dropped")
 
-// KeyInserts is what the inserts of a key have made of it.
-type KeyInserts struct {
-	Ops []Pos // those that insert it, live or not
-	// Shown and Hidden have its present lives, if it has had several and some of them show.
-	Shown, Hidden op.Lives
-}
-
-// Inserts describes the inserts of a row, given its encoded primary key. S must be flushed.
-func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (found KeyInserts, err error) {
+// Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must be flushed.
+func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (found []Pos, err error) {
 	err = onRow(ctx, s, log, table, key, func(f *fold, row *merge.Row) {
 		inserts, err := row.Inserts(&f.own.archive, f.own)
 		f.db.ok(asDamage(err))
 		for _, insert := range inserts {
-			found.Ops = append(found.Ops, insert.Pos)
-		}
-		if row.IsDivided() && row.Shown {
-			found.Shown, found.Hidden = f.livesOf(row)
+			found = append(found, insert.Pos)
 		}
 	})
 	return found, err
@@ -104,23 +94,6 @@ func onRow(ctx context.Context, s *State, log *oplog.Reader, table schema.TableI
 		return fmt.Errorf("read a row's history: %w", err)
 	}
 	return nil
-}
-
-// livesOf divides the present lives of a row that shows.
-func (f *fold) livesOf(row *merge.Row) (shown, hidden op.Lives) {
-	census, err := row.Census(&f.own.archive, f.own)
-	if !f.db.ok(asDamage(err)) {
-		return "", ""
-	}
-	var members, others []op.Life
-	for _, life := range census.Present {
-		if row.IsMember(life.Name) {
-			members = append(members, life.Name)
-		} else {
-			others = append(others, life.Name)
-		}
-	}
-	return op.MakeLives(members...), op.MakeLives(others...)
 }
 
 func (f *fold) history(t *table, key []op.Value, most int) RowHistory {

@@ -45,13 +45,20 @@ func PastRow(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, ro
 	if err != nil || !isClosed {
 		return nil, err
 	}
+	return buildFromBlank(ctx, s, log, v, func(f *fold) {
+		f.appendEach(positions)
+		f.settle()
+	})
+}
+
+// buildFromBlank is buildPast on tables that have v's schema and verdicts, and no rows.
+func buildFromBlank(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, work func(*fold)) (*State, error) {
 	blank := &State{Snapshot: s.Snapshot.Blank(), flushed: true}
 	defer blank.Release()
 	return buildPast(ctx, blank, log, v, func(f *fold) {
 		f.view, f.cancelled, f.following = v, v.Cancelled, s.view.Following
 		f.adopt(v.Catalog, forwards)
-		f.appendEach(positions)
-		f.settle()
+		work(f)
 	})
 }
 
@@ -60,6 +67,23 @@ const getRetyped literal = `SELECT 1 FROM _tw_retyped WHERE key = ?`
 
 // bearingOn lists, ascending, the operations that bear on a row and are not among cancelled. It reports whether it has found them all.
 func (f *fold) bearingOn(row string, cancelled bitmap.Set, budget *int) (positions []Pos, isClosed bool) {
+	writes, isClosed := f.writesBearingOn(row, cancelled.Has, budget)
+	if !isClosed {
+		return nil, false
+	}
+	for _, w := range writes {
+		positions = append(positions, w.Pos)
+	}
+	slices.Sort(positions)
+	f.db.each(getSettlements, func(s *sqlite3.Stmt) {
+		_, isAmongThem := slices.BinarySearch(positions, Pos(s.ColumnInt64(0)))
+		isClosed = isClosed && !isAmongThem
+	})
+	return slices.Compact(positions), isClosed
+}
+
+// writesBearingOn lists the writes that bear on a row and are not left out, or none if it cannot find them all. It takes no account of settlements.
+func (f *fold) writesBearingOn(row string, isLeftOut func(Pos) bool, budget *int) (found []merge.Stamp, isClosed bool) {
 	queue, isQueued := []string{row}, map[string]bool{row: true}
 	enqueue := func(key string, exists bool) bool {
 		if exists && !isQueued[key] {
@@ -71,24 +95,19 @@ func (f *fold) bearingOn(row string, cancelled bitmap.Set, budget *int) (positio
 	for ; len(queue) > 0 && f.db.err == nil; queue = queue[1:] {
 		key := queue[0]
 		writes, err := f.own.decode(f.rows.peek(key)).History(&f.own.archive, f.own, math.MaxInt)
-		writes = slices.DeleteFunc(writes, func(w merge.Stamp) bool { return w.Pos >= firstProvisional || cancelled.Has(w.Pos) })
+		writes = slices.DeleteFunc(writes, func(w merge.Stamp) bool { return w.Pos >= firstProvisional || isLeftOut(w.Pos) })
 		if *budget -= len(writes); !f.db.ok(asDamage(err)) || *budget < 0 || exists(f.db, getRetyped, blobOf(key)) {
 			return nil, false
 		}
-		for _, w := range writes {
-			positions = append(positions, w.Pos)
-		}
+		found = append(found, writes...)
 		if len(writes) > 0 && tableNumber([]byte(key)) != claimsNumber {
 			f.eachSupport(key, writes, enqueue)
 		}
 	}
-	slices.Sort(positions)
-	isClosed = *budget >= 0
-	f.db.each(getSettlements, func(s *sqlite3.Stmt) {
-		_, isAmongThem := slices.BinarySearch(positions, Pos(s.ColumnInt64(0)))
-		isClosed = isClosed && !isAmongThem
-	})
-	return slices.Compact(positions), isClosed
+	if *budget < 0 {
+		return nil, false
+	}
+	return found, true
 }
 
 // eachSupport visits the key of every parent and every claim that some writes can have given a row. A combination

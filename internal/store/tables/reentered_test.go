@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // allocationsOfDeletingAChain enters a list of linked rows so many times under the same keys, and deletes its head after each.
@@ -33,8 +32,7 @@ func allocationsOfDeletingAChain(t *testing.T, length int64, rounds int) uint64 
 	return after.TotalAlloc - before.TotalAlloc
 }
 
-func TestBugDeletingAReenteredChainCostsTheSquareOfItsLength(t *testing.T) {
-	knownbug.Expect(t, "reentered-chain-stalls-every-replica")
+func TestDeletingAReenteredChainCostsInProportionToItsLength(t *testing.T) {
 	short, long := allocationsOfDeletingAChain(t, 500, 3), allocationsOfDeletingAChain(t, 2000, 3)
 	if long > 8*short {
 		t.Errorf("the delete allocates %d bytes for 500 rows, and %d for 2,000", short, long)

@@ -45,11 +45,14 @@ type stratum struct {
 
 // settleStratum visits the touched rows of a stratum, and all there that they affect.
 func (f *fold) settleStratum(s *stratum) {
-	s.presuming = s.cyclic
-	f.drain(s)
 	if !s.cyclic {
+		f.drain(s)
 		return
 	}
+	f.kept = new(keptOps) // A cascade goes level by level, and all the levels may need the same operations.
+	defer func() { f.kept = nil }()
+	s.presuming = true
+	f.drain(s)
 	s.presuming = false
 	for _, t := range s.tables {
 		t.touched, t.presumed = t.presumed, nil
