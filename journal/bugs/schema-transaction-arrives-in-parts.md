@@ -1,6 +1,6 @@
 # schema-transaction-arrives-in-parts: another device can show a part of a transaction that changes the schema
 
-**Status:** open under rules 1, and fixed under rules 2.
+**Status:** fixed.
 
 **Found by.** The listing of the promises, as the third of the documents' contradictions. A later reader of the documents saw that it had only been explained, and not fixed.
 
@@ -11,8 +11,10 @@
 **What was tried.** Nothing was built. To refuse such transactions would take back P72, which ORMs' migrations rely on. To hold the first operations back until the last arrives needs a new field,
 and a rule that no operation may build on a part, which is a change of validity in the ledger, the sync protocol and every model.
 
-**Fix.** Under rules 2 the transaction is one operation: a schema change that carries the rows. One that writes a group's rows, or is too large for an operation, is refused. Under rules 1 it still arrives in parts. See [schema-transactions.md](../schema-transactions.md).
+**Fix.** Under rules 2 the transaction is one operation: a schema change that carries the rows. One that writes a group's rows, or is too large for an operation, is refused. Under rules 1 a transaction that would be several operations is refused at its commit, and saves nothing. What an earlier build signs can still arrive in parts. See [schema-transactions.md](../schema-transactions.md).
 
 **Test.** `TestATransactionThatChangesTheSchemaArrivesWhole` in internal/testing/acceptance/schemas/transaction_test.go.
 
-**What is still open.** `TestBugUnderRulesOneASchemaTransactionArrivesInParts` in internal/testing/acceptance/schemas/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: refuse such a transaction.
+`TestUnderRules1ATransactionThatWouldArriveInPartsIsRefused`, beside that test, holds the refusal.
+
+**Cost.** Under rules 1, an ORM that wraps its migration in a transaction fails until the founders raise the rules.

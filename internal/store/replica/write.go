@@ -132,33 +132,35 @@ func (r *Replica) stageSteps(now time.Time, d *Draft, steps []sandbox.Step, requ
 		}
 		return result, err
 	}
-	if len(steps) > 0 {
-		if err := r.returnCheck().Transaction(d.scratch); err != nil {
-			return Result{}, err
-		}
-		if err := r.stagePurge(steps[len(steps)-1].Catalog); err != nil {
-			return Result{}, err
-		}
-	}
 	var last Pos
-	if len(steps) > 0 && steps[0].Catalog.Rules() >= 2 {
-		steps = []sandbox.Step{sandbox.Whole(steps)}
-	} else {
-		steps = sandbox.Operations(steps)
-	}
-	for i, step := range steps {
-		var receipt op.Receipt
-		if i == len(steps)-1 {
-			receipt = r.receiptFor(requestID, d.outcome())
-		}
-		if last, err = r.stageStep(now, d.Position(), step, receipt); err != nil {
-			r.Ledger.Abort() // such a transaction shares no commit
+	if len(steps) > 0 {
+		if last, err = r.stageSchemaChange(now, d, steps, requestID); err != nil {
 			return Result{}, err
 		}
 	}
 	result = r.answer(requestID, last, d.outcome(), results, "")
 	result.Results = d.results
 	return result, nil
+}
+
+// stageSchemaChange stages a transaction that has changed the schema as one operation, after any purge that it needs.
+func (r *Replica) stageSchemaChange(now time.Time, d *Draft, steps []sandbox.Step, requestID string) (Pos, error) {
+	whole := sandbox.Whole(steps)
+	if whole.Catalog.Rules() < 2 && len(sandbox.Operations(steps)) > 1 {
+		return 0, fmt.Errorf("%w: under rules 1 this transaction would reach other devices in parts; "+
+			"give each change of the schema a transaction of its own, or raise the database to rules 2", schema.ErrConstraint)
+	}
+	if err := r.returnCheck().Transaction(d.scratch); err != nil {
+		return 0, err
+	}
+	if err := r.stagePurge(whole.Catalog); err != nil {
+		return 0, err
+	}
+	p, err := r.stageStep(now, d.Position(), whole, r.receiptFor(requestID, d.outcome()))
+	if err != nil {
+		r.Ledger.Abort() // such a transaction shares no commit
+	}
+	return p, err
 }
 
 // outcome is the rowsAffected of the answer to the open transaction.

@@ -13,7 +13,7 @@ import (
 // Under rules 2 a transaction is one operation, even if it changes the schema, and all its rows are numbered by the schema that it ends with.
 // So at each schema change, what it has written so far is carried over as if it had been written under the new schema.
 
-// Whole joins the steps of a transaction that has changed the schema under rules 2. Only the last may have edits.
+// Whole joins the steps of a transaction that has changed the schema. Only the last may have edits.
 func Whole(steps []Step) Step {
 	var stages []string
 	for _, step := range Operations(steps) {

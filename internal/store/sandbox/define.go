@@ -20,7 +20,7 @@ import (
 )
 
 // A Step is a part of a transaction: a schema change, or edits. Under rules 2 all the edits come last, and
-// the steps make one operation: see Whole. Under rules 1 each is an operation, but for JoinsLast.
+// the steps make one operation: see Whole. Under rules 1 each would be an operation, but for JoinsLast, and several are refused.
 type Step struct {
 	Schema string
 	Edits  []merge.Edit

@@ -7,17 +7,6 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// The carrier leaves out the transaction's last operation, as a link does that breaks.
-func TestBugUnderRulesOneASchemaTransactionArrivesInParts(t *testing.T) {
-	knownbug.Expect(t, "schema-transaction-arrives-in-parts")
-	founder, other := twoFoundersUnder(t, 1, `CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)`)
-	Play(t, founder, `INSERT INTO t VALUES ('from', 10), ('to', 0)`)
-	must(founder.Write(t.Context(), TransactionOf(`UPDATE t SET n = 0 WHERE id = 'from'; ALTER TABLE t ADD note TEXT; UPDATE t SET n = 10 WHERE id = 'to'`)))
-	ops := opsOf(t, founder)
-	foldFile(t, other, fileOf(ops[0].ID, ops[:len(ops)-1]...))
-	Play(t, other, `SELECT sum(n) FROM t => [[10]]`)
-}
-
 func TestBugUnderRulesOneAViewShiftsValuesBetweenOffsetStars(t *testing.T) {
 	knownbug.Expect(t, "offset-stars-shift-values")
 	a, b := twoFoundersUnder(t, 1, `CREATE TABLE t (a TEXT, b TEXT); CREATE TABLE h (a TEXT, b TEXT)`)
@@ -30,7 +19,7 @@ func TestBugUnderRulesOneAViewShiftsValuesBetweenOffsetStars(t *testing.T) {
 
 func TestBugUnderRulesOneATriggerFailsAfterASecondRemake(t *testing.T) {
 	knownbug.Expect(t, "second-migration-fails-text")
-	remakeATriggersTableTwice(t, 1)
+	remakeATriggersTableTwice(t, 1, "DROP TABLE log\n"+createLog+"\n")
 }
 
 func TestBugUnderRulesOneAConcurrentUniqueHidesAReservedRow(t *testing.T) {

@@ -157,16 +157,14 @@ func TestANewViewShiftsNoValueBetweenOffsetStars(t *testing.T) {
 // Both founders migrate twice while they are apart.
 func TestAnOlderTriggerOutlivesTwoRemakesByEachFounder(t *testing.T) {
 	t.Parallel()
-	remakeATriggersTableTwice(t, 2)
+	remakeATriggersTableTwice(t, 2, "BEGIN\nDROP TABLE log\n"+createLog+"\nCOMMIT\n")
 }
 
-func remakeATriggersTableTwice(t *testing.T, rules uint32) {
-	const (
-		log    = `CREATE TABLE log (n INT PRIMARY KEY, note TEXT)`
-		tables = log + `; CREATE TABLE t (id INT PRIMARY KEY);
+const createLog = `CREATE TABLE log (n INT PRIMARY KEY, note TEXT)`
+
+func remakeATriggersTableTwice(t *testing.T, rules uint32, remake string) {
+	const tables = createLog + `; CREATE TABLE t (id INT PRIMARY KEY);
 			CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (n, note) VALUES (new.id, 'x'); END`
-		remake = "BEGIN\nDROP TABLE log\n" + log + "\nCOMMIT\n"
-	)
 	for _, second := range []string{remake + remake, remake} {
 		for db := range mergedInEitherOrder(t, rules, tables, remake+remake, second) {
 			Play(t, db, "INSERT INTO t VALUES (1)\nSELECT n FROM log => [[1]]")

@@ -65,6 +65,31 @@ func TestATransactionThatChangesTheSchemaArrivesWhole(t *testing.T) {
 	must(other.Verify(t.Context(), nil))
 }
 
+func TestUnderRules1ATransactionThatWouldArriveInPartsIsRefused(t *testing.T) {
+	founder, _ := twoFoundersUnder(t, 1, openToVolunteers+`CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)`)
+	Play(t, founder, `INSERT INTO t VALUES ('from', 10)`)
+	before := len(opsOf(t, founder))
+	for _, script := range []string{
+		`UPDATE t SET n = 0; ALTER TABLE t ADD note TEXT`,
+		`ALTER TABLE t ADD note TEXT; UPDATE t SET note = 'moved'`,
+		`ALTER TABLE t RENAME n TO old; ALTER TABLE t ADD n INTEGER`,
+	} {
+		_, err := founder.Write(t.Context(), TransactionOf(script))
+		WantCode(t, tidewatch.ErrConstraint, err)
+	}
+	Play(t, founder, `BEGIN
+		SELECT * FROM t => [["from" 10]]
+		ALTER TABLE t ADD note TEXT
+		COMMIT
+		BEGIN
+		DROP POLICY own ON t
+		CREATE POLICY own ON t USING (TRUE)
+		COMMIT`)
+	if saved := len(opsOf(t, founder)) - before; saved != 2 {
+		t.Errorf("two transactions have saved %d operations", saved)
+	}
+}
+
 func TestASchemaTransactionsStatementsMeanWhatTheyDoInTurn(t *testing.T) {
 	db := Found(t, `CREATE ROLE clerk GRANTED BY founder; CREATE TABLE old (k TEXT PRIMARY KEY, a TEXT, b TEXT, n COUNTER)`)
 	Play(t, db, `INSERT INTO old VALUES ('x', 'a', NULL, 5)
