@@ -52,5 +52,5 @@ These were only read:
 
 ## The arguments that no fix is possible
 
-Eight stand, and are [stated limits](../docs/guarantees.md#what-no-design-can-do). Three do not cover their bugs, which stay open:
+Eight stand, and were called stated limits, until [they became bugs again](one-list-of-bugs.md). Three do not cover their bugs, which stay open:
 [hasty-liars-take-processor](bugs/hasty-liars-take-processor.md), [squatters-script-stays](bugs/squatters-script-stays.md) and the seeds of [slow-seeds](bugs/slow-seeds.md). Each file has what was tried.

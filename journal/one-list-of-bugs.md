@@ -14,3 +14,6 @@ These reports have no entry of their own:
 | largest-run-not-ok | Those runs were of 753c946, and [later ones](../docs/benchmarks.md) replace them. What remains is also listed with peak-backlog: 1,000 replicas took 40 s to heal a partition under load. The run of 40,000 had only half of the peak rate, as README.md says. No test on one machine shows either |
 | rules-1-keeps-wrong-rows, convergence-over-30-s | Each names several bugs, which are listed one by one |
 | A wrong count in 2 of 120 histories under rules 1, with tags and hashes forced to collide ([checking-from-outside.md](checking-from-outside.md)) | It is a lead. It took a patched build, the replicas matched the model, and it has been neither repeated nor traced. Next: force one kind of tag at a time, and shrink the history |
+
+**The list of promises** had come to allow rewording, and eight promises were narrowed in that commit. It forbids that again. P84, P117, P128 and P130 have lost their exceptions, and are broken by open bugs. P115 has its aim of 0.75 s back.
+Three keep what was added. The exception in P67 is what P146 promises, P90's is a refusal that protects the giver, and P94's says what becomes of counters. P33 has since been rewritten with the fixes to restores.

@@ -40,7 +40,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
-- [reentered-chain-stalls-every-replica](reentered-chain-stalls-every-replica.md): deleting linked rows whose keys were used before stalls every replica's writes
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
 - [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
 - [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
@@ -53,7 +52,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
 - [safety-is-opt-in](safety-is-opt-in.md): a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
-- [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
@@ -65,7 +63,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 ## Stated limits
 
-No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-design-can-do) state each, and none is counted as fixed.
+No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-guarantees-are-not-met) state each, and none is counted as fixed.
 
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
@@ -955,6 +953,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
 - [recut-lets-thief-back-in](recut-lets-thief-back-in.md): a tighter cut made a revoked thief a member again
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
+- [reentered-chain-stalls-every-replica](reentered-chain-stalls-every-replica.md): deleting linked rows whose keys were used before stalls every replica's writes
 - [refused-value-is-never-asked-again](refused-value-is-never-asked-again.md): after one failed read, a value did not travel while the link lasted
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [regrant-stays-overruled](regrant-stays-overruled.md): a member who was granted a role again by a granter who had not been renewed never synced
@@ -977,6 +976,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#what-no-desig
 - [root-delete-splits-merged-row](root-delete-splits-merged-row.md): deleting a parent at which no row pointed took 100 off a count
 - [roots-command-hides-restore](roots-command-hides-restore.md): after root had run a command in a service's folder, a restored copy passed for a restart
 - [run-saves-twice](run-saves-twice.md): a double click on the console's Run wrote twice under one report
+- [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota
