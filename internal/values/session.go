@@ -130,6 +130,9 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 	}
 	for _, s := range changed {
 		s.askForAll()
+		if before[s.link] != nil { // The peer may now be asked about other groups.
+			s.restartAudit()
+		}
 		s.send(message{kind: kindOpen, number: answersAudits})
 	}
 	k.checkKeepers()
@@ -220,7 +223,11 @@ func (s *session) answer(ctx context.Context) {
 	allowance := rate.NewLimiter(messagesInSecond, mostRequests)
 	var offers []value.Handle
 	var offersDue <-chan time.Time
+	owesOffers := false
 	for {
+		if owesOffers && s.isOpen() && len(s.audit.asked) == 0 { // The audit may make them needless.
+			offers, offersDue, owesOffers = s.listOffers(), time.After(0), false
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -241,9 +248,7 @@ func (s *session) answer(ctx context.Context) {
 		case <-s.reminded:
 			s.resumeAudit()
 			s.announceRefused()
-			if len(offers) == 0 {
-				offers, offersDue = s.listOffers(), time.After(0)
-			}
+			owesOffers = len(offers) == 0
 		case <-s.audit.overdue:
 			s.sendAudit()
 		case <-offersDue:
@@ -345,6 +350,8 @@ func (s *session) hearOpen(flags uint64) {
 	if !s.isOpen() {
 		close(s.opened)
 		s.send(message{kind: kindAskTime})
+	} else if flags&answersOpen != 0 { // Nothing has changed there.
+		return
 	}
 	if flags&answersOpen == 0 {
 		s.send(message{kind: kindOpen, number: answersAudits | answersOpen})

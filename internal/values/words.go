@@ -236,7 +236,7 @@ func (s *session) resumeAudit() {
 	k.mu.Lock()
 	a.unasked = map[string][]value.Handle{}
 	for _, h := range unshared {
-		if e, _ := k.vault.Entry(h); !k.shared[h] && a.isAnswered && peer.mayRead(e.Group) {
+		if e, _ := k.vault.Entry(h); !k.shared[h] && s.words[h] != needless && a.isAnswered && peer.mayRead(e.Group) {
 			a.unasked[e.Group] = append(a.unasked[e.Group], h)
 		}
 	}
