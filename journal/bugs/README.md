@@ -21,6 +21,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 - [gorm-fails-second-start](gorm-fails-second-start.md): GORM's unchanged `AutoMigrate` fails at the second start if a column is `decimal(10,2)`
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
+- [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
@@ -40,6 +41,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
+- [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
 - [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
 - [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
@@ -65,9 +67,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-guarantees-are-not-met) state each, and none is counted as fixed.
 
-- [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
-- [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 
 ## Fixed: saved writes, repair and backups
 

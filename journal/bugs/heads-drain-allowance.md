@@ -1,6 +1,6 @@
 # heads-drain-allowance: a thief's heads spend an honest volunteer's allowance
 
-**Status:** a stated limit.
+**Status:** open.
 
 **How it showed.** A coordinator's 1,900 puppets kept 7,600 heads in being. A volunteer's allowance was spent after a tenth of its writes, and stayed so after the revocation.
 
@@ -22,7 +22,7 @@ What is left is not silent. Her status and her superiors' warn while the allowan
 
 **Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before, after 31 writes. A writer still names and pays for every head. A top-up from anyone but her granter now also needs her acceptance.
 
-**Test.** `TestAVolunteerWhoseAllowanceAThiefsHeadsSpendIsWarnedAndLosesNothing` in internal/core/ledger/stated_limits_test.go holds the alerts, the refusal and the top-up.
+**Test.** `TestBugAThiefsHeadsSpendNoHonestAllowance`, in internal/core/ledger, is expected to fail. `TestAVolunteerWhoseAllowanceAThiefsHeadsSpendIsWarnedAndLosesNothing` in internal/core/ledger/stated_limits_test.go holds the alerts, the refusal and the top-up.
 
 **Cost.** None known.
 

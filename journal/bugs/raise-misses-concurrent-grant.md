@@ -1,6 +1,6 @@
 # raise-misses-concurrent-grant: a raise of an allowance misses a paid grant that its drafter did not hold
 
-**Status:** a stated limit.
+**Status:** open.
 
 **How it showed.** The fix of [old-price](old-price.md) caused it. docs/schema.md promises that a raise holds for the grants that exist. A volunteer whom an offline coordinator had enrolled keeps 4 MB after a raise to 8 MB. So does one enrolled while a proposal collects its signatures.
 
@@ -12,7 +12,7 @@
 
 **Tried again** under rules 2, with membership in the root, accepted grants and explicit cuts. The test fails as before: the recruit keeps 4 MB. The two histories are still the same bytes. With every grant in the root, a drafter misses only the grants that have not reached it, and never those of a group that it does not follow.
 
-**Test.** `TestAGrantThatARaiseHasMissedShowsItsAllowanceAndTheNextReachesIt` in internal/core/ledger/stated_limits_test.go holds what is safe. `TestAProposedRaiseWarnsOfTheGrantsThatItMisses` in allowance_test.go holds the warning.
+**Test.** `TestBugARaiseReachesAConcurrentGrant`, in internal/core/ledger, is expected to fail. `TestAGrantThatARaiseHasMissedShowsItsAllowanceAndTheNextReachesIt` in internal/core/ledger/stated_limits_test.go holds what is safe. `TestAProposedRaiseWarnsOfTheGrantsThatItMisses` in allowance_test.go holds the warning.
 
 **Cost.** None known.
 

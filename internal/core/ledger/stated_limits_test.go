@@ -69,7 +69,14 @@ func TestAGrantThatARaiseHasMissedShowsItsAllowanceAndTheNextReachesIt(t *testin
 // A stolen coordinator's puppets keep many heads in being. Each write of an honest volunteer in another group must
 // name them all, and pays for that. Her allowance is small, so that the test ends.
 func TestAVolunteerWhoseAllowanceAThiefsHeadsSpendIsWarnedAndLosesNothing(t *testing.T) {
-	const puppets, writesWithoutThief = 250, 20
+	writeAmongAThiefsHeads(t)
+}
+
+const writesWithoutThief = 20
+
+// writeAmongAThiefsHeads plays and checks that story. It returns how many writes the volunteer's first allowance paid for.
+func writeAmongAThiefsHeads(t *testing.T) int {
+	const puppets = 250
 	genesis := ledgertest.Genesis(strings.Replace(examples.Flood, "ALLOWANCE 4 MB", "ALLOWANCE 8 KB", 1), 1, signer("founder"))
 	founder := ledgertest.Founder(signer("founder"), genesis)
 	volunteer, enrolment := founder.Enrol(signer("volunteer"), "volunteer", "north")
@@ -111,4 +118,5 @@ func TestAVolunteerWhoseAllowanceAThiefsHeadsSpendIsWarnedAndLosesNothing(t *tes
 			t.Errorf("her write at %d is cancelled", p)
 		}
 	}
+	return len(written)
 }
