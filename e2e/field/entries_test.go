@@ -42,6 +42,12 @@ func (h handset) pressEach(names ...string) {
 	}
 }
 
+// noteIn gives the note of a table's only row.
+func (h handset) noteIn(table string) string {
+	return h.Eval(`import("/tidewatch.js").then((client) => client.signIn({ remember: true }))
+		.then((db) => db.query("SELECT note FROM " + %s, [], { stale: true })).then(({ rows }) => rows.map((row) => row.note))`, table)
+}
+
 func (w *hamlet) exec(by *tidewatch.DB, sql string) { must(by.Exec(w.t.Context(), sql)) }
 
 // strand has Vera write to a hall, which has soap, while headquarters deletes the hall. Both then have all operations.
@@ -98,27 +104,38 @@ func TestASheetAsksBeforeItDiscardsWhatWasTyped(t *testing.T) {
 	phone.See("Nearest with room")
 }
 
-func TestAStrandedChangeMovesToAShelterThatLacksItsRow(t *testing.T) {
-	for name, c := range map[string]struct {
-		schema, write, want string
-		preparations        []string
+func TestAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote(t *testing.T) {
+	for table, c := range map[string]struct {
+		schema, write, unseen, want string
+		preparations                []string
 	}{
-		"a delivery": {examples.Flood, addSoap, "Soap 60", nil},
-		"a count":    {examples.FloodGroups, `UPDATE reports SET occupancy = occupancy + 6`, "6 of 100", []string{`INSERT INTO reports (org, shelter) VALUES ('north', 'hall')`}},
+		"supplies": {examples.Flood, addSoap, `('north', 'north', 'gym', 'Soap', 0, 'GAS LEAK')`, "Soap 60", nil},
+		"reports": {
+			examples.FloodGroups, `UPDATE reports SET occupancy = occupancy + 6`, `('north', 'gym', 0, 'GAS LEAK')`, "6 of 100",
+			[]string{`INSERT INTO reports (org, shelter) VALUES ('north', 'hall')`},
+		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(table, func(t *testing.T) {
 			b := browser.New(t)
 			w := foundHamletWith(t, c.schema)
 			vera, dir := w.strand(c.write, c.preparations...)
+			w.exec(w.hq, "INSERT INTO "+table+" VALUES "+c.unseen)
 			phone := w.hold(b, vera, dir)
 			phone.Press("Decide")
 			phone.Choose("Another shelter", "Riverside Gym")
+			phone.Press("Move it there")
+			phone.See("on this phone yet, so nothing was moved")
+			phone.receive(w.hq)
+			phone.Until("the row has come", func() bool { return phone.noteIn(table) == "GAS LEAK" })
 			phone.Press("Move it there")
 			phone.See("Nothing needs a decision")
 			phone.pressEach("Close", "Riverside Gym")
 			phone.See(c.want)
 			phone.pressEach("Close", "Offline")
 			phone.See("Moved an earlier change here")
+			if note := phone.noteIn(table); note != "GAS LEAK" {
+				t.Errorf("the move has changed the note to %q", note)
+			}
 		})
 	}
 }
@@ -137,6 +154,13 @@ func TestADeliveryToAThiefsItemIsWarnedOfAndCanBePutBack(t *testing.T) {
 	phone.See("1 change by Sam Okafor")
 	phone.Press("Revoke this phone")
 	phone.See("The old phone is shut out")
+	phone.pressEach("Close", "Shelters", "Riverside Gym")
+	phone.See("Nothing is stocked here")
+	phone.Press("Add a delivery")
+	phone.Enter("Item", "Soap")
+	phone.Enter("How many", "1")
+	phone.Press("Add to stock")
+	phone.See("Add a delivery", "Soap")
 	phone.pressEach("Close", "Offline", "Changes to decide on")
 	phone.Choose("Another shelter", "Riverside Gym")
 	phone.Press("Move it there")
@@ -144,7 +168,7 @@ func TestADeliveryToAThiefsItemIsWarnedOfAndCanBePutBack(t *testing.T) {
 	phone.Press("Close")
 	phone.See("You are offline")
 	phone.pressEach("Close", "Shelters", "Riverside Gym")
-	phone.See("Soap 60")
+	phone.See("Soap 61")
 }
 
 func TestADoneTaskShowsItsAnswersAndPhotos(t *testing.T) {

@@ -38,7 +38,7 @@ func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
 	phone.See("Began the headcount Riverside Gym", "Counted 4 in Riverside Gym", "“Use the side door” Riverside Gym", "Counted 1 out", "Marked it closed")
 }
 
-func TestTheAppRestoresANoteThatAnothersFirstCountHasCleared(t *testing.T) {
+func TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
 	b := browser.New(t)
 	w := foundHamletWith(t, examples.FloodGroups)
 	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
@@ -46,9 +46,7 @@ func TestTheAppRestoresANoteThatAnothersFirstCountHasCleared(t *testing.T) {
 	time.Sleep(2 * time.Millisecond) // The later insert wins.
 	must(w.hq.Exec(t.Context(), `INSERT INTO reports (org, shelter, occupancy) VALUES ('north', 'gym', 4)`))
 	w.carry(w.hq, vera)
-	phone := w.pickUp(b, vera, dir)
-	phone.See("GAS LEAK 96 places")
-	phone.SeeNo("was overwritten")
+	w.pickUp(b, vera, dir).See("96 places", "Your change at Riverside Gym was overwritten", "GAS LEAK")
 }
 
 func TestTheAppTellsOfAFirstNoteThatAnotherFirstNoteHasReplaced(t *testing.T) {

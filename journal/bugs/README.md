@@ -969,6 +969,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-gua
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
+- [restored-note-beats-newer-note](restored-note-beats-newer-note.md): the app entered an old note again, and that beat a person's newer one
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes

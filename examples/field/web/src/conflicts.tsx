@@ -1,12 +1,11 @@
 // The changes that wait for a person's decision. Every device lists the same ones.
 
 import { useEffect, useState } from "react";
-import type { Conflict, ConflictKind, Params, Settlement } from "tidewatch/index";
+import { type Conflict, type ConflictKind, type Settlement, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { clock, nameOf, useWorld, useWrite } from "./data";
+import { clock, nameOf, useWorld } from "./data";
 import { describeChange, type Explained, useExplained } from "./describe";
-import { withGroups } from "./layout";
 import { Confirm, Form, Sheet, useAttempt } from "./parts";
 
 /** What became of a change, and why. */
@@ -45,33 +44,31 @@ export function ConflictsSheet({ onClose }: { onClose(): void }) {
   );
 }
 
-interface Target extends Pick<Settlement, "row" | "set"> {
-  /** Makes the row if the shelter lacks it. A settlement does that only for a stranded insert. */
-  begin?: [sql: string, params: Params];
-}
-
-const beginStock = "INSERT INTO supplies (org, shelter_org, shelter, item) VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING";
+type Target = Pick<Settlement, "row" | "set">;
 
 /** How a stranded change of each table is made at another shelter. */
 const moves: Record<string, (conflict: Conflict, org: string, id: string) => Target> = {
   shelters: (_, org, id) => ({ row: [org, id] }),
-  reports: (_, org, id) => ({ row: [org, id], begin: [withGroups.beginReport!, { org, id }] }),
-  supplies: ({ key }, org, id) => {
-    const row = [key[0]!, org, id, key[3]!];
-    return { row, begin: [beginStock, row] };
-  },
+  reports: (_, org, id) => ({ row: [org, id] }),
+  supplies: ({ key }, org, id) => ({ row: [key[0]!, org, id, key[3]!] }),
   tasks: (_, org, id) => ({ set: { shelter_org: org, shelter: id } }),
 };
 
 function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<Conflict[]> }) {
-  const db = useTidewatch(), { shelters } = useWorld(), write = useWrite();
+  const db = useTidewatch(), { shelters } = useWorld();
   const [op] = useExplained([conflict.op]) ?? [], change = changeOf(op, conflict.id);
   const { kind } = conflict, [recount] = Object.values(conflict.recounts);
-  async function settle(decision: Settlement["decision"], { begin, ...target }: Target = {}) {
-    if (begin && change?.verb !== "insert") await write(...begin);
+  async function settle(decision: Settlement["decision"], target?: Target) {
     await db.settle({ conflict: conflict.id, decision, ...target });
     await reload();
   }
+  /** A missing row is not made here, since its empty note would beat one that this phone has yet to receive. */
+  const moveTo = (target: Target) => settle("apply", target).catch(async (error) => {
+    const lacksRow = error instanceof TidewatchError && error.code === "not_found" && (await reload()).some(({ id }) => id === conflict.id);
+    if (!lacksRow) throw error;
+    const what = { supplies: conflict.key[3], reports: "headcount" }[conflict.table_name] ?? "entry";
+    throw `That shelter has no ${what} on this phone yet, so nothing was moved. This change stays here, and can be moved once it has.`;
+  });
   async function applyRecount() {
     const now = (await reload()).find(({ id }) => id === conflict.id);
     if (now && Object.values(now.recounts)[0] !== recount) throw "The number has just changed, so nothing was done. Look again, and confirm.";
@@ -86,7 +83,7 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
       </span>
       <p>This {outcomes[kind].fate}. {outcomes[kind].why}</p>
       {move && (
-        <Form action="Move it there" onSubmit={({ shelter }) => settle("apply", move(conflict, ...JSON.parse(shelter!) as [string, string]))}>
+        <Form action="Move it there" onSubmit={({ shelter }) => moveTo(move(conflict, ...JSON.parse(shelter!) as [string, string]))}>
           <select name="shelter" aria-label="Another shelter" required>
             <option value="">Choose another shelter</option>
             {shelters.map((s) => <option key={`${s.org}/${s.id}`} value={JSON.stringify([s.org, s.id])}>{s.name}</option>)}

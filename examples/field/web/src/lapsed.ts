@@ -1,30 +1,10 @@
 // Finding the notices that are no longer true. The replica tells when a write is lost, but not when the loss ends.
 
 import { useEffect, useRef } from "react";
-import type { Change, Explanation, RowWrite, Tidewatch } from "tidewatch/index";
+import type { Change, Tidewatch } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
 import { useWorld } from "./data";
-import type { RowChange } from "./describe";
-
-const noteOf = ({ sets }: Pick<RowChange, "sets">) => sets.find(({ column }) => column === "note")?.value as string | undefined;
-
-/**
- * Enters a note again if another phone has cleared it only by beginning the same shelter's report, since an insert
- * writes every column. It reports whether the shelter now has that note.
- */
-async function restoreNote(db: Tidewatch, lost: Change, winner: Explanation): Promise<boolean> {
-  const [insert, ...others] = winner.changes ?? [];
-  if (insert?.table !== "reports" || insert.verb !== "insert" || noteOf(insert) !== "" || others.length > 0) return false;
-  const isMeant = (write: RowWrite) => write.verb === "insert" ? noteOf(write) !== "" : write.verb === "delete" || noteOf(write) !== undefined;
-  const meant = (await db.history("reports", insert.row)).filter((write) => write.status === "live" && isMeant(write));
-  const own = meant.find(({ op }) => op === lost.op), note = own && noteOf(own);
-  if (!note) return false;
-  const theReport = "org = ?1 AND shelter = ?2", params = [...insert.row, note];
-  const isLatest = own === meant[0];
-  if (isLatest) await db.execute(`UPDATE reports SET note = ?3 WHERE ${theReport} AND note = ''`, params, { stale: true });
-  return (await db.query(`SELECT 1 FROM reports WHERE ${theReport} AND note = ?3`, params, { stale: true })).rows.length > 0;
-}
 
 async function findSettled(db: Tidewatch, notices: Change[]): Promise<Change[]> {
   if (notices.length === 0) return [];
@@ -34,7 +14,7 @@ async function findSettled(db: Tidewatch, notices: Change[]): Promise<Change[]> 
 
 async function isBack(db: Tidewatch, lost: Change): Promise<boolean> {
   const winner = await db.explain(lost.by!);
-  return winner.status === "cancelled" || await restoreNote(db, lost, winner);
+  return winner.status === "cancelled";
 }
 
 const leastRestMs = 500, longestRestMs = 20_000;
