@@ -273,3 +273,18 @@ An independent check read each of these, and found it as strict.
 | `TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained` | The bug regained-group-saves-half-transaction: its second commit passed | That transaction also has an update, and must be refused |
 | `rowfiles.txtar` | Texts that look like numbers were printed bare | They are in quotes |
 | `TestAValueIsStoredAsItsTypeOrRefused` | A quoted `7` under a bare header was a number | The header is quoted too |
+
+## Tests that changed with the one rule for old disks
+
+An independent reader judged the first form of these changes. The tightenings that followed, and the last two rows, have had no second reader.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Those that asked a copy or a cut log to answer without its peers, in internal/node, acceptance/catchup, the scripts, e2e/terminal and check/story | They demand the refusal, and then the answer once the peer or the owner has come | As strict, or stricter |
+| The judges of answers in internal/coverage, testing/stories and check/judge | They have lost excuses | Stricter |
+| The judges of recovery in both searches | They excuse a wait for a peer that has left, for lost work, or in a group with no whole follower. An owner may speak twice | **Less strict.** The excuses were for a whole story, and are now for a device. They still cover [narrowed-followers-never-refill](bugs/narrowed-followers-never-refill.md) |
+| check/local/owner.go, and `missesDestroyedWork` | The check plays the owners | **Less strict** on `recovers`, as the rule demands. An owner now speaks only for keys that the check has destroyed, or an operation that every replica says it lacks |
+| `TestAFounderThatPassesByLeavesAGroupAsItWas`, `TestRandomStarts`, `TestDamageToACancelledOperationIsRepaired`, `TestAnothersStrandedOperationIsKeptWhenItIsGivenUp`, `TestTheFirstStartRepairsALargeLog` | They need an owner's word or an import, where they needed none | **Less strict** on availability, which is the rule's cost |
+| Tests that set `TrustOldDisk`, and the lab's `new-key` | They accept the disk, or say that the key is new | The state that they left is gone with the option |
+| The random runs in acceptance/groups | Paused devices come back while a restored one waits, and it must then answer | Not judged |
+| `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Not judged |

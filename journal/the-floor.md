@@ -107,8 +107,6 @@ To mark the row unfilled instead looked simpler. But a file from a member that l
 
 ## What is left
 
-A filled partition that has operations is deaf, so that no peer's word can stop a working replica. A working hub therefore passes on a damaged member's part as whole. That is a stated limit: see [working-hub-passes-on-part](bugs/working-hub-passes-on-part.md).
-Hearsay in a partition that has never been filled keeps that partition unsynced, until a whole follower is met. A member can cause that in a group that has none.
-[absent-peer-outweighed](bugs/absent-peer-outweighed.md), [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) and [acked-by-outlasts-drop](bugs/acked-by-outlasts-drop.md) are stated limits, and the search counts each apart.
+[One rule for old disks](one-rule-for-old-disks.md) has since replaced the outweighing of what a folder had, the deafness of a working replica, and the commands' exception.
 
 The file `new-key` stays. The design had `id` write a floor in its place. But 4376b9f1's manual tells owners to write that file for keys that they make elsewhere, so it must be read in any case, and a floor would be a second way to say the same.

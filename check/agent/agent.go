@@ -78,6 +78,7 @@ type Agent struct {
 	unfinished []app.Request // of the previous boot
 	diskHeads  []wire.ID     // of the folder, when it was last inspected
 	endangered sync.Map      // has the heads of the disks that were lost or damaged, as keys
+	suspect    atomic.Bool   // as NewEpoch was last told
 	saved      atomic.Pointer[[]string]
 }
 
@@ -330,6 +331,7 @@ func (a *Agent) Shutdown() {
 // NewEpoch says that the log is no longer what it was. A suspect log has damage that is yet to be repaired.
 func (a *Agent) NewEpoch(suspect bool) {
 	a.detach()
+	a.suspect.Store(suspect)
 	for _, head := range a.diskHeads {
 		a.endangered.Store(head, true)
 	}

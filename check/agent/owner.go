@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"tidewatch.example/tidewatch/check/record"
@@ -27,6 +28,28 @@ func (a *Agent) Endangered() (heads []wire.ID) {
 		heads = append(heads, head.(wire.ID))
 	}
 	return heads
+}
+
+// ForgetEndangered notes that no replica misses anything of those disks any more.
+func (a *Agent) ForgetEndangered(heads []wire.ID) {
+	for _, head := range heads {
+		a.endangered.Delete(head)
+	}
+}
+
+// IsSuspect reports whether the log has damage that the replica may have yet to find.
+func (a *Agent) IsSuspect() bool { return a.suspect.Load() }
+
+// Lacks reports whether the replica itself says that it does not have an operation. No answer is not that.
+func (a *Agent) Lacks(ctx context.Context, op wire.ID) bool {
+	s := a.current.Load()
+	if s == nil {
+		return false
+	}
+	ctx, done := s.within(ctx, patience)
+	defer done()
+	_, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String(), nil)
+	return replica.StatusOf(err) == http.StatusNotFound || replica.StatusOf(err) == http.StatusServiceUnavailable
 }
 
 // GoOn gives the running replica its owner's word that what it waits for is gone for good.

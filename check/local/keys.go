@@ -30,6 +30,7 @@ func (r *run) renewKey(ctx context.Context, a *agent.Agent) error {
 	a.Crash()
 	a.NewEpoch(false)
 	a.Record.Add(record.Event{Kind: record.Fault, Name: record.NewKey})
+	r.noteDestroyed(a.Key().ID())
 	if err := a.NextKey(); err != nil {
 		return err
 	}

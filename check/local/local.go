@@ -59,6 +59,10 @@ type run struct {
 	agents []*agent.Agent
 	disks  []*disk
 	began  time.Time
+
+	destroyed sync.Map // see noteDestroyed
+	// hasUneasyBackup is set once a folder has been copied before the replicas had got over a loss. Its restore may miss what was lost then.
+	hasUneasyBackup atomic.Bool
 }
 
 // Run runs a check and judges it.

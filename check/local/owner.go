@@ -2,11 +2,13 @@ package local
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/wire"
 )
@@ -27,13 +29,22 @@ type vigil struct {
 func (r *run) attend(ctx context.Context) {
 	vigils := make([]vigil, len(r.agents))
 	for ; ctx.Err() == nil; pause(ctx, 250*time.Millisecond) {
+		endangered, isCalm := make([][]wire.ID, len(r.agents)), true
+		for i, a := range r.agents {
+			endangered[i] = a.Endangered()
+			isCalm = isCalm && !a.IsSuspect()
+		}
 		statuses, areAllUp := make([]replica.Status, len(r.agents)), true
 		for i, a := range r.agents {
 			var isUp bool
 			statuses[i], isUp = a.Look(ctx)
 			areAllUp = areAllUp && isUp
+			isCalm = isCalm && statuses[i].Synced && statuses[i].Reason == ""
 		}
 		for i, a := range r.agents {
+			if isCalm && !r.hasUneasyBackup.Load() {
+				a.ForgetEndangered(endangered[i])
+			}
 			reason := statuses[i].Reason
 			if !areAllUp || reason == "" || reason != vigils[i].reason || !r.hasHeardAll(i, statuses) {
 				vigils[i] = vigil{reason, time.Now()}
@@ -42,7 +53,7 @@ func (r *run) attend(ctx context.Context) {
 				continue
 			}
 			vigils[i] = vigil{}
-			if isLost := r.awaitsLostWork(ctx, a, reason); isLost || awaitsDestroyedDevice(reason) {
+			if isLost := r.awaitsLostWork(ctx, a, reason); isLost || r.awaitsDestroyedDevices(reason) {
 				r.logf("the owner of replica %d ends its wait: %s", i, reason)
 				a.GoOn(ctx, reason, isLost)
 			}
@@ -67,8 +78,20 @@ func (r *run) hasHeardAll(i int, statuses []replica.Status) bool {
 	return !strings.Contains(own.Reason, "an address") && !strings.Contains(own.Reason, "peers of their own")
 }
 
-// awaitsDestroyedDevice is for a reason that names no replica. Any other member is a guest or a former key, whose folder the check has destroyed.
-func awaitsDestroyedDevice(reason string) bool { return strings.Contains(reason, awaitedPeers) }
+var shortKey = regexp.MustCompile(`\b[0-9a-f]{12}\b`)
+
+// noteDestroyed takes in that the check has destroyed the folder of a guest or a former key, and has not revoked the key.
+func (r *run) noteDestroyed(key wire.ID) { r.destroyed.Store(record.Short(key.String()), true) }
+
+// awaitsDestroyedDevices reports whether a reason names some peers, and only such ones.
+func (r *run) awaitsDestroyedDevices(reason string) bool {
+	_, awaited, _ := strings.Cut(reason, awaitedPeers)
+	keys := shortKey.FindAllString(awaited, -1)
+	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
+		_, isDestroyed := r.destroyed.Load(key)
+		return !isDestroyed
+	})
+}
 
 // wordsOfLoss are those by which a reason says that operations are missing.
 var wordsOfLoss = []string{"damaged", "has shown a write", "only a part", "not come"}
@@ -80,7 +103,7 @@ func (r *run) awaitsLostWork(ctx context.Context, waiter *agent.Agent, reason st
 		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return r.group(a.Index) == r.group(waiter.Index) && !a.IsFilling() })
 	}
 	isLost := func(head wire.ID) bool {
-		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return a.Shows(ctx, head) })
+		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return !a.Lacks(ctx, head) })
 	}
 	tellsOfLoss := slices.ContainsFunc(wordsOfLoss, func(words string) bool { return strings.Contains(reason, words) })
 	return tellsOfLoss && slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return slices.ContainsFunc(a.Endangered(), isLost) })

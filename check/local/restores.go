@@ -239,6 +239,7 @@ func (t *scenario) invites() error {
 		race.Wait()
 		for _, g := range guests[:2] {
 			g.Kill()
+			t.noteDestroyed(g.key)
 			if g.grant != (wire.ID{}) {
 				err = errors.Join(err, t.reaches(g.grant, t.agents...))
 			}
@@ -320,6 +321,7 @@ func (t *scenario) dismiss(inviter *agent.Agent, guests []*guest) {
 	event := record.Event{Kind: record.Ticket}
 	for _, g := range guests {
 		g.Kill()
+		t.noteDestroyed(g.key)
 		event.Keys = append(event.Keys, g.key.String())
 		if g.admitted {
 			event.Count++

@@ -75,6 +75,7 @@ type judge struct {
 	hasWithheld      bool // the liar has shown a device its own signature
 	isDisturbed      bool // this event has shown the device that its disk is old
 	hasLostItsRecord bool
+	left             scope // the partitions that some device has left out
 
 	events   int
 	epochs   [devices]int
@@ -275,6 +276,7 @@ func (w *world) forgetUnsaved(d *device) {
 }
 
 func (w *world) noteLeft(d *device, p int) {
+	w.left |= 1 << p
 	d.truth.unrooted |= 1 << p
 	d.truth.unfetched |= 1 << p
 }

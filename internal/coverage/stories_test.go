@@ -160,15 +160,19 @@ func (w *world) heal() {
 	}
 	w.gossip(members)
 	for _, d := range members {
-		isServed := true
+		isServed, isRooted := true, !w.hasLied && !w.hasLostItsRecord
 		for p := range w.follows(d).all() {
 			isServed = isServed && hasWholeFollower(p)
+			isRooted = isRooted && slices.ContainsFunc(members, func(m *device) bool { return w.follows(m).has(p) && !m.truth.unrooted.has(p) })
+			// Neither a follower that has left a group, nor a restored hub, takes a newcomer's word for that group.
+			isRestoredHub := func(m *device) bool { return p != root && w.epochs[m.id] > 0 && w.followsAll(m) }
+			isRooted = isRooted && !w.left.has(p) && !slices.ContainsFunc(members, isRestoredHub)
 		}
 		for p := range w.shared(d, members).all() {
 			isFine := w.rules.mayCut(w, d, p) && w.rules.mayWrite(w, d, p)
 			switch {
 			case isFine || held == 0 || w.isRevoked(d.log, d.id):
-			case known&^held == 0 && isServed:
+			case known&^held == 0 && (isServed || isRooted):
 				w.find(neverRecovers, d, p)
 			case isServed && !w.rules.answers(w, d) && d.truth.once&^held == 0:
 				w.find(neverAnswers, d, p)

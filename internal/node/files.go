@@ -177,7 +177,7 @@ func (n *Node) Verify(ctx context.Context, progress func(apitype.Progress)) (api
 			n.fail(err)
 			err = nil
 		}
-		if s := n.readiness.get(); s.damaged || s.strandedOwn > 0 {
+		if s := n.readiness.get(); s.damaged || s.lacksOwn && s.strandedOwn > 0 {
 			report.OK, report.Problems = false, append(report.Problems, errDamaged.Error())
 		}
 		if err != nil || !report.OK {

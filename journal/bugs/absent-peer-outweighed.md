@@ -15,7 +15,7 @@ A later review looked for a stricter rule, and built none. To wait for every pee
 **Under [the floor](../the-floor.md).** The argument stands. Notes of progress do not help, since only the absent peer has the later note. To wait without end for an absent peer that is a superior would pass the test below, whose hub is the founder. It was not built: founders' laptops are away for weeks, and every restored device that had once linked to one would wait. The floor's search meets the case in about one story in 200. The fork loses nothing.
 
 **Fix.** The argument shows only that a copy cannot be both right and always available. Under [the one rule](../one-rule-for-old-disks.md) a copy waits for every peer that it has ever synced with, and for every address that it is given. Only a revocation or the owner excuses one.
-A peer of which the folder has no trace is [unremembered-peer-not-asked](unremembered-peer-not-asked.md).
+A peer of which the folder has no trace is [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md).
 
 **Test.** `TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites` in internal/testing/acceptance/catchup. Its story is that of the former test, which had asked for the fork.
 

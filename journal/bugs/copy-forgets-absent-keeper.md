@@ -8,7 +8,7 @@
 
 **Cause.** The wait went by `peers.json`, which forgets a peer after ten minutes.
 
-**Fix.** The floor lists every member that has ever acknowledged something, until the member is revoked or given up: see [the one rule](../one-rule-for-old-disks.md). A folder of an earlier build begins with those in its `peers.json`.
+**Fix.** The floor lists every member that has ever synced with it, until the member is revoked: see [the one rule](../one-rule-for-old-disks.md). A folder of an earlier build begins with those in its `peers.json`.
 
 **Test.** `TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites` in internal/testing/acceptance/catchup removes `peers.json` from the copy.
 

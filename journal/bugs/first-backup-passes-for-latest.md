@@ -12,4 +12,4 @@
 
 **Test.** internal/cli/testdata/copy.txtar, whose first folder has no other member.
 
-**Cost.** The owner of a database with one device has to give `--accept-old-disk` once after copying its folder, or after `chmod -R`.
+**Cost.** The owner of a database with one device has to give `--accept-old-disk` once after copying its folder.

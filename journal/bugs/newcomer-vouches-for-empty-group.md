@@ -8,7 +8,7 @@
 
 **Cause.** A follower that was not whole settled a partition if nothing was known to be missing. Its word can be circular.
 
-**Fix.** Only a whole follower fills a partition. The other kind counts only for a restored copy that was filled before and has yet to answer, or after `--give-up-lost-work`.
+**Fix.** Only a whole follower fills a partition. The other kind counts only for a restored copy that was filled before and has yet to answer. `--give-up-lost-work` fills a partition that has only such followers.
 
 **Test.** `TestANewcomerDoesNotVouchForAGroupThatItsHubLacks` in internal/testing/acceptance/catchup.
 

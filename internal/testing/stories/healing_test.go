@@ -102,11 +102,23 @@ func (w *world) checkWaits() {
 	for _, d := range members {
 		rooted |= d.view.followed &^ d.truth.unrooted
 	}
-	isMisled = isMisled || slices.ContainsFunc(members, func(d *device) bool {
-		return w.shared(d)&^rooted != 0 || d.view.answers && w.shared(d)&^whole != 0 || w.awaitsAbsentPeer(d, members)
-	})
+	// The other excuses each hold for one device. A device cannot be synced through one that rightly waits.
+	isAnyWaiting := slices.ContainsFunc(members, func(d *device) bool { return w.awaitsAbsentPeer(d, members) })
+	mayWait := func(d *device) bool {
+		hasLostDisk := w.epochs[d.id] > 0
+		return !d.view.answers && (w.awaitsAbsentPeer(d, members) || hasLostDisk && isAnyWaiting || w.shared(d)&^rooted != 0)
+	}
+	isExcused := func(d *device) bool {
+		var served set
+		for _, other := range members {
+			if other != d && !mayWait(other) {
+				served |= other.view.followed & whole
+			}
+		}
+		return mayWait(d) || w.doubtsLiar(d) || d.view.answers && d.view.followed&served&^d.view.synced == 0
+	}
 	mustRecover := func(d *device) bool {
-		return w.isStuck(d) && !w.doubtsLiar(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
+		return w.isStuck(d) && !isExcused(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
 	}
 	late := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !mustRecover(d) })
 	if len(late) > 0 {

@@ -103,6 +103,9 @@ func TestGivingUpLostWorkEndsARepairThatHasStrandedAnOwnWrite(t *testing.T) {
 		t.Fatalf("its owner has given the work up, and it says: %s", reason)
 	}
 	exportOf(t, founder)
+	if report := must(founder.Verify(t.Context(), nil)); !report.OK {
+		t.Errorf("verify finds %q", report.Problems)
+	}
 	if !bytes.Contains(must(os.ReadFile(filepath.Join(dir, "salvage"))), []byte("stranded")) {
 		t.Error("the stranded write is gone")
 	}

@@ -236,7 +236,7 @@ func TestALogThatHasLostAnUnsentWriteIsNotExportedAsABackup(t *testing.T) {
 }
 
 // A cancelled operation whose parent no device has any more stays in the salvage file, and holds nothing up once it is given up.
-func TestAnothersStrandedOperationDoesNotProlongARepair(t *testing.T) {
+func TestAnothersStrandedOperationIsKeptWhenItIsGivenUp(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	phone, dir := EnrolClerk(t, founder)

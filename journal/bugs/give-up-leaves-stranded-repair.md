@@ -1,0 +1,13 @@
+# give-up-leaves-stranded-repair: `--give-up-lost-work` did not end a repair that had stranded an own write
+
+**Status:** fixed.
+
+**Found by.** The outside check, with seed 27102 and groups.
+
+**How it showed.** The status and `verify` went on advising that very flag, and exports were refused.
+
+**Cause.** A write in `salvage` whose parent is lost for good counted as missing whatever the owner said.
+
+**Fix.** The floor notes the word until the next restore or damage. The write stays in `salvage`, and still counts as unacknowledged.
+
+**Test.** `TestGivingUpLostWorkEndsARepairThatHasStrandedAnOwnWrite` in internal/testing/acceptance/catchup fails without the fix.

@@ -1,0 +1,13 @@
+# rollback-unnoticed: a disk's snapshot, or a browser's restored profile, answers from its old rows
+
+**Status:** open.
+
+**Found by.** An independent reading of the documents.
+
+**How it showed.** A phone's snapshot was put back while its hub was away. After five seconds it answered without its own write, with `"synced": false`. This file also stands for restart-answers-in-five-seconds and browser-restore-unnoticed.
+
+**Cause.** The disk has the bytes of an ordinary restart, which must work offline. No rule that goes by the disk can tell the two apart. The first peer that has a later write or note does.
+
+**What is left to try.** `serve --restored` and `Options.Copied` let an owner say so. A browser has no such word yet. A counter outside the disk, as in a TPM, would detect it where there is one.
+
+**Test.** `TestBugASnapshotAnswersWithoutItsOwnWrite` in internal/testing/acceptance/catchup/bugs_test.go.

@@ -1,0 +1,15 @@
+# waiting-member-holds-restored-founder: a member's word that it missed a peer stopped a restored founder
+
+**Status:** fixed.
+
+**Found by.** An independent try at breaking [the one rule](../one-rule-for-old-disks.md), on real processes.
+
+**How it showed.** All were linked and level, and the founder could not even revoke that member.
+
+**Cause.** A keeper that said that it waits did not count as asked.
+
+**Fix.** Only a superior is believed in that. A keeper can still hold a restore by staying away, until the owner's word.
+
+**Test.** `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` in internal/node.
+
+**Cost.** If a device and an ordinary keeper are both restored, the device does not wait for that keeper's own peers beyond the roll call's delay.
