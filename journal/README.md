@@ -135,6 +135,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them
 - [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
 - [the-floor.md](the-floor.md): the floor: a replica records what it lacks
+- [one-rule-for-old-disks.md](one-rule-for-old-disks.md): only arrival or the owner ends a wait for what a folder had
 - [roll-call.md](roll-call.md): one roll call in place of the rounds and the doubt
 - [stories-of-real-nodes.md](stories-of-real-nodes.md): a seeded search of faults and lies over real nodes
 

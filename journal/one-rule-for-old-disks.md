@@ -30,7 +30,7 @@ And a false sign of a copy, which had cost a warning, now cost an outage: [chmod
 
 - A restored device needs its owner's word unless every unrevoked peer of its past comes back. With over 256 such peers, as in a large network, it always does.
 - Damage to a write that had reached nobody stops the device until a backup or the owner's word comes.
-- In `go test ./internal/coverage -stories 6000`, 151 stories with no liar end in a wait that only an owner can end.
+- In `go test ./internal/coverage -stories 6000`, 153 stories with no liar end in a wait that only an owner can end.
 - A replica gets statements from a peer that says that it waits, and saves its floor once for each new peer and each change of a doubt.
 - The floor's encoding is version 2. Version 1 is read, and d1b82ab3 takes version 2 for a lost record, and waits.
 
