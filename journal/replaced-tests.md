@@ -16,6 +16,7 @@ These have yet to be checked by someone else. [The rule](custody-of-values.md) h
 | `TestADeviceThatLeavesAGroupHandsItsValuesOver`, and the story `leavingWithValues` | The leaver has a short `--erase-after`, since a hand-over now takes that wait. No assertion changed |
 | The story `valueQuota` | Its import may fail, as one must that a quota cuts short. The bound on what is held is unchanged |
 | `TestAPeerGetsNothingOfAnotherGroupAndFreesNothing` | The liar ends by claiming both values, since only a peer's last word counts. No assertion changed |
+| `TestABackupDoesNotFailForAHandleThatTheDeviceHasOnlyCopied` | It also excused a handle's first write to a plain column, which was the bug lost-plain-value-passes-verify. That bug's test has a real copy to a plain column |
 | `TestHandlesThatNameNothingDoNotHoldUpOthers` | It allows for the second file of settings |
 
 ## Where strictness was lost

@@ -54,13 +54,15 @@ func (x Export) refuseLost(absent map[value.Handle]opfile.Absence) error {
 }
 
 // isLost reports whether a missing value is one that this device has stored, and not one whose handle it has only copied.
-// A plain column may have the handle of a value that an earlier build has erased.
+// A handle that was later copied to a plain column may be that of a value which an earlier build has erased.
 func (k *Keeper) isLost(ctx context.Context, h value.Handle, n Naming) bool {
-	if _, hasFile := k.vault.Entry(h); n.Author != k.self || n.IsPlain && !hasFile {
+	if n.Author != k.self {
 		return false
 	}
 	origin, err := k.origin(ctx, h)
-	return err != nil || origin.Author == k.self
+	_, hasFile := k.vault.Entry(h)
+	mayBeErased := n.IsPlain && n.Written != origin.Written && !hasFile
+	return err != nil || origin.Author == k.self && !mayBeErased
 }
 
 // listAbsent lists the values that a file is to mention and lack.

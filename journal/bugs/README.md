@@ -936,6 +936,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-gua
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
 - [locked-log-without-journal](locked-log-without-journal.md): an encrypted log is cut to nothing if the journal is missing with the key files
+- [lost-plain-value-passes-verify](lost-plain-value-passes-verify.md): `verify` passed though the device had lost an own value that a plain column names
 - [many-scopes-cannot-replace](many-scopes-cannot-replace.md): a replacement failed if it needed over 64 of the replacer's grants
 - [metrics-need-no-token](metrics-need-no-token.md): `/metrics` named devices to anyone who could reach the API
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased

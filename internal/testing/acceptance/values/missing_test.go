@@ -91,8 +91,22 @@ func TestABackupDoesNotFailForAHandleThatTheDeviceHasOnlyCopied(t *testing.T) {
 	handle := c.hub.admit("north", "ana", photoOf("roof", 99_000))
 	c.eventually("the phone has the row", func() bool { return second(phone.ValueInfo(t.Context(), handle)) == nil })
 	must(0, phone.Pause())
-	phone.exec(`UPDATE people SET id = 'anna', bed = ? WHERE id = 'ana'`, c.hub.put("north", nil))
+	phone.exec(`UPDATE people SET id = 'anna' WHERE id = 'ana'`)
 	if phone.backUp(); !must(phone.Verify(t.Context(), nil)).OK {
 		t.Error("verify takes another's value for the phone's own")
+	}
+}
+
+func TestALostValueIsTheDevicesOwnIfItWasStoredForAPlainColumn(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	logged, own := hub.admit("north", "ana", []byte("Ana")), hub.put("north", []byte("Ben"))
+	hub.exec(`UPDATE people SET bed = details, details = NULL WHERE id = 'ana'`)
+	hub.exec(`INSERT INTO people (org, id, bed) VALUES ('north', 'ben', ?)`, own)
+	must(0, hub.Close())
+	must(0, os.Remove(hub.fileOf(logged))) // An earlier build would have erased it.
+	must(0, os.Remove(hub.fileOf(own)))
+	hub.restart(tidewatch.Options{Offline: true})
+	if problems := must(hub.Verify(t.Context(), nil)).Problems; len(problems) != 1 || !strings.Contains(problems[0], own) {
+		t.Errorf("verify reports %q", problems)
 	}
 }
