@@ -13,3 +13,5 @@
 **Test.** `TestBugAnEditedSchemaUndoesALaterChange` in acceptance/calls is expected to fail.
 
 **What is left.** The replica could demand `based_on` for any migration that drops something, and refuse a bare position other than 0 and the present one. Both break programs that follow the released documents. Or `GET /v1/schema` could end its text with a comment that names the version, which would survive an edit.
+
+**Attempts to break it.** An independent check showed that the TypeScript guard covers only one editor for each client. The client remembers one text, which another task's `schema()` replaces and its `migrate()` clears. The first task's edit then undoes the change between. That needs a `basedOn` option, or the version in the text.
