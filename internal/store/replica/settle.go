@@ -166,7 +166,11 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 		isGivenCell[s.table.Columns[column].Cell] = true
 	}
 	application := &op.Change{Table: s.table.Number, Verb: op.Update}
-	for _, set := range s.written() {
+	sets := s.written()
+	if shows && s.found.Write.Verb == op.Insert {
+		sets = s.withoutBlanks(sets)
+	}
+	for _, set := range sets {
 		column := s.table.Columns[set.Column]
 		isPlain := !column.Counter && (!shows || isGivenCell[column.Cell] || s.table.IsConstrained(set.Column))
 		if _, isGiven := plain[set.Column]; isPlain && !isGiven {
@@ -182,6 +186,20 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 		application = nil
 	}
 	return s.stageEdits(s.marker(), application)
+}
+
+// withoutBlanks drops the cells that an insert left at an empty default. An insert writes every column,
+// so those say nothing of what its writer meant, and must not clear another row's values.
+func (s *settler) withoutBlanks(sets []op.Set) []op.Set {
+	isFilled := map[int]bool{} // by cell
+	for _, set := range sets {
+		column := s.table.Columns[set.Column]
+		isEmpty := set.Value.Type() == op.TypeNull || set.Value == op.Text("")
+		if !isEmpty || set.Value != column.Default {
+			isFilled[column.Cell] = true
+		}
+	}
+	return slices.DeleteFunc(sets, func(set op.Set) bool { return !isFilled[s.table.Columns[set.Column].Cell] })
 }
 
 // findTarget gives the key of the row that a stranded write is to be applied to, as that row has it if it shows.
