@@ -104,6 +104,25 @@ func TestASheetAsksBeforeItDiscardsWhatWasTyped(t *testing.T) {
 	phone.See("Nearest with room")
 }
 
+func TestADraftOutlastsItsShelter(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	phone := w.hold(b, vera, dir)
+	phone.pressEach("Riverside Gym", "Edit note")
+	phone.Enter("Note", "GAS LEAK")
+	w.exec(w.hq, `DELETE FROM shelters`)
+	phone.receive(w.hq)
+	phone.See("This shelter has just been removed")
+	phone.Press("Save note")
+	phone.See("The note is not saved")
+	if draft := phone.Eval(`document.querySelector("textarea").value`); draft != "GAS LEAK" {
+		t.Errorf("the draft is now %q", draft)
+	}
+	phone.pressEach("Close", "Discard it")
+	phone.See("No shelters have been entered yet")
+}
+
 func TestAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote(t *testing.T) {
 	for table, c := range map[string]struct {
 		schema, write, unseen, want string

@@ -1,4 +1,4 @@
-# false-counted-twice: with groups, two first counts were called a conflict, and one wiped a first note
+# false-counted-twice: with groups, two first counts were called a conflict
 
 **Status:** fixed.
 
@@ -8,10 +8,10 @@
 
 **Cause.** The first count was an insert of the shelter's report. A count in an insert may be a total, and an insert writes every column, the empty note too.
 
-**Fix.** The app inserts the report with 0, and adds in a second operation. No insert can leave the note alone. So when the app hears that its note has lost to an insert with an empty note, and nobody has written a later note, it enters the note again.
+**Fix.** The app inserts the report with 0, and adds in a second operation. The cleared note is not fixed: see [first-count-still-wipes-note](first-count-still-wipes-note.md).
 
-**Test.** `TestTwoFirstCountsAddUpWithoutAConflictAndKeepAFirstNote` and `TestTheAppRestoresANoteThatAnothersFirstCountHasCleared`, in e2e/field.
+**Test.** `TestTwoFirstCountsAddUpWithoutAConflict`, in e2e/field.
 
-**Cost.** One more operation for a first count. The note is missing until its writer's app is open and has the other insert. Inserting each report with its shelter avoids both.
+**Cost.** One more operation for a first count. If it is stranded, there are two changes to move.
 
-**Rejected.** Hiding the conflict in the app, since the console would still offer to discard the other count. The first attempt at restoring took a row's history to be oldest first, and so restored nothing.
+**Rejected.** Hiding the conflict in the app, since the console would still offer to discard the other count. Having the app enter a cleared note again was tried and undone, since it [beat newer notes](restored-note-beats-newer-note.md).

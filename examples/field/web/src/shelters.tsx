@@ -21,9 +21,21 @@ const folded = (text: string) => text.trim().toLowerCase();
 
 export function Shelters() {
   const { shelters } = useWorld();
+  const [picked, setPicked] = useState<Shelter>();
+  const listed = shelters.find((s) => s.org === picked?.org && s.id === picked.id);
+  // The sheet outlasts its shelter, since it may hold a draft.
+  return (
+    <>
+      <Nearby onPick={setPicked} />
+      {picked && <ShelterSheet shelter={listed ?? picked} isGone={!listed} onClose={() => setPicked(undefined)} />}
+    </>
+  );
+}
+
+function Nearby({ onPick }: { onPick(shelter: Shelter): void }) {
+  const { shelters } = useWorld();
   const [moved, setMoved] = useState<Place>();
   const [search, setSearch] = useState(""), [most, setMost] = useState(page);
-  const [picked, setPicked] = useState<Shelter>();
   const [attempt, problem] = useAttempt();
   if (shelters.length === 0) return <Empty>No shelters have been entered yet.</Empty>;
 
@@ -31,7 +43,6 @@ export function Shelters() {
   const chanceOfRoom = (s: Shelter) => s.closed ? 0 : isRoomKnown(s) ? Number(room(s) > 0) : 0.5;
   const found = shelters.filter((s) => folded(s.name).includes(folded(search)));
   const nearest = found.toSorted((a, b) => chanceOfRoom(b) - chanceOfRoom(a) || kilometres(here, a) - kilometres(here, b)).slice(0, most);
-  const open = shelters.find((s) => s.org === picked?.org && s.id === picked.id);
   const locate = () => attempt(() => new Promise<void>((resolve, reject) => navigator.geolocation.getCurrentPosition(
     ({ coords }) => resolve(setMoved({ lat: coords.latitude, lon: coords.longitude })),
     () => reject("Your position is not available. Tap the map where you are."),
@@ -39,7 +50,7 @@ export function Shelters() {
   return (
     <>
       <div className="map-frame">
-        <ShelterMap shelters={shelters} here={here} onMove={setMoved} onPick={setPicked} />
+        <ShelterMap shelters={shelters} here={here} onMove={setMoved} onPick={onPick} />
         <button className="round" aria-label="Find my position" onClick={locate}><LocateFixed /></button>
       </div>
       <section className="page">
@@ -49,7 +60,7 @@ export function Shelters() {
         <ul className="list">
           {nearest.map((s) => (
             <li key={`${s.org}/${s.id}`}>
-              <button className="row" onClick={() => setPicked(s)}>
+              <button className="row" onClick={() => onPick(s)}>
                 <span className="grow">
                   <b>{s.name}</b>
                   <small>{kilometres(here, s).toFixed(1)} km{s.note && ` · ${s.note}`}</small>
@@ -62,32 +73,39 @@ export function Shelters() {
         {found.length === 0 && <p className="empty">No shelter has that name.</p>}
         {found.length > most && <button onClick={() => setMost(most + page)}>Show more ({found.length - most} left)</button>}
       </section>
-      {open && <ShelterSheet shelter={open} onClose={() => setPicked(undefined)} />}
     </>
   );
 }
 
-function ShelterSheet({ shelter: s, onClose }: { shelter: Shelter; onClose(): void }) {
+interface ShelterProps {
+  shelter: Shelter;
+  /** It has been removed since its sheet was opened. Only what is being typed is then shown. */
+  isGone: boolean;
+}
+
+function ShelterSheet({ shelter: s, isGone, onClose }: ShelterProps & { onClose(): void }) {
   const { me, layout } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
+  const summary = s.org === me.org ? roomText(s) : `${roomText(s)} · run by the ${s.org} group`;
   return (
-    <Sheet title={s.name} note={s.org === me.org ? roomText(s) : `${roomText(s)} · run by the ${s.org} group`} onClose={onClose}>
-      {s.isFollowed ? <Report shelter={s} /> : <p className="banner off">It is meant for {s.capacity} people. Only the {s.org} group has this shelter's headcount and note.</p>}
-      <Photos of="shelter" org={s.org} id={s.id} title={s.name} />
-      <Stock shelter={s} />
+    <Sheet title={s.name} note={!isGone && summary} onClose={onClose}>
+      {isGone && <p className="banner warn" role="alert">This shelter has just been removed. Copy anything that you have typed and still need.</p>}
+      {s.isFollowed ? <Report shelter={s} isGone={isGone} /> : !isGone && <p className="banner off">It is meant for {s.capacity} people. Only the {s.org} group has this shelter's headcount and note.</p>}
+      {!isGone && <Photos of="shelter" org={s.org} id={s.id} title={s.name} />}
+      <Stock shelter={s} isGone={isGone} />
       {problem}
-      {me.holds("coordinator", s.org) && (
+      {!isGone && me.holds("coordinator", s.org) && (
         <button className={s.closed ? "" : "danger"} onClick={() => attempt(() => write(layout.setClosed, { org: s.org, id: s.id, closed: 1 - s.closed }))}>
           {s.closed ? "Reopen this shelter" : "Mark as closed"}
         </button>
       )}
-      {!me.holds("coordinator", s.org) && <p className="quiet">Only a coordinator of the {s.org} group can {s.closed ? "reopen" : "close"} this shelter.</p>}
+      {!isGone && !me.holds("coordinator", s.org) && <p className="quiet">Only a coordinator of the {s.org} group can {s.closed ? "reopen" : "close"} this shelter.</p>}
     </Sheet>
   );
 }
 
 /** A shelter's headcount and its note. */
-function Report({ shelter: s }: { shelter: Shelter }) {
+function Report({ shelter: s, isGone }: ShelterProps) {
   const { me, layout } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
   const [editing, setEditing] = useState(false);
@@ -99,25 +117,29 @@ function Report({ shelter: s }: { shelter: Shelter }) {
     await write(layout.beginReport, shelter);
     await add();
   });
+  if (isGone && !editing) return null;
   return (
     <>
-      <div className="card headcount">
-        <Stepper value={s.occupancy} note={s.occupancy < 0 ? "more out than in" : `of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
-        <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
-        {reports && <div className="buttons" data-repeats>{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
-      </div>
+      {!isGone && (
+        <div className="card headcount">
+          <Stepper value={s.occupancy} note={s.occupancy < 0 ? "more out than in" : `of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
+          <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
+          {reports && <div className="buttons" data-repeats>{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
+        </div>
+      )}
       {problem}
       <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
-      {editing ? <NoteForm shelter={s} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+      {editing ? <NoteForm shelter={s} isGone={isGone} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
     </>
   );
 }
 
 /** Saves a note only over the text that its writer has seen. */
-function NoteForm({ shelter: s, onSaved }: { shelter: Shelter; onSaved(): void }) {
+function NoteForm({ shelter: s, isGone, onSaved }: ShelterProps & { onSaved(): void }) {
   const { layout } = useWorld(), write = useWrite();
   const [first] = useState(s.note), [seen, setSeen] = useState(s.note);
   async function save({ note }: Record<string, string>) {
+    if (isGone) throw "The note is not saved, since its shelter has been removed.";
     const { rows_affected } = await write(layout.saveNote, { org: s.org, id: s.id, note: note!, seen });
     if (rows_affected > 0) return onSaved();
     setSeen(s.note);
@@ -126,12 +148,12 @@ function NoteForm({ shelter: s, onSaved }: { shelter: Shelter; onSaved(): void }
   return (
     <Form action="Save note" onSubmit={save}>
       <textarea name="note" aria-label="Note" defaultValue={first} maxLength={2000} autoFocus />
-      {s.note !== first && <p className="banner warn" role="alert">Someone has just {s.note ? `changed the note to “${s.note}”` : "cleared the note"}.</p>}
+      {!isGone && s.note !== first && <p className="banner warn" role="alert">Someone has just {s.note ? `changed the note to “${s.note}”` : "cleared the note"}.</p>}
     </Form>
   );
 }
 
-function Stock({ shelter: s }: { shelter: Shelter }) {
+function Stock({ shelter: s, isGone }: ShelterProps) {
   const { me, status } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
   const [adding, setAdding] = useState(false);
@@ -146,6 +168,7 @@ function Stock({ shelter: s }: { shelter: Shelter }) {
   );
   // With one spelling, two phones that add the same item offline make one row.
   const spelt = (item: string) => stock.find((had) => had.org === me.org && folded(had.item) === folded(item))?.item ?? item.replace(/^./u, (first) => first.toUpperCase());
+  if (isGone && !adding) return null;
   return (
     <>
       <h3>Stock {me.reports && !adding && <button className="link" onClick={() => setAdding(true)}>Add a delivery</button>}</h3>
