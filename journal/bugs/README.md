@@ -16,6 +16,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [explain-answers-from-old-copy](explain-answers-from-old-copy.md): a restored folder that waits calls an operation live that it has cancelled
+- [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [floods-on-slow-disk](floods-on-slow-disk.md): on a slow disk, replicas take over 30 s to converge after nested forks
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
@@ -63,6 +64,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
@@ -885,6 +887,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-gua
 - [dismissal-silences-later-writes](dismissal-silences-later-writes.md): after a hidden conflict was dismissed, later writes to its row were never listed
 - [done-task-hides-answers](done-task-hides-answers.md): no screen showed a done task's answers or photos
 - [draft-lost-on-tap](draft-lost-on-tap.md): a tap outside a sheet, or Back, discarded what had been typed
+- [draft-lost-with-shelter](draft-lost-with-shelter.md): a typed note vanished when its shelter was deleted elsewhere
 - [driver-spins-on-absent-group](driver-spins-on-absent-group.md): a `database/sql` write that waited for one group took a whole core
 - [driver-time-outranks-current-timestamp](driver-time-outranks-current-timestamp.md): a `time.Time` counted as later than every `CURRENT_TIMESTAMP` of its day
 - [dropped-key-erases-offline-edits](dropped-key-erases-offline-edits.md): dropping a foreign key erased an offline phone's edits of a row that showed
@@ -941,6 +944,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-gua
 - [metrics-need-no-token](metrics-need-no-token.md): `/metrics` named devices to anyone who could reach the API
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
+- [moved-first-count-wipes-note](moved-first-count-wipes-note.md): moving a stranded count cleared the other shelter's note
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
@@ -1005,7 +1009,6 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-gua
 - [stalled-uploads-block-reads](stalled-uploads-block-reads.md): eight stalled uploads kept every large query and upload at `overloaded`
 - [standing-flag-accepts-every-restore](standing-flag-accepts-every-restore.md): `--accept-old-disk`, left in a service's file, accepted every later restore
 - [status-rearms-spent-flag](status-rearms-spent-flag.md): a command on a restored folder made a spent `--accept-old-disk` count again
-- [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [strangers-rollback-saves-half](strangers-rollback-saves-half.md): a count of abandoned transactions still let half of one be saved
 - [subscribe-shares-kept-rows](subscribe-shares-kept-rows.md): a Go subscriber that changed its answer spoiled the next difference
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
