@@ -12,7 +12,7 @@
 
 **Test.** `TestATieLapsesWithTheThiefWhoseValueItRepeats`.
 
-**Cost.** None.
+**Cost.** A tie that lapses can [split a row of two honest lives](lapsed-tie-splits-honest-row.md).
 
 **What is left.** The tie stays if the cut keeps another of the thief's writes to the row that is later than the honest one. It also stays if the life whose value showed is hidden later, and not cancelled, and a tie's NULL then shows.
 `TestBugNoRowShowsAValueThatOnlyATieGivesIt` shows the second. Left to try: list the replaced write as a conflict while a tie is the winner of its cell.

@@ -65,13 +65,19 @@ func (a *Adjuster) row(t *table, key []op.Value) *merge.Row {
 	return row
 }
 
+// latest sorts some writes, last first, and returns those that are worth an anchor.
+func (a *Adjuster) latest(writes []merge.Stamp) []merge.Stamp {
+	const most = 16 // The earlier ones matter only if all of these are cancelled.
+	slices.SortFunc(writes, func(x, y merge.Stamp) int { return y.Compare(x, a.fold.own) })
+	writes = slices.Compact(writes)
+	return writes[:min(len(writes), most)]
+}
+
 // behind gives the anchors of an adjustment that replaces some writes, which it sorts.
 func (a *Adjuster) behind(replaced ...merge.Stamp) (anchors []op.Anchor) {
-	const mostReplaced = 16 // The earlier ones matter only if all of these are cancelled.
-	slices.SortFunc(replaced, func(x, y merge.Stamp) int { return y.Compare(x, a.fold.own) })
-	replaced = slices.Compact(replaced)
+	replaced = a.latest(replaced)
 	var inherited []op.Anchor
-	for i, write := range replaced[:min(len(replaced), mostReplaced)] {
+	for i, write := range replaced {
 		o := a.source.read(write.Pos)
 		if o == nil {
 			return nil

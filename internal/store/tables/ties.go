@@ -188,9 +188,16 @@ func (a *Adjuster) tie(t *table, key []op.Value, columns []int, parting func(sho
 		return ties
 	}
 	shown, replacedMs := t.values(nil, key, row), map[int]int64{}
+	agreeing := map[int][]merge.Stamp{} // by cell, the writes that give a life what the row shows
 	for _, life := range a.fold.familyFetchedBy(t, key, row, columns, a.source.fetch).lives {
 		if !row.IsMember(life.Name) {
 			continue
+		}
+		differs := func(column int) bool { return life.values[column] != shown[column] }
+		for _, column := range columns {
+			if cell := t.Columns[column].Cell; cell >= 0 && !slices.ContainsFunc(t.Cells[cell].Columns, differs) {
+				agreeing[cell] = append(agreeing[cell], life.Winner(t.slots[column]))
+			}
 		}
 		for _, column := range parting(shown, life.values) {
 			cell := t.Columns[column].Cell
@@ -210,13 +217,29 @@ func (a *Adjuster) tie(t *table, key []op.Value, columns []int, parting func(sho
 		for _, column := range inCell {
 			sets = append(sets, op.Set{Column: column, Value: shown[column]})
 		}
-		tie := a.update(t, key, row, t.withoutClaims(sets), a.whileLive(last, replacedMs[cell]))
+		tie := a.update(t, key, row, t.withoutClaims(sets), a.whileAnyLive(last, agreeing[cell], replacedMs[cell])...)
 		if tied := withSets(shown, tie.Sets); follows || !a.permits(&tie) || !t.Admits(tied) || len(parting(shown, tied)) > 0 {
 			tie.Sets = sets
 		}
 		ties.Changes = append(append(ties.Changes, tie), a.fold.sequelsOf(t.Table, tie)...)
 	}
 	return ties
+}
+
+// whileAnyLive gives a tie's anchors: one for the write that shows, and one for each person's write of the same value
+// that is not earlier than the tie. It overwrites their list. An earlier tie does not count, since it may only repeat a thief's value.
+func (a *Adjuster) whileAnyLive(last merge.Stamp, agreeing []merge.Stamp, timeMs int64) []op.Anchor {
+	anchors := []op.Anchor{a.whileLive(last, timeMs)}
+	agreeing = slices.DeleteFunc(agreeing, func(write merge.Stamp) bool { return write.Time < max(timeMs, 1) })
+	for _, write := range a.latest(agreeing) {
+		if o := a.source.read(write.Pos); o == nil || o.time == op.AdjustmentTime {
+			continue
+		}
+		if anchor := a.whileLive(write, timeMs); !slices.Contains(anchors, anchor) {
+			anchors = append(anchors, anchor)
+		}
+	}
+	return anchors
 }
 
 // whileLive is an anchor that gives a time, which is not later than a write's, for as long as that write is live.
