@@ -28,7 +28,7 @@ The rule is at the top of internal/node/rollcall.go. With deliveries.go it has a
 
 ## A wait that stays unexplained
 
-`TestADeviceThatIsRestoredFromAnExportWaitsForAPeer` once waited without end: see [replaced-tests.md](replaced-tests.md#two-failures-that-did-not-come-back). It has not come back in 160 more runs.
+`TestADeviceThatIsRestoredFromAnExportWaitsForAPeer` once waited without end: see [replaced-tests.md](replaced-tests.md#two-failures-that-did-not-come-back). It has not come back in 160 more runs, nor in 20 on a busy machine under the present rule.
 Neither of the endless waits that the stories found can occur in it, since it cuts no file short and gives nothing up. A port that another test took is still the likeliest cause.
 
 Since [one rule for old disks](one-rule-for-old-disks.md), no timer and no other member takes the place of a peer that a copy remembers.

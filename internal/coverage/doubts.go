@@ -34,6 +34,7 @@ func (f *Floor) addDoubts(partition string, k kind, source op.Key, ids []op.ID) 
 
 // hearDoubts is addDoubts within the bounds. The floor has so many entries, and hearDoubts returns how many it may have added.
 func (f *Floor) hearDoubts(partition string, k kind, source op.Key, ids []op.ID, entries int) int {
+	ids = slices.DeleteFunc(ids, func(id op.ID) bool { return f.rowOf(partition).names(had|accepted, id) }) // The source may have that from this replica.
 	if len(ids) == 0 || entries >= mostDoubts {
 		return 0
 	}

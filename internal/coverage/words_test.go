@@ -64,3 +64,14 @@ func TestAHubThatGivesUpADoubtInOneGroupFillsNoOther(t *testing.T) {
 		t.Error("a second word does not end the wait for a whole follower of the south")
 	}
 }
+
+// A peer has taken this replica's word of its loss as a doubt, and states that.
+func TestAReplicaDoesNotDoubtTheEchoOfItsOwnLoss(t *testing.T) {
+	f, lost := coverage.New(aLog{}), manyIDs(1, 1)
+	f.Refresh(coverage.Following{Groups: []string{"south"}, IsGranted: true})
+	f.NoteDropped([]coverage.Had{{Partition: "south", ID: lost[0]}})
+	f.Hear(equal, []coverage.Part{{Partition: "south", Follows: true, IsWhole: true, Lacks: lost}})
+	if f.IsDoubted("south") {
+		t.Error("it blames the peer")
+	}
+}
