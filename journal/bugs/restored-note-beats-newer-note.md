@@ -10,7 +10,7 @@
 
 **Fix.** The write is gone, since a write that the app adds by itself must never beat a person's. The app tells the writer that the note was overwritten. The inserts that it made before moving a stranded change went for the same reason: see [moved-first-count-wipes-note](moved-first-count-wipes-note.md).
 
-**Test.** `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared`, in e2e/field.
+**Test.** `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared`, in e2e/field, demands the notice. It also passed once with the write in place, so a test that demands the absence of the write is still needed. The case that first showed the bug now passes.
 
 **Cost.** A cleared note stays cleared until a person enters it again: [first-count-still-wipes-note](first-count-still-wipes-note.md).
 
