@@ -267,11 +267,12 @@ That assumes that a real device has other links which keep it busy. It makes the
 
 ## Tests that the fixes of files and transactions changed
 
-An independent check read each of these, and found it as strict.
+An independent check read each of these, and found it as strict but for the one answer that is left out.
 
 | test | what it expected | now |
 | --- | --- | --- |
 | `TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained` | The bug regained-group-saves-half-transaction: its second commit passed | That transaction also has an update, and must be refused |
+| internal/testing/released, for d1b82ab3 | One recorded history has the bug deleted-row-history-differs | That answer is left out, with nothing in its place there. The bug has its own test |
 | `rowfiles.txtar` | Texts that look like numbers were printed bare | They are in quotes |
 | `TestAValueIsStoredAsItsTypeOrRefused` | A quoted `7` under a bare header was a number | The header is quoted too |
 

@@ -919,6 +919,7 @@ No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-gua
 - [give-up-waives-other-groups](give-up-waives-other-groups.md): giving up a loss in one group let a newcomer vouch for another
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
 - [handover-skips-every-trigger](handover-skips-every-trigger.md): an `updated_at` trigger makes `replace` skip every trigger of its table
+- [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back

@@ -8,7 +8,7 @@
 
 **Cause.** A handover moves one table at a time. The trigger took 9 off the old key's total, found no row for the new key, and the 0 was then moved.
 
-**Fix.** A trigger is off during a move if it writes a table that is being handed over too. Turning all triggers off would have left behind a total that no policy ties to its owner, which its trigger moves rightly.
+**Fix.** A trigger is off during a move if it writes another table that is being handed over too. Turning all triggers off would have left behind a total that no policy ties to its owner, which its trigger moves rightly.
 
 **Cost.** Such a trigger's writes to other tables are left out too.
 

@@ -39,7 +39,7 @@ type Statement struct {
 	// Only the replacement of a lost device sets it, and no client can.
 	MovesCounts bool
 	// MovesWith names the tables whose rows other such statements move. A trigger that
-	// writes one of those does not fire, since the rows that it keeps are moved as they are.
+	// writes one of those besides its own does not fire, since the rows that it keeps are moved as they are.
 	MovesWith []string
 }
 

@@ -7,15 +7,22 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// silencedFunction takes a trigger's name, and says whether the trigger writes a table in the running statement's MovesWith.
+// silencedFunction takes a trigger's name, and says whether the trigger writes a table in the running statement's MovesWith, other than its own.
 const silencedFunction = "tidewatch_silenced"
 
 func (c *conn) isSilenced(args []op.Value) (op.Value, error) {
 	if c.scratch == nil || len(c.scratch.movesWith) == 0 {
 		return op.Int(0), nil
 	}
-	writesMoved := func(sql string) bool { return IsWrite(sql) && hasName(c.scratch.movesWith, parseWrite(sql).table) }
-	if t := c.scratch.catalog.Trigger(args[0].Text()); t != nil && slices.ContainsFunc(t.Body, writesMoved) {
+	t := c.scratch.catalog.Trigger(args[0].Text())
+	writesMoved := func(sql string) bool {
+		if !IsWrite(sql) {
+			return false
+		}
+		table := parseWrite(sql).table
+		return hasName(c.scratch.movesWith, table) && !hasName([]string{c.scratch.catalog.Target(t)}, table)
+	}
+	if t != nil && slices.ContainsFunc(t.Body, writesMoved) {
 		return op.Int(1), nil
 	}
 	return op.Int(0), nil

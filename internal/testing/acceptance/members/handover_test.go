@@ -34,7 +34,8 @@ func TestAHandoverKeepsATotalThatATriggerKeeps(t *testing.T) {
 		UPDATE totals SET hours = hours - old.hours WHERE who = old.who;
 		UPDATE totals SET hours = hours + new.hours WHERE who = new.who; END;
 		CREATE TABLE moves (who TEXT);
-		CREATE TRIGGER noting AFTER UPDATE ON shifts FOR EACH ROW WHEN old.who <> new.who BEGIN INSERT INTO moves VALUES (new.who); END`), t.Context(), must(tidewatch.DeviceKey(t.TempDir()))
+		CREATE TRIGGER noting AFTER UPDATE ON shifts FOR EACH ROW WHEN old.who <> new.who BEGIN
+			INSERT INTO moves VALUES (new.who); UPDATE shifts SET hours = hours WHERE who = new.who; END`), t.Context(), must(tidewatch.DeviceKey(t.TempDir()))
 	c.Grant(lost, "member", "north")
 	must(c.Hub.Exec(ctx, `INSERT INTO shifts VALUES ('monday', ?, 9)`, lost))
 	must(c.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 9)`, lost))
