@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -36,7 +35,13 @@ type conflictWatch struct {
 	// isUnexamined says that there has been no question yet, so any disturbance may concern a change that was recalled.
 	isUnexamined bool
 	// due has the lines that are found, and wait until the reader has been told of their position.
-	due []Change
+	due []dueLine
+}
+
+// A dueLine gets its status when it is told, since its operation may be cancelled while it waits.
+type dueLine struct {
+	Change
+	of oplog.Pos // its operation
 }
 
 type watchedRow struct {
@@ -46,6 +51,7 @@ type watchedRow struct {
 
 type watchedChange struct {
 	conflict.ID
+	pos       oplog.Pos
 	row       watchedRow
 	latestMs  int64 // the latest time that it can have in the order of writes, if it saved a counter back
 	isSuspect bool
@@ -116,13 +122,12 @@ func (w *conflictWatch) advance(ctx context.Context, s *replica.Snapshot, told o
 			return nil, err
 		}
 	}
-	count := 0
-	for count < len(w.due) && w.due[count].Position <= int64(told) {
-		w.due[count].Position = int64(told)
-		count++
+	var lines []Change
+	for len(w.due) > 0 && w.due[0].Position <= int64(told) {
+		line := w.due[0]
+		line.Position, line.Status = int64(told), s.Status(line.of)
+		lines, w.due = append(lines, line.Change), w.due[1:]
 	}
-	lines := w.due[:count]
-	w.due = w.due[count:]
 	return lines, log.Err()
 }
 
@@ -135,7 +140,7 @@ func (w *conflictWatch) read(s *replica.Snapshot, p oplog.Pos) error {
 	return visitWrites(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
 		row, timeMs := watchedRow{table.ID, string(c.Key)}, at.Time+c.Lift
 		if isOwn && c.Verb != op.Delete {
-			own := &watchedChange{ID: conflict.ID{Op: e.ID, Place: at.Place}, row: row, latestMs: timeMs}
+			own := &watchedChange{ID: conflict.ID{Op: e.ID, Place: at.Place}, pos: p, row: row, latestMs: timeMs}
 			w.remember(own, c)
 			w.suspect(own, isFetched)
 		}
@@ -212,9 +217,9 @@ func (w *conflictWatch) examine(ctx context.Context) error {
 	}
 	for i, own := range suspects {
 		if kind := findings[i].Kind; kind != "" && kind != own.last.Kind {
-			line := Change{Position: int64(latest.Position()), Op: own.Op, Author: w.source.Key(), Status: apitype.Live}
+			line := Change{Position: int64(latest.Position()), Op: own.Op, Author: w.source.Key()}
 			line.Conflict, line.Kind = own.ID.String(), string(kind)
-			w.due = append(w.due, line)
+			w.due = append(w.due, dueLine{line, own.pos})
 		}
 		w.count(own, -1)
 		own.last, own.isSuspect = findings[i], false
