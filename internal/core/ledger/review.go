@@ -118,7 +118,7 @@ func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
 
 // unforeseenLosses doubts an act that cancels work here, and none of the work that it descends from. Its signers may have
 // meant to cancel nothing, as for someone who is leaving. It also doubts an act that cancels work which it does not descend
-// from, by another key that stays a member. An act in the root descends from no work in a group.
+// from, by another key, unless it ends that key's membership. An act in the root descends from no work in a group.
 func (r Reviewer) unforeseenLosses(a *act, before *View) []string {
 	lost, _ := bitmap.Diff(before.Cancelled, r.l.now.Cancelled)
 	if len(lost) == 0 {
@@ -127,10 +127,11 @@ func (r Reviewer) unforeseenLosses(a *act, before *View) []string {
 	unseen := r.l.Desk().Unseen(a.Pos, lost, []Pos{a.Pos})
 	isSeen := func(p Pos) bool { return !unseen.Has(p) }
 	if slices.ContainsFunc(lost, isSeen) {
+		wasMember := membersOf(before)
 		lost = slices.DeleteFunc(lost, func(p Pos) bool {
 			key := r.l.Roster().AuthorAt(p)
 			isTarget := slices.ContainsFunc(a.Revokes, func(t authority.Target) bool { return t.Key == key })
-			return isSeen(p) || isTarget || !r.l.HoldsGrant(key)
+			return isSeen(p) || isTarget || wasMember[key] && !r.l.HoldsGrant(key)
 		})
 	}
 	if len(lost) == 0 {
@@ -138,6 +139,17 @@ func (r Reviewer) unforeseenLosses(a *act, before *View) []string {
 	}
 	return []string{fmt.Sprintf("it would cancel %d operations that it does not descend from, such as %s, and that its signers may not have seen",
 		len(lost), r.l.log.ID(lost[0]).Short())}
+}
+
+// membersOf is the keys that have a live grant in a view.
+func membersOf(v *View) map[op.Key]bool {
+	members := map[op.Key]bool{}
+	for g := range v.Grants() {
+		if g.Status == authority.Live {
+			members[g.Key] = true
+		}
+	}
+	return members
 }
 
 // unseenSpares warns of the writes that a schema change spares and that the log lacks. Its drafter may have signed
