@@ -14,4 +14,4 @@
 
 **Cost.** The founders need `force`, also if the unseen work is that of a puppet which was revoked earlier. The review of a proposal that cancels seen work reads all grants once.
 
-**The same mistake elsewhere.** A direct revocation's `Cut.Bystanders` leaves out leavers too: `cut-cancels-leaver`, which this fix does not reach.
+**The same mistake elsewhere.** A direct revocation's `Cut.Bystanders` leaves out leavers too: [cut-cancels-leaver](cut-cancels-leaver.md), which this fix does not reach.
