@@ -290,3 +290,7 @@ An independent reader judged the first form of these changes. The tightenings th
 | Tests that set `TrustOldDisk`, and the lab's `new-key` | They accept the disk, or say that the key is new | The state that they left is gone with the option |
 | The random runs in acceptance/groups | Paused devices come back while a restored one waits, and it must then answer | Not judged |
 | `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Not judged |
+
+## A story that the refusal of transactions in parts changed
+
+The story "they do so under rules 1" sent a new column and its trigger as one transaction, which [is now refused](bugs/schema-transaction-arrives-in-parts.md). It sends them as two, which makes the same two operations. Its assertions are unchanged.

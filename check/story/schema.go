@@ -355,7 +355,11 @@ func twinKeywordColumns(s *stage) {
 func twinKeywordColumnsUnderRules1(s *stage) {
 	second := s.device("second founder")
 	first := s.foundUnderRules1(shiftsAndAudit, second)
-	addTwinKeywordColumns(first, second)
+	for n, founder := range []*device{first, second} { // Under rules 1 these are two operations, and so two transactions.
+		founder.write("ALTER TABLE shifts ADD COLUMN end TEXT")
+		founder.write(auditTrigger(n))
+	}
+	meet(first, second)
 	first.write("INSERT INTO shifts (id) VALUES (1)")
 	first.raise()
 	first.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
