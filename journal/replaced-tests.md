@@ -262,7 +262,10 @@ That assumes that a real device has other links which keep it busy. It makes the
 
 | test | what it expected | now |
 | --- | --- | --- |
-| `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared` | The bug false-counted-twice: the note was gone, with a notice | `TestTheAppRestoresANote…` demands the note. `TestTheAppTellsOfAFirstNoteThatAnotherFirstNoteHasReplaced` demands the same notice where the other insert has a note |
+| `TestTheAppRestoresANoteThatAnothersFirstCountHasCleared` | The write behind restored-note-beats-newer-note | `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared`, which it had replaced, is back unchanged |
+| `TestTwoFirstCountsAddUpWithoutAConflictAndKeepAFirstNote` | No conflict, and the note back by that same write | `TestTwoFirstCountsAddUpWithoutAConflict` demands no conflict, and the notice. `TestBugAFirstCountClearsAnUnseenNote` demands the note, and is expected to fail |
+| `TestAStrandedChangeMovesToAShelterThatLacksItsRow` | The blank insert behind moved-first-count-wipes-note | `TestAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote` demands a refusal, then the same move, and the note. The old case of a delivery is `TestBugAStrandedDelivery…`, and is expected to fail |
+| `TestADeliveryToAThiefsItemIsWarnedOfAndCanBePutBack` | That same insert | A person enters 1 of the item first, and the move must make it 61 |
 | `TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount` | 4 unsent changes | 5, of which one begins the headcount. It waits for the count before the note, which would otherwise race to make the row |
 
 ## Tests that the fixes of files and transactions changed

@@ -20,3 +20,5 @@ A peer of which the folder has no trace is [restored-hub-goes-by-first-caller](r
 **Test.** `TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites` in internal/testing/acceptance/catchup. Its story is that of the former test, which had asked for the fork.
 
 **Cost.** A restored hub will usually need its owner's word, since some phone will have gone.
+
+**An independent try at breaking it.** 150 restores, wipes, flipped bits and kills, two at a time among five replicas, with 11,879 reads; none lacked an own write, no key forked and every wait ended. A hub restored from an export still went by its first caller, and one waiting member could hold a restored founder.

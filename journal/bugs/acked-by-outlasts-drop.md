@@ -21,3 +21,5 @@
 **Test.** `TestADropKeepsWhatItHasAcknowledgedToAnAbsentWriter` in internal/testing/acceptance/catchup loses the hub that confirmed the drop, and gets the write back from the file. It fails without the fix.
 
 **Cost.** In a group with many writers, a drop frees the tables and the indexes, and keeps most of the operations as an export until the owner removes that. The device does not serve them from there. The message `Dropped` may make a drop a second longer, and a drop fails if `peers.json` cannot be written.
+
+**An independent try at breaking it.** A drop with the writer away, then an import with the confirming peer gone; the absent writer's write came back, but the device's own later write lacked its parent.

@@ -15,3 +15,5 @@
 **Cost.** A nightly backup fails until the value is back or its row is changed.
 
 **What failed, and wrong guesses.** A plain refusal would have stopped all backups for one lost photo. Failing for others' values would fail every backup of a busy hub, where some are always on their way.
+
+**An independent try at breaking it.** An export with unfetched values warned. It calls some values lost that the device never had or rightly erased (upgrade-calls-erased-values-lost).

@@ -13,3 +13,5 @@
 **Test.** `TestLocalTimeFollowsSummerTime` in e2e/browser.
 
 **Cost.** About 0.4 MB of the engine, before compression. The rules are those of the Go release that built it.
+
+**An independent try at breaking it.** Both seasons on Lord Howe Island; both were right.

@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/bystanders.txtar.
 
 **Cost.** One more field of a revocation.
+
+**An independent try at breaking it.** Unconfirmed cuts, with and without --json; both were refused. The dispute itself was not tried.

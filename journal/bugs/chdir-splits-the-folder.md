@@ -13,3 +13,5 @@
 **Test.** `TestAReplicaStaysInItsFolderWhenTheAppChangesDirectory` in internal/testing/acceptance/catchup fails without the fix with a stray folder.
 
 **Cost.** Errors name files by their absolute paths.
+
+**An independent try at breaking it.** A Go program changed its directory and saved 500 writes; no stray file appeared, and the folder reopened with all of them.

@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/copy.txtar, which had asked for the answer.
 
 **Cost.** A script that queries a copy of a folder needs `--stale` or `--accept-old-disk`.
+
+**An independent try at breaking it.** 17 commands on a restored folder, and an export over a later backup; rows, history and writes were refused and the backup was left alone, but `explain` answered from the old log, and `chmod -R` now stopped an intact folder.

@@ -18,3 +18,5 @@
 
 An independent check then got NULL, not synced, in 12 of 200 reads two hops from the author, since the wait ended once the hub had said that it lacked the value too. A new value is now waited for all the same:
 `TestAQueryWaitsForANewValueThatItsHubHasYetToFetch`. At one hop, d1b82ab3 gave NULL in 40 of 40 reads just after the write, and the fix in none of 40.
+
+**An independent try at breaking it.** 200 reads, two hops from the write; 188 had the value, and the 12 NULLs all had synced false.

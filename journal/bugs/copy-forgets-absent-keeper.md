@@ -13,3 +13,5 @@
 **Test.** `TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites` in internal/testing/acceptance/catchup removes `peers.json` from the copy.
 
 **Cost.** One save of the floor for each new peer, up to 256.
+
+**An independent try at breaking it.** Restores beside a stale member, also of a d1b82ab3 folder and with no journal; those waited, but not for a peer that had only run `sync`, one that had dropped the group, or any peer after an earlier --accept-old-disk. A key whose grant was cancelled was waited for without end.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestADoubtfulFileIsRefusedWithItsLineAndCause` in internal/transfer.
+
+**An independent try at breaking it.** Marks in the last column were refused; a blank or short line between two marks still swallows a row.

@@ -13,3 +13,5 @@
 **Cost.** The printed CSV has more quotes.
 
 **Test.** `TestAPrintedTextImportsAsThatText` in internal/transfer. `TestAValueIsStoredAsItsTypeOrRefused` now quotes its header as it does its values.
+
+**An independent try at breaking it.** numbers, blobs and texts that look like them came back; a first column named total now loses a row of NULLs.

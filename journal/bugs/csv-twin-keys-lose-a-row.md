@@ -13,3 +13,5 @@
 **Cost.** Memory for one more map in such tables.
 
 **Test.** `TestNoLineSilentlyTakesThePlaceOfARowOfTheFile` in internal/transfer.
+
+**An independent try at breaking it.** Twins by a generated column were refused, and ignored twins noted; twins by a column's default still lose a row (csv-fixes-miss-neighbours).

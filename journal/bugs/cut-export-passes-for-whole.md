@@ -13,3 +13,5 @@
 **Test.** `TestAFileWithValuesFailsWhereverItIsCut`.
 
 **Cost.** d1b82ab3 cannot import the exports that later builds make of a database with values. A file of format 8 that was cut at just that byte still cannot be told from a whole one.
+
+**An independent try at breaking it.** Five cuts around the section of values; each import failed.

@@ -13,3 +13,5 @@
 **Test.** `TestADamagedLogWithNoPeerIsServedOnlyOnItsOwnersWord` in internal/node, which had asked for the answer.
 
 **Cost.** Such a device needs an import or its owner's word.
+
+**An independent try at breaking it.** Damaged logs with peers away and back; the replica waited, relayed and got its unsent write back, but damage in one group stopped a hub's answers in all.

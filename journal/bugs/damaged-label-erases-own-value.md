@@ -13,3 +13,5 @@
 **Test.** `TestADamagedLabelDoesNotEraseTheLastCopyInAGroupThatIsLeft`.
 
 **Cost.** Such a value of a deleted row stays until the owner removes it.
+
+**An independent try at breaking it.** An own value's label was overwritten; the value stayed and was mended, though the first sync failed.

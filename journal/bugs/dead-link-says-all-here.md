@@ -13,3 +13,5 @@
 **Test.** `TestADryRunSaysThatAllWorkIsHereOnlyIfTheDeviceHasJustSaidSo`, in internal/node.
 
 **Cost.** A dry run waits a round trip for a linked device. For a silent one it waits 5 s if the cut keeps all, and 1 s otherwise.
+
+**An independent try at breaking it.** A leaver of d1b82ab3, and one that had left a group with an unsent write; linked was true, and the write had come.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestADeletedRowHasOneHistoryHoweverItsWritesArrived` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** Compared four rows' histories on four replicas in each story; they agreed.

@@ -13,3 +13,5 @@
 **Test.** `TestASheetAsksBeforeItDiscardsWhatWasTyped`, in e2e/field, and `TestADialogAsksBeforeAStrayClickDiscardsWhatWasTyped`, in e2e/console.
 
 **Cost.** One more tap to discard a draft. A reload of the page still discards it.
+
+**An independent try at breaking it.** Went back twice with a draft, and deleted its shelter elsewhere; each Back asked first, but the deletion discarded the draft.

@@ -13,3 +13,5 @@
 **Test.** `TestADroppedForeignKeyUndoesNoConcurrentWrite` and `TestTheNullOfADroppedForeignKeyUndoesNoConcurrentMove`. `TestOnlyAPersonsWriteBeatsAnother` searches for the whole kind.
 
 **Cost.** A drop is refused if a hidden life is no older than its row. See [adjustments](../adjustments.md).
+
+**An independent try at breaking it.** Drops by SQL and by proposal, with writes on their way; the random stories held, but a life that rejoins brings late writes into the other row (rejoined-life-takes-offline-writes), and two submitters subtract twice (two-submitters-subtract-twice).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestRowsWithNoKeyKeepTheDumpsOrder` in internal/transfer.
+
+**An independent try at breaking it.** Tables with a generated column, quoted names and a column named rowid; the rowids were SQLite's.

@@ -13,3 +13,5 @@
 **Test.** `TestTheEditorReplacesOnlyValuesThatItHasShown`, in e2e/console.
 
 **Cost.** A recount of a counter that keeps changing keeps asking. The SQL box does not ask.
+
+**An independent try at breaking it.** Edited over 12 awkward values, such as large integers, extreme reals, CRLF and NULL; none was falsely refused.

@@ -15,3 +15,5 @@
 **Cost.** One more operation for a first count. If it is stranded, there are two changes to move.
 
 **Rejected.** Hiding the conflict in the app, since the console would still offer to discard the other count. Having the app enter a cleared note again was tried and undone, since it [beat newer notes](restored-note-beats-newer-note.md).
+
+**An independent try at breaking it.** Opened the app offline after another device had saved a newer note, and made a first count beside a note written by SQL; the re-entered note beat the newer one, and the SQL note stayed cleared.

@@ -13,3 +13,5 @@
 **Test.** `TestAWriteThatNobodySawRemovedStaysListed` has the case, and `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` searches for the whole kind.
 
 **Cost.** See [when a write has been removed on purpose](../removed-on-purpose.md).
+
+**An independent try at breaking it.** The same stories, with moves between parents; held.

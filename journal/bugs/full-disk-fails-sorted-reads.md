@@ -13,3 +13,5 @@
 **Cost.** That memory.
 
 **Test.** `TestAQuerySortsOnAFullDisk` in internal/store/pages.
+
+**An independent try at breaking it.** Four sorts on a small disk, before, while and after it was filled; three gave the same answers throughout, and one of over 128 MiB failed with disk_full.

@@ -22,3 +22,5 @@ Rows and hashes are unchanged, so no rules number is needed, and a stuck folder 
 In a schema with over four such indexes the budget is shared, down to 16 MiB at 64.
 
 **Test.** `TestARowWithTooManyWordsStopsOnlyTheSearchesOfItsIndex` and `TestAClientMayWriteALongTextOnlyIfItsWordsFit` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** 20 spellings of a search, malformed text under 33 sets of options, rows near the budget (in a browser too) and many indexes; the budget held, but a row's copies under 10 to 64 indexes still stop the fold, a row near the budget can be too slow to delete, and REPLACE can hide a left-out row from a search.

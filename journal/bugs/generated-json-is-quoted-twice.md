@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAGeneratedColumnsJSONStaysJSON` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** virtual, stored, chained and indexed columns, beside plain SQLite; the answers were equal.

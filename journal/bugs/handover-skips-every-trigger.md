@@ -13,3 +13,5 @@
 **Cost.** One more call of a function each time that a writing trigger fires.
 
 **Test.** `TestAHandoverKeepsATotalThatATriggerKeeps` in internal/testing/acceptance/members.
+
+**An independent try at breaking it.** One trigger that does both jobs; it showed handover-skips-mixed-trigger.

@@ -13,3 +13,5 @@
 **Cost.** Such a trigger's writes to other tables are left out too.
 
 **Test.** `TestAHandoverKeepsATotalThatATriggerKeeps` in internal/testing/acceptance/members.
+
+**An independent try at breaking it.** Added an updated_at trigger; it turns off the trigger that moves a total (handover-skips-every-trigger).

@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/values.txtar, and `TestACacheDoesNotEvictWhatAFileHasBrought`.
 
 **Cost.** A phone holds what it has imported, beyond its cache, until it has handed that over.
+
+**An independent try at breaking it.** Imports by a device of another group and by a courier with a cache; both took the value, and the first gave it up once the row was deleted.

@@ -13,3 +13,5 @@
 **Cost.** One more listing of the folder and of `values/` at each opening.
 
 **Test.** `TestACrashLeavesAFolderWhollyPlainOrWhollyEncrypted` in internal/store/crypt.
+
+**An independent try at breaking it.** 54 kills and failures at renames and syncs, in an encrypt of either build; each folder verified with its values, and no encrypted one showed a row.

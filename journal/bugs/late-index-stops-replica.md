@@ -13,3 +13,5 @@
 **Cost.** A new index scans its table once more. Filling a table again is slower if it has indexes.
 
 **Test.** `TestAnIndexArrivesOverManyLongValues` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** CREATE INDEX between writes in one transaction, over 72 MB of long values with a full-text index, then a past view, a kill and verify; held.

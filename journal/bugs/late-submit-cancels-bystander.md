@@ -13,3 +13,5 @@
 **Test.** `TestALateRevocationOfAThiefNeedsForceOnlyIfAMemberWouldLoseUnseenWork`, in internal/core/ledger.
 
 **Cost.** The founders then need `force`.
+
+**An independent try at breaking it.** Work in the root, in a group, and by a leaver; the last showed late-submit-cancels-leaver.

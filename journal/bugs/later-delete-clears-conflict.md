@@ -13,3 +13,5 @@
 **Test.** `TestAWriteThatNobodySawRemovedStaysListed` has the case, and `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` searches for the whole kind.
 
 **Cost.** See [when a write has been removed on purpose](../removed-on-purpose.md).
+
+**An independent try at breaking it.** Traced every amount in those of the 88 stories that ended with no hidden conflict; each was shown, listed, or removed by a device that showed it.

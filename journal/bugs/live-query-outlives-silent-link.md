@@ -15,3 +15,5 @@
 **Cost.** One byte every 10 s on each stream. Against an earlier build, an idle stream reconnects every 30 s.
 
 **What else was considered.** An earlier build refuses an unknown parameter in the URL, and a new header from another origin. So the client asks in `Accept`.
+
+**An independent try at breaking it.** A proxy that fell silent, under a live query and a stream of changes; both resumed after 30 s and missed nothing. Against d1b82ab3 an idle query shows a passing error after 30 s.

@@ -13,3 +13,7 @@
 **Cost.** If all three files are damaged at their starts, the owner has to begin with an empty folder.
 
 **Test.** `TestAnEncryptedFolderWithoutItsKeysIsLeftAsItIs` in the root package.
+
+**An independent try at breaking it.** Serve and encrypt on a folder with only its log and journal, and serve with only its log; the first two left it whole, and the last still erased it.
+
+**An independent try at breaking it.** Four commands with the key files missing, and three overlaid folders; the log stayed. With the journal missing too, it was still cut (locked-log-without-journal).

@@ -15,3 +15,5 @@
 **Cost.** None. Validity is unchanged.
 
 **What failed, and wrong guesses.** The refusal goes by names, so one text that renames a column and changes its type gets past it. The values are then kept all the same.
+
+**An independent try at breaking it.** Four other types were each refused; a rename beside a concurrent move and edit lost no value.

@@ -15,3 +15,5 @@
 **Cost.** Credentials may have a few more operations. No message changes. A replica of d1b82ab3 passes over a succession among them, and refuses the key as before.
 
 **What is left.** If each peer knows a signer of the other's succession to be retired, the two still need a third device. To heed such a signer would let retired keys read.
+
+**An independent try at breaking it.** Two concurrent chains of successions with retirements, and a grantee; they synced.

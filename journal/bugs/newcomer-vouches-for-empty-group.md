@@ -15,3 +15,5 @@
 **Cost.** If no whole follower is left, or the opener of a group has never met a follower, the group works but is not synced until an owner gives that word. The status says so. An emptied disk then waits for its owner.
 
 **A wrong guess.** At first the word lasted for one run. The floor's search left 291 of 6,000 stories stuck, since the owner restarted before any follower had linked.
+
+**An independent try at breaking it.** Groups opened by sync and by file, and a newcomer at a hub that lacked its group; these held, until --give-up-lost-work was given for a loss in another group. Followers that had all once been narrowed stayed unsynced.

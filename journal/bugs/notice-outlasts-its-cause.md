@@ -13,3 +13,5 @@
 **Test.** `TestANoticeOfAnOverwriteLastsWhileTheWinnerCounts` and `TestANoticeOfAConflictLastsWhileTheConflictIsListed`, in e2e/field.
 
 **Cost.** While a conflict's notice is unread, the app reads the list of conflicts. It rests nine times as long as a check took, up to 20 seconds.
+
+**An independent try at breaking it.** Revoked one of two writers who had overwritten a note, in both orders; the notice stayed, and named the other writer.

@@ -17,3 +17,5 @@
 **What failed, and wrong guesses.** A proof of possession would not help, since a liar can fetch a value and then delete it. A liar that stays unrevoked, and is the only follower met for the whole wait, still wins.
 
 The first fix let a member's word that a value is unnamed stand for as long as the link did, so a leaver deleted the value of a row that had come back. That word now has a wait of its own, and is asked for at each sweep: `TestALeaverDoesNotGoByAnOldWordThatAValueIsUnnamed`.
+
+**An independent try at breaking it.** Three runs of four replicas, with 409 restarts, cuts and pauses and changing caches and groups, one with d1b82ab3 as a peer; all 539 live values survived and all 146 deleted ones were erased. A keeper with a truncated file, and two newcomers after a drop, each still freed the last copy (damaged-keeper-frees-last-copy, newcomers-free-leavers-copy).

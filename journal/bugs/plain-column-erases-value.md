@@ -13,3 +13,5 @@
 **Test.** `TestAHandleInAPlainColumnKeepsItsValue`.
 
 **Cost.** A handle that is copied into an audit table of the same group keeps its value until that row goes too.
+
+**An independent try at breaking it.** Handles were copied to a TEXT column; the value stayed, but reaches no new replica once the last erasable column is dropped (plain-column-value-stays-home).

@@ -15,3 +15,5 @@
 **Cost.** A move no longer ends a live grant that the first revoker had not seen. That takes a revocation, as the warning says.
 
 **A wrong guess.** The first fix also left out the cancelled grants that do not rest on the key's own operations. An independent check showed [recut-lets-thief-back-in](recut-lets-thief-back-in.md).
+
+**An independent try at breaking it.** 109 random stories with over 660 revocations and moves held, with the hashes of d1b82ab3. By hand, a move revived a cancelled grant of the revoked key (recut-lets-thief-back-in).

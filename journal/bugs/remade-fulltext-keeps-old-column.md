@@ -13,3 +13,5 @@
 **Cost.** `verify` reads the indexed texts once more.
 
 **Test.** `TestAFullTextIndexThatIsMadeAgainSearchesItsNewColumn` in internal/testing/acceptance/schemas, and `TestAuditFindsAFullTextIndexThatDiffersFromItsTable` in internal/store/tables.
+
+**An independent try at breaking it.** Verify on 16 schemas with awkward names and types; no false alarm. The swap of columns was not repeated.

@@ -15,3 +15,5 @@
 **Cost.** See [restore-adopts-others-values](restore-adopts-others-values.md), which the first fix caused.
 
 **What failed, and wrong guesses.** Refusing the drop was considered. A drop deletes no value, so that would protect nothing.
+
+**An independent try at breaking it.** drop, export, restore and follow again with no peer of the group; the photos stayed. Others' photos are now never erased there (restore-adopts-others-values).

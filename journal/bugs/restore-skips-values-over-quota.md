@@ -13,3 +13,5 @@
 **Test.** `TestAQuotaKeepsNothingOutOfARestoreAndFailsAnyOtherImport`.
 
 **Cost.** An import that used to skip such values now ends with an error, having saved the rest.
+
+**An independent try at breaking it.** 2.7 MB were restored under a quota of 1 MiB; all came back.

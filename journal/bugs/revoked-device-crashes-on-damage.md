@@ -13,3 +13,5 @@
 **Test.** The calls "status revoked" and "start revoked" of `TestNoFailedOrInterruptedReadCausesAPanicOrAWrongAnswer`, in internal/node. See [failed-reads.md](../failed-reads.md).
 
 **Cost.** None.
+
+**An independent try at breaking it.** Only a neighbour: damaged a running revoker's log or indexes 12 times, then revoked, explained and listed; no panic in 48 calls.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAWriteThatARewordedCheckWouldHideIsRefused` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** Nine writes through defaults, REPLACE, a changed key, a generated column and a CHECK of two columns; no row vanished, and no good write was refused.

@@ -11,3 +11,5 @@
 **What is left to try.** `serve --restored` and `Options.Copied` let an owner say so. A browser has no such word yet. A counter outside the disk, as in a TPM, would detect it where there is one.
 
 **Test.** `TestBugASnapshotAnswersWithoutItsOwnWrite` in internal/testing/acceptance/catchup/bugs_test.go.
+
+**An independent try at breaking it.** `serve --restored`, then a restart without it, a join and a drop; it waited until a member came, and let nobody in meanwhile.

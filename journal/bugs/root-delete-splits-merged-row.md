@@ -13,3 +13,5 @@
 **Test.** `TestAWriterWhoMayNotTieTheLivesMayNotDeleteTheParent`. `TestOnlyAPersonsWriteBeatsAnother` searches for the whole kind.
 
 **Cost.** A replica that has the root's delete before the group's tie shows the split meanwhile. See [adjustments](../adjustments.md).
+
+**An independent try at breaking it.** 88 random stories on three real replicas, with and without groups, 1,843 requests compared with SQLite; none differed. But a tie keeps a thief's value after the revocation (tie-launders-thiefs-value).

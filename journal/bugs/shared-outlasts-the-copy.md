@@ -13,3 +13,5 @@
 **Test.** `TestAHubThatGetsACacheKeepsWhatItHadTakenAndSaysThatItMayNot`.
 
 **Cost.** A hub that gets a cache has its room back only after `--erase-after`.
+
+**An independent try at breaking it.** A keeper of 500 values, of either build, was wiped, lost files or got a small quota, and another was revoked; the author noticed each time. It missed truncated files and labels of d1b82ab3 (old-label-stays-shared), and the fix caused leaver-never-syncs-again.

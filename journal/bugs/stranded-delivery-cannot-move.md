@@ -17,3 +17,5 @@
 **Test.** `TestBugAStrandedDeliveryCannotMoveToAShelterThatLacksItsItem`, in e2e/field. `TestAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote` and `TestADeliveryToAThiefsItemIsWarnedOfAndCanBePutBack` show the fixed part.
 
 **Rejected.** Having every settlement make a missing row. A mistyped key would then make a row, where the API promises `not_found`.
+
+**An independent try at breaking it.** Moved a stranded count to a shelter with a note; the count arrived, but the note was cleared if it was a first count or the note had not yet come.

@@ -13,3 +13,5 @@
 **Test.** `TestACallOnThePoolCannotLeaveATransactionOpen` in sqldriver.
 
 That check's own program ignores the error of its `BEGIN`, so its credit is still saved, as a single write.
+
+**An independent try at breaking it.** Eight sequences with prepared BEGINs, savepoints, failed scripts and an abandoned Conn; none saved part of a transaction.

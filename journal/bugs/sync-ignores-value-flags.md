@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/value_settings.txtar.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A flag was refused beside serve, and remembered without it.

@@ -16,3 +16,5 @@
 
 **What is left.** The tie stays if the cut keeps another of the thief's writes to the row that is later than the honest one. It also stays if the life whose value showed is hidden later, and not cancelled, and a tie's NULL then shows.
 `TestBugNoRowShowsAValueThatOnlyATieGivesIt` shows the second. Left to try: list the replaced write as a conflict while a tie is the winner of its cell.
+
+**An independent try at breaking it.** A thief's insert or update over two honest lives; no stolen value stayed, but it showed lapsed-tie-splits-honest-row.

@@ -13,3 +13,5 @@
 **Test.** `TestATieUndoesNoConcurrentWrite`. `TestOnlyAPersonsWriteBeatsAnother` searches for the whole kind.
 
 **Cost.** See [adjustments](../adjustments.md).
+
+**An independent try at breaking it.** Concurrent moves, deletes and UNIQUE values in the same stories; with no thief, no tie won a cell of a row that showed. After a revocation a tie's NULL can show.

@@ -13,3 +13,5 @@
 **Test.** `TestAConstraintThatEveryRowPassesChangesNoRowOfSeveralLives`. `TestOnlyAPersonsWriteBeatsAnother` searches for the whole kind.
 
 **Cost.** See [adjustments](../adjustments.md).
+
+**An independent try at breaking it.** Reworded CHECKs in the same stories; no count changed. The new tie keeps a thief's value (tie-launders-thiefs-value).

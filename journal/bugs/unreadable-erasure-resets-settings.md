@@ -13,3 +13,5 @@
 **Test.** `TestDamageToTheSettingsShortensNoWait`.
 
 **Cost.** One small file.
+
+**An independent try at breaking it.** The file was emptied after a kill; the settings came back.

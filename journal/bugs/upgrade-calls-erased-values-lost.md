@@ -13,3 +13,5 @@
 **Test.** `TestABackupDoesNotFailForAHandleThatTheDeviceHasOnlyCopied`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Removed the file of a device's own value that a plain column names; verify and export no longer failed.

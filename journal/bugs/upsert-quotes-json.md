@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAnInsertsJSONStaysJSON`, and `TestBugJSONFromASelectReachesAnUpsertAsText`, which is expected to fail, in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** 27 forms of INSERT beside d1b82ab3, and an upsert of two rows beside plain SQLite; nothing had broken.

@@ -22,3 +22,5 @@
 **Cost.** Small values can put up to 24 KB ahead of an operation on a link. Large values still yield to other writes, and so still crawl on a link that those keep busy.
 
 **What failed, and wrong guesses.** The first guess was the pace alone. Replacing it gained nothing until the offers were gone.
+
+**An independent try at breaking it.** An author could not read a value when asked; after EIO it travelled, but after EMFILE it did not in 70 s, where d1b82ab3 took 4 s (refused-value-is-never-asked-again). Lossy links were not tried.

@@ -13,3 +13,5 @@
 **Test.** `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` in internal/node.
 
 **Cost.** If a device and an ordinary keeper are both restored, the device does not wait for that keeper's own peers beyond the roll call's delay.
+
+**An independent try at breaking it.** A phone and its ordinary hub both restored; it waits unless a stale member links, which showed copy-goes-by-waiting-relay.

@@ -34,3 +34,5 @@ The last is the nearest to a fix. It was refused because it lets a bare claim ta
 **Cost.** A thief can keep its peers, and the devices that those fill, from saying that they are synced, until it is revoked. A doubt goes no further than that, and a device that is working already takes none at second hand.
 
 **A fault of the fix.** A replica took a peer's echo of its own loss for a doubt, and named that peer. `TestAStalePeerDoesNotSyncADroppedGroup` showed it now and then, and `TestAReplicaDoesNotDoubtTheEchoOfItsOwnLoss` in internal/coverage always does.
+
+**An independent try at breaking it.** A member with a cut log told a hub of its loss; the hub cleared synced, and still answered, enrolled, exported and revoked that member.
