@@ -75,3 +75,32 @@ func TestBugAGroupWithNoMemberStopsARestoredHubsWritesElsewhere(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The phone's write went through the relay to the hub, which is away. The phone and the relay are both restored, and a stale member links.
+func TestBugACopyGoesByARelayThatWaitsItself(t *testing.T) {
+	knownbug.Expect(t, "copy-goes-by-waiting-relay")
+	c := newHub(t, clerksNotes)
+	dir := newClerk(c, "*")
+	relay, relayDir := c.Enrol("clerk", "*")
+	stale, _ := c.Enrol("clerk", "*")
+	other, _ := c.Enrol("clerk", "*")
+	throughRelay := func(dir string, isCopied bool) *tidewatch.DB {
+		return c.Open(dir, tidewatch.Options{Peers: must(relay.Status()).Addrs, Copied: isCopied})
+	}
+	phone := throughRelay(dir, false)
+	wantAnswer(t, phone)
+	awaitOp(t, stale, addNote(t, phone, 1, "earlier"))
+	must(0, errors.Join(phone.Close(), relay.Close(), stale.Pause(), other.Pause()))
+	oldPhone, oldRelay := BackUp(t, dir), BackUp(t, relayDir)
+	relay = c.Open(relayDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	phone = throughRelay(dir, false)
+	wantAnswer(t, phone)
+	awaitOp(t, c.Hub, addNote(t, phone, 2, "saved"))
+	must(0, errors.Join(phone.Close(), relay.Close(), c.Hub.Close()))
+
+	relay = c.Open(oldRelay, tidewatch.Options{Copied: true})
+	phone = throughRelay(oldPhone, true)
+	Link(stale, phone)
+	Link(other, phone)
+	wantNoAnswer(t, phone, time.Minute)
+}
