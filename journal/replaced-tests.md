@@ -291,7 +291,7 @@ An independent reader judged the first form of these changes. The tightenings th
 | check/local/owner.go, and `missesDestroyedWork` | The check plays the owners | **Less strict** on `recovers`, as the rule demands. An owner now speaks only for keys that the check has destroyed, or an operation that every replica says it lacks |
 | `TestAFounderThatPassesByLeavesAGroupAsItWas`, `TestRandomStarts`, `TestDamageToACancelledOperationIsRepaired`, `TestAnothersStrandedOperationIsKeptWhenItIsGivenUp`, `TestTheFirstStartRepairsALargeLog` | They need an owner's word or an import, where they needed none | **Less strict** on availability, which is the rule's cost |
 | Tests that set `TrustOldDisk`, and the lab's `new-key` | They accept the disk, or say that the key is new | The state that they left is gone with the option |
-| The random runs in acceptance/groups | Paused devices come back while a restored one waits, and it must then answer | Not judged |
+| The random runs in acceptance/groups | Paused devices come back while a restored one waits, and it must then answer | Weaker, since it changes the faults. It is not yet as strict |
 | `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Not judged |
 
 ## A story that the refusal of transactions in parts changed

@@ -13,6 +13,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up or a renewal that had not heard of a revocation keeps the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
+- [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [cut-cancels-leaver](cut-cancels-leaver.md): a thief's revocation cancels a leaver's work without asking
@@ -35,6 +36,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [leaver-keeps-own-values](leaver-keeps-own-values.md): an author that has left a group keeps its values there, even once their rows are deleted
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
+- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
@@ -76,12 +78,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 - [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
-
-## Stated limits
-
-No design can fix these. [The guarantees](../../docs/guarantees.md#where-the-guarantees-are-not-met) state each, and none is counted as fixed.
-
-- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 
 ## Fixed: saved writes, repair and backups
 

@@ -1,6 +1,6 @@
 # lost-source-leaves-members-waiting: if the last whole copy of a group is lost during a download, its members never answer
 
-**Status:** a stated limit.
+**Status:** open.
 
 **Found by.** The outside check at ac814dc: `run -seed 12003 -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`, which broke `recovers` and `converges`.
 
