@@ -210,6 +210,7 @@ func (s *Summary) Result() *Result {
 	s.reportMachines(r)
 	if s.Rate > 0 {
 		s.reportCourse(r)
+		s.reportPromises(r)
 	}
 	return s.judge(r)
 }
@@ -322,11 +323,9 @@ func whole(values []float64) []figure {
 func (s *Summary) reportWrites(r *Result) (ops int) {
 	var commit, late Histogram
 	var answered, retried int
-	var lastSaved time.Duration
 	for _, f := range s.facts {
 		write := s.plan[f.N]
 		origin := s.byNode[write.Origin]
-		lastSaved = max(lastSaved, f.Saved-origin.on.ahead)
 		if write.Due < s.Warmup {
 			continue
 		}
@@ -354,8 +353,7 @@ func (s *Summary) reportWrites(r *Result) (ops int) {
 	}
 	r.Set("commit_p50_ms", commit.Quantile(0.5))
 	r.Set("commit_p99_ms", commit.Quantile(0.99))
-	r.Set("converge_s", s.converged(lastSaved))
-	r.Set("rate_reached", float64(ops)/max(s.Length, lastSaved-s.Warmup).Seconds())
+	r.Set("rate_reached", float64(ops)/max(s.Length, s.lastSaved()-s.Warmup).Seconds())
 	r.Set("generator_late_p99_ms", late.Quantile(0.99))
 	r.Set("generator_late_max_ms", late.Quantile(1))
 	r.Set("ops", ops)
