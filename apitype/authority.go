@@ -85,7 +85,7 @@ type Cut struct {
 	// Linked says that the device has answered during this dry run, and that all its work is here, with its values.
 	// It is never set for a key that has lost a grant, since no link carries cancelled work.
 	Linked bool `json:"linked"`
-	// Bystanders lists the other keys that stay members and yet lose work, since they have used a grant from beyond the cut.
+	// Bystanders lists the other members, present or former, that lose work since they have used a further grant from beyond the cut.
 	// If there are any, the revocation is refused unless it gives [Revocation.Tips] or [Revocation.CancelBystanders].
 	Bystanders []op.Key `json:"bystanders,omitempty"`
 }

@@ -1047,7 +1047,7 @@ components:
         disputed: {type: array, items: {$ref: "#/components/schemas/Entry"}, description: "For a cut by time, the operations that claim one side of it and were received on the other."}
         last_sync_ms: {type: integer, format: int64, description: "The time of the key's latest operation here, or 0."}
         linked: {type: boolean, description: "The device has answered during the dry run, and all its work is here."}
-        bystanders: {type: array, items: {$ref: "#/components/schemas/Hex"}, description: "Other keys that stay members and yet lose work. If there are any, the revocation must give tips or cancel_bystanders."}
+        bystanders: {type: array, items: {$ref: "#/components/schemas/Hex"}, description: "Other members, present or former, that lose work under a further grant. If there are any, the revocation must give tips or cancel_bystanders."}
     Grant:
       type: object
       required: [key, role, scope]

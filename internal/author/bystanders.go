@@ -8,8 +8,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// bystanders lists, ascending, the other keys that stay members and yet lose work by the plan. Each has used a further grant
-// that rests on an operation beyond the cut, as an honest device does with a top-up from its granter's thief.
+// bystanders lists, ascending, the other keys that lose work by the plan, though they have a grant, live or revoked, that owes nothing to
+// an operation beyond the cut. Each has used a further grant that does, as an honest device does with a top-up from its granter's thief.
 func (p *planner) bystanders() (keys []op.Key) {
 	a, state := p.a, p.a.desk.Authority()
 	isDoomed, fallsByMaker := p.doomed(p.cutOf), map[Pos]bool{}
@@ -34,9 +34,8 @@ func (p *planner) bystanders() (keys []op.Key) {
 			continue
 		}
 		isJudged[g.Key] = true
-		held := slices.Collect(state.LiveGrants(g.Key))
-		ever := slices.AppendSeq(slices.Clone(held), state.RevokedGrants(g.Key))
-		if len(ever) > 1 && slices.ContainsFunc(ever, losesWork) && slices.ContainsFunc(held, stays) {
+		ever := slices.AppendSeq(slices.Collect(state.LiveGrants(g.Key)), state.RevokedGrants(g.Key))
+		if len(ever) > 1 && slices.ContainsFunc(ever, losesWork) && slices.ContainsFunc(ever, stays) {
 			keys = append(keys, g.Key)
 		}
 	}

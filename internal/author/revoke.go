@@ -29,7 +29,7 @@ type Plan struct {
 	Warning     string // if they may not keep just what was asked
 	// Remaining is how many grants that are not revoked yet would be left if only the first were written.
 	Remaining int
-	// Bystanders are the other keys that stay members, and yet lose work.
+	// Bystanders are the other members, present or former, that lose work and were not enrolled beyond the cut.
 	Bystanders []op.Key
 }
 

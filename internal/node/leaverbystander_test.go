@@ -7,11 +7,9 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugACutThatCancelsALeaversWorkMustBeConfirmed(t *testing.T) {
-	knownbug.Expect(t, "cut-cancels-leaver")
+func TestACutThatCancelsALeaversWorkMustBeConfirmed(t *testing.T) {
 	a := foundWith(t, `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk GRANTED BY lead;
 		CREATE TABLE notes (id TEXT PRIMARY KEY, body BLOB); CREATE POLICY anything ON notes USING (has_role('clerk', id));`)
 	lead := a.enrolByFile("lead", "*")

@@ -16,7 +16,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
-- [cut-cancels-leaver](cut-cancels-leaver.md): a thief's revocation cancels a leaver's work without asking
 - [damaged-copy-counts-as-shared](damaged-copy-counts-as-shared.md): a value counts as shared though its keeper's copy is damaged
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [explain-answers-from-old-copy](explain-answers-from-old-copy.md): a restored folder that waits calls an operation live that it has cancelled
@@ -878,6 +877,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [csv-takes-unreadable-dates](csv-takes-unreadable-dates.md): a CSV import saves dates that SQL reads as NULL or as another century
 - [csv-twin-keys-lose-a-row](csv-twin-keys-lose-a-row.md): a CSV import keeps one of two lines that clash by a `NOCASE` key or a replacing `UNIQUE`
 - [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
+- [cut-cancels-leaver](cut-cancels-leaver.md): a thief's revocation cancelled a leaver's work without asking
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [cut-in-one-group-stops-hub](cut-in-one-group-stops-hub.md): damage to another's write in one group stopped a hub altogether
 - [cut-log-answers-without-peers](cut-log-answers-without-peers.md): a damaged folder that knew of no peer answered with 16 of its 100 rows

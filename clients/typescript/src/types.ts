@@ -192,7 +192,7 @@ export interface ProposedCut {
   /** The time of the key's latest operation here, or 0. Unless `linked`, the device may have done more, which is cancelled. */
   last_sync_ms: number;
   linked: boolean;
-  /** Other keys that stay members and yet lose work. If there are any, the revocation must give `tips` or `cancel_bystanders`. */
+  /** Other members, present or former, that lose work under a further grant. If there are any, the revocation must give `tips` or `cancel_bystanders`. */
   bystanders?: Key[];
 }
 

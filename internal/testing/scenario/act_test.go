@@ -82,6 +82,7 @@ func (a *act) revoke(args []string) []string {
 		r.Since = a.labelled(args[4]).at
 	}
 	r.KeepAll = args[2]+args[3]+args[4] == ""
+	r.CancelBystanders = args[5] != ""
 	if args[0] == "" {
 		return a.do(replica.Action{Revoke: r})
 	}

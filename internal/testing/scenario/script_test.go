@@ -36,7 +36,7 @@ import (
 //
 //	SELECT ..., INSERT ..., UPDATE ..., DELETE ...
 //	grant NAME ROLE SCOPE
-//	[preview] revoke NAME [keep none | keep through LABEL... | since LABEL]
+//	[preview] revoke NAME [keep none | keep through LABEL... | since LABEL] [confirmed]
 //	withdraw LABEL
 //	accept LABEL
 //	migrate TEXT                       the text of a schema change
@@ -147,7 +147,7 @@ func init() {
 		when(`(SELECT .+)`, (*act).read),
 		when(`((?:INSERT|UPDATE|DELETE) .+)`, (*act).write),
 		when(`grant (\w+) (\w+) (\S+)`, (*act).grant),
-		when(`(preview )?revoke (\w+)(?: (keep none)| keep through (.+)| since (\S+))?`, (*act).revoke),
+		when(`(preview )?revoke (\w+)(?: (keep none)| keep through (.+)| since (\S+))?( confirmed)?`, (*act).revoke),
 		when(`withdraw (\S+)`, (*act).withdraw),
 		when(`accept (\S+)`, (*act).accept),
 		when(`migrate (.+)`, (*act).migrate),
