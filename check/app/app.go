@@ -138,7 +138,7 @@ type World struct {
 }
 
 // LatestRules is the rules number under which new databases begin.
-const LatestRules = 2
+const LatestRules = 3
 
 // NewWorld founds a database under the latest rules.
 func NewWorld(seed uint64, replicas int, partitioned bool) *World {

@@ -70,7 +70,7 @@ func Run(ctx context.Context, c Config) (*judge.Report, error) {
 	if c.Replicas < 2 {
 		return nil, errors.New("a check needs at least 2 replicas")
 	}
-	if c.Released != "" && c.Rules == Latest {
+	if c.Released != "" && c.Rules.first() != 1 {
 		return nil, errors.New("the first release has only rules 1: choose those, or a raise")
 	}
 	if entries, _ := os.ReadDir(c.Out); len(entries) > 0 {

@@ -18,10 +18,11 @@ type Rules int
 const (
 	Latest Rules = iota // those of a new database
 	First               // rules 1 throughout
+	Second              // rules 2 throughout
 	Raised              // rules 1, until the founders raise them half way through the single faults
 )
 
-var rulesNames = []string{Latest: "latest", First: "1", Raised: "raised"}
+var rulesNames = []string{Latest: "latest", First: "1", Second: "2", Raised: "raised"}
 
 func (r Rules) String() string { return rulesNames[r] }
 
@@ -37,8 +38,11 @@ func (r *Rules) Set(name string) error {
 
 // first is the number in the genesis.
 func (r Rules) first() uint64 {
-	if r == Latest {
+	switch r {
+	case Latest:
 		return app.LatestRules
+	case Second:
+		return 2
 	}
 	return 1
 }

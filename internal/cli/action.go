@@ -279,7 +279,7 @@ func migrateAction() action {
 changing the schema on every replica. Changes that are unsafe while devices are apart are
 refused. Only the founders may migrate.
 
-A file that says only "RULES 2" raises the database's rules number instead. That cuts off
+A file that says only "RULES 3" raises the database's rules number instead. That cuts off
 every device whose build lacks those rules, until the device is upgraded.`,
 			Example: "  tidewatch migrate app.sql\n  tidewatch migrate app.sql --yes",
 			Args:    takes(1, 1),

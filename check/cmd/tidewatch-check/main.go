@@ -73,7 +73,7 @@ func localFlags(flags *flag.FlagSet, args []string, c *local.Config) (cleanUp fu
 	flags.StringVar(&c.Out, "out", "", "a new folder for the records (default: a temporary one, which is kept after a failure)")
 	flags.Uint64Var(&c.Seed, "seed", 1, "decides the keys, transactions, attacks and faults")
 	flags.Float64Var(&c.Stock, "stock", 0, stockUsage)
-	flags.Var(&c.Rules, "rules", "latest (the default), 1, or raised: rules 1, which run raises amid its faults")
+	flags.Var(&c.Rules, "rules", "latest (the default), 1, 2, or raised: rules 1, which run raises amid its faults")
 	flags.Parse(args)
 	scratch, err := os.MkdirTemp("", "tidewatch-check")
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
 
@@ -59,22 +61,30 @@ func TestUnsentWritesArriveAndTheTicketCanBeSpent(t *testing.T) {
 }
 
 func TestUnsentWritesArriveAfterTheRulesAreRaised(t *testing.T) {
-	forEachArchive(t, ofFirstRelease, func(t *testing.T, f *fixture) {
+	forEachArchive(t, ofFirstRelease, raiseTo(2))
+}
+
+func TestUnsentWritesArriveAfterARaiseToTheLatestRules(t *testing.T) {
+	forEachFixture(t, raiseTo(limit.Rules))
+}
+
+func raiseTo(number uint32) func(*testing.T, *fixture) {
+	return func(t *testing.T, f *fixture) {
 		all := f.openAll(t, "")
-		raised := must(all[f.Devices[0].Name].Do(t.Context(), tidewatch.Action{Schema: "RULES 2"}))
+		raised := must(all[f.Devices[0].Name].Do(t.Context(), tidewatch.Action{Schema: schema.RaiseText(number)}))
 		f.link(all)
 		for _, d := range f.Devices {
 			r := all[d.Name]
 			r.awaitAnswers(callsTo(d.Reunited, "/v1/query", "/v1/execute"))
 			must(r.Read(t.Context(), tidewatch.Query{SQL: "SELECT 1", After: []tidewatch.ID{*raised.Op}}))
-			if rules := must(r.Status()).Rules; rules != 2 {
+			if rules := must(r.Status()).Rules; rules != number {
 				t.Errorf("%s has rules %d", d.Name, rules)
 			}
 			r.checkVerifies()
 		}
 		f.checkTicket(t, all[f.Inviter])
 		all[f.Devices[0].Name].checkFurther(f.Further)
-	})
+	}
 }
 
 func TestACopyHoldsAllAndWaitsForItsPeers(t *testing.T) {

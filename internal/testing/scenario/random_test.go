@@ -41,8 +41,9 @@ func schemaText(name string) string {
 
 func TestRandomHistories(t *testing.T) { searchRandomHistories(t, limit.Rules) }
 
-// Databases of the released build stay under rules 1 until their founders raise them.
+// Databases of the released builds stay under their rules until their founders raise them.
 func TestRandomHistoriesUnderRules1(t *testing.T) { searchRandomHistories(t, 1) }
+func TestRandomHistoriesUnderRules2(t *testing.T) { searchRandomHistories(t, 2) }
 
 func searchRandomHistories(t *testing.T, rules uint32) {
 	t.Parallel()
