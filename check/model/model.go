@@ -73,6 +73,7 @@ type entry struct {
 	forbidden bool // by the policy barriers, if it had only the grants that it uses
 
 	isPolicyBarrier bool
+	isDisarmed      bool
 
 	ownHistory membership // in the history of its own partition
 	anyHistory membership // in that of any partition
@@ -143,6 +144,7 @@ func (m *Model) Add(op *Op) {
 	case wire.Genesis, wire.Schema:
 		m.versions = append(m.versions, e)
 		e.isPolicyBarrier = op.Text == app.Tightening
+		e.isDisarmed = m.isDisarmed(e)
 		m.bar(e)
 	case wire.Proof:
 		if op.Partition == "" || m.Grant(op.Suspends).Scope != "*" {
@@ -154,7 +156,8 @@ func (m *Model) Add(op *Op) {
 		m.rejudgeUsers(op.Suspends)
 	}
 	m.addToPolicyScope(e)
-	if e.isPolicyBarrier {
+	if e.isPolicyBarrier || isSuccession(e) {
+		m.updateDisarmed()
 		for key := range m.exposed {
 			m.rejudgeExposed(key)
 		}
@@ -182,7 +185,7 @@ func (m *Model) addWrites(e *entry) {
 	if m.isLoose(e) {
 		m.loose = append(m.loose, e)
 		m.exposed[e.Author] = append(m.exposed[e.Author], e)
-		e.forbidden = slices.ContainsFunc(m.versions, func(version *entry) bool { return m.tighteningBars(version, e) })
+		e.forbidden = m.anyTighteningBars(e)
 	}
 }
 
@@ -225,10 +228,14 @@ func (m *Model) bar(version *entry) {
 	}
 }
 
+func (m *Model) anyTighteningBars(e *entry) bool {
+	return slices.ContainsFunc(m.versions, func(version *entry) bool { return m.tighteningBars(version, e) })
+}
+
 // tighteningBars reports whether a version is app.Tightening, and is concurrent with a loose operation.
 // That operation is in the root and, being valid, has no such version in its past.
 func (m *Model) tighteningBars(version, e *entry) bool {
-	return version.Text == app.Tightening && !m.hasSeen(version, e) && !m.spares(version, e)
+	return version.Text == app.Tightening && !version.isDisarmed && !m.hasSeen(version, e) && !m.spares(version, e)
 }
 
 // spares reports whether a schema change, or one in its past, lists an operation as spared.

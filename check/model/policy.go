@@ -16,13 +16,14 @@ type policyScope struct {
 
 type barrier struct {
 	*app.Rule
-	past map[*entry]bool
+	change *entry
+	past   map[*entry]bool
 	// spared has the operations that it spares, or that a schema change in its past does.
 	spared map[wire.ID]bool
 }
 
 func (m *Model) newBarrier(rule *app.Rule, e *entry) barrier {
-	b := barrier{rule, m.past(e, map[*entry]bool{}), map[wire.ID]bool{}}
+	b := barrier{rule, e, m.past(e, map[*entry]bool{}), map[wire.ID]bool{}}
 	for _, version := range m.versions {
 		if version != e && !b.past[version] {
 			continue
@@ -102,7 +103,7 @@ func amount(write *entry) int64 {
 func (d policyScope) bars(write *entry) bool {
 	together := slices.Clone(write.rules)
 	for _, b := range d.barriers {
-		if b.leaves(write) || slices.Contains(write.rules, b.Rule) {
+		if b.change.isDisarmed || b.leaves(write) || slices.Contains(write.rules, b.Rule) {
 			continue
 		}
 		if !app.Allows(append(slices.Clone(write.rules), b.Rule), amount(write)) {

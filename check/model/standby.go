@@ -29,7 +29,7 @@ func (m *Model) hasSeveralGrants(key wire.ID) bool { return len(m.grantsTo[key])
 
 // isConcurrentBarrier reports whether a version is a policy barrier that is concurrent with a write in the root.
 func (m *Model) isConcurrentBarrier(version, e *entry) bool {
-	return version.isPolicyBarrier && !m.hasSeen(e, version) && !m.hasSeen(version, e) && !m.spares(version, e)
+	return version.isPolicyBarrier && !version.isDisarmed && !m.hasSeen(e, version) && !m.hasSeen(version, e) && !m.spares(version, e)
 }
 
 // held is the grants that a write uses, and its standbys against any of some barriers.

@@ -72,10 +72,10 @@ func (v Valid) WithOp(o op.Verified) Valid {
 func (v *Valid) Catalog() *schema.Catalog { return v.catalog }
 
 // Revises reports whether it can change the verdicts on other operations: it is a revocation,
-// a withdrawal, a proof, a policy change, the branch that suspends its key, or fits a mark that has yet to come.
+// a withdrawal, a proof, a policy change, a succession, the branch that suspends its key, or fits a mark that has yet to come.
 func (v *Valid) Revises() bool {
 	if v.version != nil {
-		return v.version.IsBarrier()
+		return revises(v.version)
 	}
 	return v.suspends || v.awaited || v.act != nil && authority.IsBarrier(v.act.Kind)
 }

@@ -23,6 +23,7 @@ import (
 type excuses struct {
 	barred      bitmap.Set // the bars.all from which it was worked out
 	activations int        // how many times a policy change had then come into force in a partition
+	disarmed    versionSet // the changes that were disarmed then
 	chains      map[oplog.Author]barredChain
 
 	left bitmap.Set // the barred writes that are not excused
@@ -101,9 +102,9 @@ func (x *excuses) holders(s *source) func(op.Key) bool {
 // the state's grants and revocations are those from which they were worked out.
 func (x excuses) revised(j *policyJudge, state *authority.State, grantsChanged bool) excuses {
 	activations := j.activations()
-	barsChanged := activations != x.activations
+	barsChanged := activations != x.activations || j.disarmed != x.disarmed
 	if bitmap.Same(x.barred, j.all) && (len(x.chains) == 0 || !grantsChanged && !barsChanged) {
-		x.activations = activations
+		x.activations, x.disarmed = activations, j.disarmed
 		return x
 	}
 	added, removed := bitmap.Diff(x.barred, j.all)
@@ -147,7 +148,7 @@ func (x excuses) revised(j *policyJudge, state *authority.State, grantsChanged b
 		}
 		chains[chain] = c
 	}
-	return excuses{j.all, activations, chains, left.Set(), open.Set()}
+	return excuses{j.all, activations, j.disarmed, chains, left.Set(), open.Set()}
 }
 
 // byChain groups some ascending writes. A forecast may have positions that were staged and never saved, which it leaves out.
@@ -211,12 +212,11 @@ func (r Roster) objectorsTo(p Pos) []*schemaOp {
 func (j *policyJudge) objectors(w write, c barredChain, reaches reachTest) []*schemaOp {
 	s := j.source
 	o := s.Op(w.pos)
-	changes, together := j.concurrent(w.pos, w.partition, w.past), w.past
+	changes, together := j.armed(j.concurrent(w.pos, w.partition, w.past), w.past)
 	for i, change := range changes {
 		if !c.excuses(w, o, change.version.PermitsGiven, changes[i:i+1], reaches) {
 			return changes[i : i+1]
 		}
-		together = together.union(change.past)
 	}
 	mayDiffer := len(changes) > 1 && s.schemas.concurrentPolicies
 	if mayDiffer && !c.excuses(w, o, s.schemas.under(together).PermitsGiven, changes, reaches) {

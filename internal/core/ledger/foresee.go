@@ -38,7 +38,7 @@ func (l *Ledger) ForeseeWithin(grants int, next ...Valid) (bitmap.Set, *Forecast
 		case v.suspends && !isFoundersBarrier:
 			// The proofs cancel whatever it does itself. None can suspend the founders' grant.
 		case v.version != nil:
-			if v.version.IsBarrier() {
+			if revises(v.version) {
 				policies = append(policies, v)
 			}
 		case !authority.IsBarrier(o.Body.Kind()):

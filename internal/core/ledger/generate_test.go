@@ -53,24 +53,28 @@ func recent[T any](rng *rand.Rand, s []T) T {
 func (h *history) chance(p float64) bool { return h.rng.Float64() < p }
 
 // newHistory makes a partitioned database if the seed is odd.
-func newHistory(seed uint64, size int) *history {
+func newHistory(seed uint64, size int, cofounders ...*op.Signer) *history {
 	rng, partitions := rand.New(rand.NewPCG(seed, 0)), []string{schema.Root}
 	clauses := strings.NewReplacer("{root}", "", "{partition}", "")
 	if seed%2 == 1 {
 		partitions = []string{schema.Root, "a", "a", "b"}[:2+rng.IntN(3)]
 		clauses = strings.NewReplacer("{root}", ", 40 KB IN ROOT", "{partition}", " PARTITION BY (org)")
 	}
-	h := historyFrom(ledgertest.Genesis(clauses.Replace(tinySchema), 1, ledgertest.Signer(0)), rng)
+	h := historyFrom(ledgertest.Genesis(clauses.Replace(tinySchema), 1, slices.Concat([]*op.Signer{ledgertest.Signer(0)}, cofounders)...), rng)
 	h.partitions, h.forking = partitions, pick(rng, []float64{0.1, 0.6})
 	for i := range 4 + h.rng.IntN(3) {
 		h.signers = append(h.signers, ledgertest.Signer(i))
 	}
+	h.growTo(size)
+	return h
+}
+
+func (h *history) growTo(size int) {
 	for len(h.valid) < size {
 		if v, ok := h.draw(); ok {
 			h.try(v)
 		}
 	}
-	return h
 }
 
 func historyFrom(genesis op.Verified, rng *rand.Rand) *history {

@@ -212,6 +212,8 @@ func (l *Ledger) restore(c *checkpoint) {
 	if l.failure() != nil { // The checkpoint may name versions of the schema that were not read.
 		return
 	}
+	c.bars.disarmed = s.schemas.disarmed
+	c.bars.sum()
 	l.policy = newPolicyState(c.bars, &s.schemas)
 	l.now = View{
 		Len: c.length, Catalog: l.catalog(), Leftover: c.history.leftover,

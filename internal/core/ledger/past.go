@@ -177,6 +177,7 @@ func (p *Past) judge() *policyJudge {
 		}
 		return counts
 	}
+	j.disarmed = p.source.schemas.disarmedAmong(p.fromVersions)
 	j.rewind()
 	return j
 }

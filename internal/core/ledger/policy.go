@@ -31,6 +31,7 @@ type bars struct {
 	affected bitmap.Set  // the writes that some change which they had not seen affects
 	jointly  bitmap.Set  // those that several changes bar together
 	all      bitmap.Set  // those that are barred in either way
+	disarmed versionSet  // the changes that jointly and all leave out
 }
 
 // A bar is one policy change's part of bars.
@@ -40,7 +41,7 @@ type bar struct {
 	// mark, the root's entry holds.
 	since  map[string]Pos
 	missed bitmap.Set // the earlier operations that are concurrent with it
-	barred bitmap.Set // the writes that it bars by itself
+	barred bitmap.Set // the writes that it bars by itself, unless it is disarmed
 }
 
 func (b *bars) appendTo(buf []byte) []byte {
@@ -55,6 +56,7 @@ func (b *bars) appendTo(buf []byte) []byte {
 	return b.jointly.AppendTo(b.affected.AppendTo(buf))
 }
 
+// readBars leaves disarmed and all for the caller to set.
 func readBars(r *codec.Reader, length Pos) bars {
 	b := bars{by: map[int]bar{}}
 	for range r.Count(r.Len(), 1, "the number of policy changes") {
@@ -66,15 +68,16 @@ func readBars(r *codec.Reader, length Pos) bars {
 		b.by[number] = bar{since, bitmap.Read(r, length), bitmap.Read(r, length)}
 	}
 	b.affected, b.jointly = bitmap.Read(r, length), bitmap.Read(r, length)
-	b.sum()
 	return b
 }
 
 // sum sets all from the rest.
 func (b *bars) sum() {
 	b.all = b.jointly
-	for _, bar := range b.by {
-		b.all = b.all.Union(bar.barred)
+	for number, bar := range b.by {
+		if !b.disarmed.has(number) {
+			b.all = b.all.Union(bar.barred)
+		}
 	}
 }
 
@@ -265,7 +268,7 @@ func (ps *policyState) take(e *entrant, s *schemas) {
 
 // settle judges the late writes, and those that the fresh activations had missed. Known may be nil.
 func (ps *policyState) settle(s *source, known *findings) bars {
-	if len(ps.late) == 0 && len(ps.fresh) == 0 {
+	if len(ps.late) == 0 && len(ps.fresh) == 0 && ps.bars.disarmed == s.schemas.disarmed {
 		return ps.bars
 	}
 	j := policyJudge{source: s, bars: ps.bars, known: known.fitting(&s.schemas)}
@@ -277,6 +280,13 @@ func (ps *policyState) settle(s *source, known *findings) bars {
 		fresh[a.number] = true
 		j.affected = j.affected.Union(j.affectedAmong(a.missed.Minus(j.affected), s.schemas.all[a.number].past))
 		suspects = suspects.Union(a.missed.Intersect(j.affected))
+	}
+	if j.disarmed != s.schemas.disarmed {
+		j.disarmed = s.schemas.disarmed
+		j.sum()
+		if s.schemas.concurrentPolicies {
+			suspects = j.affected
+		}
 	}
 	if suspects.Len() > 0 {
 		j.judge(suspects, func(p Pos, change *schemaOp) bool { return late.Has(p) || fresh[change.number] })
@@ -401,6 +411,15 @@ func (j *policyJudge) concurrent(p Pos, partition string, past versionSet) (chan
 	return changes
 }
 
+// armed removes the disarmed changes from a list. Together is a past with the rest of them.
+func (b *bars) armed(changes []*schemaOp, past versionSet) (_ []*schemaOp, together versionSet) {
+	changes = slices.DeleteFunc(changes, func(c *schemaOp) bool { return b.disarmed.has(c.number) })
+	for _, c := range changes {
+		past = past.union(c.past)
+	}
+	return changes, past
+}
+
 // judge revises the verdicts on some writes. IsNew reports whether a write has yet to be
 // compared with a change by itself.
 func (j *policyJudge) judge(suspects bitmap.Set, isNew func(Pos, *schemaOp) bool) {
@@ -417,14 +436,14 @@ func (j *policyJudge) judge(suspects bitmap.Set, isNew func(Pos, *schemaOp) bool
 			done = done && known
 			return yes
 		}
-		changes, together := j.concurrent(p, partition, past), past
+		changes := j.concurrent(p, partition, past)
 		var barring []int
 		for _, c := range changes {
-			together = together.union(c.past)
 			if isNew(p, c) && forbids(question{isForbiddenAlone, c.past}, c.version.Permits) {
 				barring = append(barring, c.number)
 			}
 		}
+		changes, together := j.armed(changes, past)
 		// Changes that follow one another are together what the last is alone.
 		mayDiffer := len(changes) > 1 && s.schemas.concurrentPolicies
 		isJoint := mayDiffer && forbids(question{isForbiddenByMany, together}, s.schemas.under(together).Permits)

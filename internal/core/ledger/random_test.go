@@ -287,6 +287,8 @@ func (t *trial) compare() {
 	t.followed = view
 	now := t.held.Current()
 	t.compareView(view, now, nil, t.statuses)
+	_, isDisarmed := t.r.Roster().DisarmedPolicy()
+	t.reached.when(isDisarmed, "a disarmed change")
 	t.compareHistory(view)
 	t.compareMembers(view, now)
 	t.compareOne(view, now)

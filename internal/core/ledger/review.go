@@ -107,6 +107,9 @@ func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
 	if !schemas.hasAll(change.past) {
 		doubts = append(doubts, "it was drafted without the latest changes to the schema")
 	}
+	if schemas.disarmed != before.source.schemas.disarmed {
+		doubts = append(doubts, "a change of policy and a founder's retirement would be concurrent, so the policy would not bind a writer who has not seen it")
+	}
 	if barred := l.now.barred.Minus(before.barred).Len(); barred > 0 {
 		doubts = append(doubts, fmt.Sprintf("it does not descend from all that this replica holds, and would cancel for good %d of those operations, which its policies forbid", barred))
 	}

@@ -20,6 +20,8 @@ type schemaOp struct {
 	spares  []op.ID              // ascending
 	// catalogs has the hashes of the catalog of past, and of the latest catalog when the version arrived.
 	catalogs [2][32]byte
+	// canDisarm is set for a succession that retires a key, under disarmingRules or later ones.
+	canDisarm bool
 }
 
 // schemas is every version of the schema in a log. A View keeps a copy of it.
@@ -35,6 +37,8 @@ type schemas struct {
 
 	// Two policy changes are concurrent with each other.
 	concurrentPolicies bool
+	// disarmed is the policy changes that bar nothing: see disarmed.go.
+	disarmed versionSet
 	// unknown is the raises to rules numbers that this build lacks.
 	unknown []Pos
 }
@@ -43,6 +47,7 @@ type schemas struct {
 func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark, spares []op.ID) {
 	added := &schemaOp{number: len(s.all), pos: p, version: v, marks: byGroup(marks), spares: spares}
 	added.past = past.with(added.number)
+	added.canDisarm = v.Succession != nil && len(v.Succession.Retire) > 0 && s.under(past).Rules() >= disarmingRules
 	versions := []*schema.Version{v}
 	for _, other := range s.all {
 		versions = append(versions, other.version)
@@ -56,7 +61,11 @@ func (s *schemas) add(p Pos, v *schema.Version, past versionSet, marks []op.Mark
 	s.all = append(slices.Clip(s.all), added)
 	s.latest = schema.Merge(versions)
 	added.catalogs = [2][32]byte{v.CatalogHash(), s.latest.Hash()}
+	s.disarmed = s.disarmedAmong(versionSet{first: len(s.all)})
 }
+
+// revises reports whether a version can change the verdicts on writes.
+func revises(v *schema.Version) bool { return v.IsBarrier() || v.Succession != nil }
 
 // isSpared reports whether a version in a set lists the operation at p as spared.
 func (s *source) isSpared(p Pos, set versionSet) bool {

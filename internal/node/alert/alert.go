@@ -37,10 +37,11 @@ const (
 	OlderPeer       = "older_peer"
 	FailingText     = "failing_text"
 	DroppedUnique   = "dropped_unique"
+	DisarmedPolicy  = "disarmed_policy"
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {
@@ -144,6 +145,7 @@ func (w *Watch) Look(l *ledger.Ledger, self op.Key, unaccepted []ledger.Grant, n
 	s.checkAllowances(w.tally.halfSpent)
 	s.checkWriters(w.olderLen)
 	s.checkCarriers()
+	s.checkDisarmed()
 	return s.Report
 }
 

@@ -42,3 +42,10 @@ func (w *SchemaWatch) Look(c *schema.Catalog, self op.Key) []apitype.Alert {
 	}
 	return w.alerts
 }
+
+func (s *survey) checkDisarmed() {
+	if change, found := s.ledger.Roster().DisarmedPolicy(); found {
+		s.add(DisarmedPolicy, s.self, "tidewatch schema", "holds the change of policy %s, which is concurrent with a founder's retirement, and so binds no writer who has not seen it. "+
+			"Have the founders check the policy, and replace it, if only by other words for the same rule", change.Short())
+	}
+}

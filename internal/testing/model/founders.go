@@ -71,3 +71,16 @@ func (h *History) validSuccession(n *node) error {
 	}
 	return nil
 }
+
+// disarmed holds if a succession among the judge's barriers disarms the policy barrier v.
+func (j *judge) disarmed(v *node) bool {
+	ordered := func(a, b *node) bool { return a == b || a.past.has(b) || b.past.has(a) }
+	return v.version.Raise == 0 && slices.ContainsFunc(j.barriers, func(s *node) bool {
+		isRivalOfS := func(rival *node) bool {
+			_, _, isSuccession := successionIn(rival)
+			return isSuccession && ordered(rival, v) && !ordered(rival, s)
+		}
+		retired, _, _ := successionIn(s)
+		return len(retired) > 0 && s.catalog.Rules() >= 3 && !ordered(s, v) && !slices.ContainsFunc(j.barriers, isRivalOfS)
+	})
+}

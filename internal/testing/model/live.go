@@ -193,7 +193,7 @@ func (j *judge) barred(n *node) bool {
 	}
 	var concurrent []*node
 	for _, v := range j.barriers {
-		if v.version != nil && v.version.IsBarrier() && len(rows) > 0 && j.concurrent(v, n) {
+		if v.version != nil && v.version.IsBarrier() && len(rows) > 0 && j.concurrent(v, n) && !j.disarmed(v) {
 			concurrent = append(concurrent, v)
 			if forbid(v) {
 				return true
