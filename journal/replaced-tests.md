@@ -297,3 +297,8 @@ An independent reader judged the first form of these changes. The tightenings th
 ## A story that the refusal of transactions in parts changed
 
 The story "they do so under rules 1" sent a new column and its trigger as one transaction, which [is now refused](bugs/schema-transaction-arrives-in-parts.md). It sends them as two, which makes the same two operations. Its assertions are unchanged.
+
+## Two tests of the frontier that held a silent author back
+
+`TestNothingIsHeldBackForLong` demanded that a write is still held after 31 s while a liar keeps the replica busy, which is [the bug](bugs/held-writes-show-late.md). `TestABacklogOfHeldOperationsDoesNotFillTheWindow` has two authors stand for a crowd.
+Both now tell the replica that it is taking a crowd's backlog. Their assertions are unchanged.

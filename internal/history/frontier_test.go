@@ -116,8 +116,9 @@ func TestNothingIsHeldBackForLong(t *testing.T) {
 		t.Errorf("%d writes are held back, though no more have come", len(held))
 	}
 
-	// A liar keeps this one busy with writes that cover nothing.
+	// A crowd's backlog keeps this one busy with writes that cover nothing.
 	busy := newCrowd(t, op.Key{})
+	busy.stayInBacklog()
 	for _, wantHeld := range []bool{true, false} {
 		busy.keepBusy(limit.HoldTime/2 + time.Second)
 		busy.wantSaved(0, true)

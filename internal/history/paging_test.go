@@ -38,6 +38,7 @@ const pagedCount = 2 * limit.HeldResidentBytes / 1200
 func TestABacklogOfHeldOperationsDoesNotFillTheWindow(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, op.Key{})
+	c.stayInBacklog()
 	writes := c.holdBack(140_000) // as twenty seconds at four times the peak rate leave
 	if c.IsSaved(c.Find(writes[0].Op().ID)) {
 		t.Fatal("the window has given way")

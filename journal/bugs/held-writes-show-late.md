@@ -1,6 +1,6 @@
 # held-writes-show-late: a verified write can wait up to a minute for room in the frontier
 
-**Status:** open.
+**Status:** open, as a delay of seconds. A liar's rotating chains no longer break the 30 s for converging, unless the liar has thousands of keys.
 
 **How it showed.** There are three cases. In each the write is verified and relayed at once, and only its showing waits.
 
@@ -13,12 +13,25 @@
 **Cause.** A write names every head that its replica shows. So a replica shows at most 1,000 heads, and 32 while it is behind ([how-long-a-write-is-held.md](../how-long-a-write-is-held.md)).
 In the first case there are more heads than that, as there are if a liar has over 1,000 keys. In the second the replica believes the link that delivers most. In the third it cannot tell a silence from peers that are short of processor time.
 
-**Fix.** None. [Room that is earned by waiting](../how-long-a-write-is-held.md) spared a replica that keeps up and has under 1,000 heads, but is not in the product. These were considered for the rest.
+**Fix.** In part. An author's operations are all shown once that author has added none for 8 s (history/silence.go). No liar can make an honest author seem to write on, so honest writes show 8 s after they stop.
+The exception is a replica that is behind, and has admitted writes of over 2,048 authors within 8 s. There the rule would show thousands of heads, each of which a later write of the backlog is about to name.
+The exception ends 8 to 16 s after the crowd has stopped. With 400 honest writes among a thief's rotating chains, some were still held after 15 s, and now none is.
+The simulated surge and partition of [peak-backlog](peak-backlog.md) need no merge, as before, and take 0.75 and 27.75 s.
+
+These were reasoned, and not built.
+- *Places for each link or sponsor.* A place is freed only by a write that names its head, so once honest writes stop, the first few would keep every place.
+- *Showing an operation that has been a tip for long.* A thief names the honest tips in a chain that is itself held, and keeps extending that chain.
+- *Holding an operation for as long as it took to arrive,* by its signed time. That would hold the writes of a healed partition for the whole minute.
+
+**What is left.** The first two cases wait for 8 s after their author's last write, where the tests ask for 2 s, and the third is unchanged. The writes of an author who never pauses can still wait for a minute.
+So can all, on the peers of a liar who has over 2,048 keys, delivers most of their operations and claims a backlog.
+
+**Earlier tries.** [Room that is earned by waiting](../how-long-a-write-is-held.md) spared a replica that keeps up and has under 1,000 heads, but is not in the product. These were considered for the rest.
 - A shorter bound than a minute. A partition of 30 s holds honest writes for about as long, and to show them all makes each write need dozens of merges ([peak-backlog](peak-backlog.md)).
 - Room for every head that is replaced while a replica is behind. That took honest frontiers from 32 heads to 400.
 - Showing everything after 2 s of silence. That ended a surge in a flood of merges ([recovery.md](../recovery.md)).
 - Counting a replica as behind only if several links lag. This is the most promising for the second case, and was not built. It would change what every slow replica does, and needs a run on many machines.
 
-**Test.** The three tests in internal/history/waits_test.go whose names begin with `TestBug` are expected to fail.
+**Test.** `TestHonestWritesShowOnceTheyStopThoughAThiefWritesOn` in internal/history/silence_test.go fails without the rule, in all four of its cases. The four tests in waits_test.go whose names begin with `TestBug` are expected to fail.
 
-**Cost.** None.
+**Cost.** A replica that keeps up while thousands of writers lag by over 8 s shows their heads, and its next write needs merges. So it does for a thief's thousands of idle keys, after 8 s in place of a minute.
