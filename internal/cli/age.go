@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"filippo.io/age"
@@ -20,6 +21,14 @@ import (
 // isEncrypted reports whether a file that begins with these bytes is one of age's, in its binary form or as text.
 func isEncrypted(head []byte) bool {
 	return bytes.HasPrefix(head, []byte("age-encryption.org/")) || bytes.HasPrefix(head, []byte(armor.Header))
+}
+
+// ageLine matches a recipient's line in age's header, and the header's last line.
+var ageLine = regexp.MustCompile(`-(> X25519|--) [A-Za-z0-9+/]{43}\n`)
+
+// hasMarkOfAge is isEncrypted for a file whose first bytes may be damaged.
+func hasMarkOfAge(contents []byte) bool {
+	return ageLine.Match(contents) || bytes.Contains(contents, []byte(armor.Footer))
 }
 
 // ageFlags say how export files are encrypted and decrypted, in the format of age-encryption.org.

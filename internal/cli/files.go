@@ -43,24 +43,25 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 	return disk.ReplaceThrough(folder, filepath.Base(path), "tidewatch-"+rand.Text()+".tmp", fill)
 }
 
-// replaceOutput is replaceOutside for anything but an export. It does not replace an export, which may be the only backup.
+// replaceOutput is replaceOutside for a value or a proposal. It does not replace an export, which may be the only backup.
 func replaceOutput(path string, fill func(io.Writer) error) error {
 	return replaceOutside(path, func(w io.Writer) error {
-		if isExportFile(path) {
+		if mayBeBackup(path) {
 			return fmt.Errorf("%s may be a backup, and was left alone; name another file", path)
 		}
 		return fill(w)
 	})
 }
 
-// isExportFile is also true for any file that age has encrypted, or that cannot be read.
-func isExportFile(path string) bool {
-	head, err := readHead(path)
-	return err != nil || opfile.IsExport(head) || isEncrypted(head)
+// mayBeBackup reports whether a file has any mark of an export or of age's encryption, since damage may have spoilt the others.
+// It is also true of a file that cannot be read, or that is larger than any value.
+func mayBeBackup(path string) bool {
+	contents, err := readHead(path, tidewatch.MaxValueBytes+1)
+	return err != nil || len(contents) > tidewatch.MaxValueBytes || opfile.MayBeExport(contents) || isEncrypted(contents) || hasMarkOfAge(contents)
 }
 
 // readHead returns the first bytes of an ordinary file, and none if there is no file.
-func readHead(path string) ([]byte, error) {
+func readHead(path string, count int64) ([]byte, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -68,7 +69,7 @@ func readHead(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, 64))
+	return io.ReadAll(io.LimitReader(file, count))
 }
 
 // replaceOutside is replaceFile for a path that the user has named. It replaces nothing in any replica's folder.

@@ -47,9 +47,9 @@ func (g *globals) exportSQLite(ctx context.Context, c *client.Client, file strin
 	}
 	defer body.Close()
 	var size int64
-	err = replaceOutput(file, func(w io.Writer) (err error) {
-		if head, _ := readHead(file); len(head) > 0 && !bytes.HasPrefix(head, []byte("SQLite format 3")) {
-			return fmt.Errorf("%s is no SQLite database, and may be a damaged backup, so it was left alone; name another file", file)
+	err = replaceOutside(file, func(w io.Writer) (err error) {
+		if head, err := readHead(file, 64); err != nil || len(head) > 0 && !bytes.HasPrefix(head, []byte("SQLite format 3")) {
+			return fmt.Errorf("%s is no SQLite database, so it may be a backup, and was left alone; name another file", file)
 		}
 		size, err = io.Copy(w, body)
 		return err

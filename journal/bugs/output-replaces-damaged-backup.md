@@ -1,6 +1,6 @@
 # output-replaces-damaged-backup: `value get` and `propose` replace a backup whose first bytes are damaged
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a review of what [the rule for a value's last copy](../custody-of-values.md) leaves out.
 
@@ -8,8 +8,11 @@
 
 **Cause.** This is what is left of [unrecognised-backup-is-replaced](unrecognised-backup-is-replaced.md). `replaceOutput` in internal/cli/files.go knows a plain export only by its first 14 bytes. rowfiles.go calls it too, which was not tried.
 
-**What was tried.** No fix has been built.
+**Fix.** A file is left alone if it has any one mark of a backup: the first bytes, a sound first frame, the end mark, or a line of age's header or armour. So is a file that is larger than any value.
+`export --sqlite` already replaced only a SQLite database.
 
-**Left to try.** Refuse to replace any file unless told to, which breaks scripts that write one name twice. Or know an export by its records as well as its first bytes. `propose` could replace only a proposal, but a value can be any bytes.
+**Test.** `TestNoOutputReplacesABackupWhoseFirstBytesAreDamaged`, in internal/cli: a flipped bit, a cut as well, 256 zeroed bytes, and an encrypted backup.
 
-**Test.** `TestBugNoOutputReplacesABackupWhoseFirstBytesAreDamaged` in internal/cli runs both commands, and is expected to fail.
+**Cost.** The commands read up to 32 MiB of the file that they replace. A backup that has lost both its first frame and its end mark is still not recognised.
+
+**Rejected.** Refusing to replace any file, which breaks scripts that write one name twice.
