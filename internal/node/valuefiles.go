@@ -43,7 +43,7 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 	} else if err != nil {
 		return err
 	}
-	chosen := values.Export{WithoutLost: except.WithoutLostValues}
+	chosen := values.Export{WithoutLost: except.WithoutLostValues, Seal: file.Seal()}
 	if !except.IsZero() {
 		isMissing := map[string]bool{}
 		for _, tag := range except.MissingValues {
@@ -66,8 +66,14 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, report *apitype.ImportReport) error {
 	var keeper *values.Keeper
 	var leftOut error
+	isOwn := file.Writer() == v.node.key
+	backup := values.Backup{IsLatest: report.Imported+report.Known >= int(v.node.shown.last().Position())}
+	isAhead := false // The file is the device's own backup, and is newer than the folder was.
 	err := file.Values(func(entry opfile.Value) error {
-		if entry.Absence != opfile.Present {
+		if entry.Absence == opfile.Erased && isOwn {
+			backup.Erased = append(backup.Erased, entry.Handle)
+		}
+		if entry.Absence != opfile.Present || entry.Custody != nil && !isOwn {
 			return nil
 		}
 		isNew, err := call(ctx, v.node, func(ctx context.Context) (_ bool, err error) {
@@ -78,6 +84,15 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 			}
 			if err != nil {
 				return false, err
+			}
+			if entry.Custody != nil {
+				backup.Custody, isAhead = *entry.Custody, backup.IsLatest && report.Imported > 0
+				return false, keeper.Restore(ctx, backup)
+			}
+			if isAhead {
+				if err := keeper.Reprieve(entry.Handle); err != nil {
+					return false, err
+				}
 			}
 			return keeper.Import(ctx, file.Writer(), entry)
 		})

@@ -94,7 +94,7 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 	hasChanged = k.disowning.Update(now, k.EraseAfter, disowned) || hasChanged
 	k.hasEndedWait = false
 
-	// With no uptime to bound it, a peer's time could be a lie that a wrong clock bears out.
+	// With no uptime, only clocks that can be set bound a peer's time. That will not do for a copy on which others count.
 	takesPeersTime := func(h value.Handle) bool { return now.Uptime > 0 || k.CacheBytes > 0 && held[h].Author != k.self }
 	d.erased = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool { return standings[held[h].Group] == Synced && takesPeersTime(h) })
 	d.handedOver = slices.Concat(k.handOver.Due(now, k.EraseAfter, released, takesPeersTime), k.disowning.Due(now, k.EraseAfter, disowned, takesPeersTime))
@@ -127,6 +127,23 @@ func (k *Keeper) giveUp(ctx context.Context, d due) error {
 	return err
 }
 
+// eraseAgain lists the values that the device had erased by the time of a backup, unless a row names them now. It deletes a copy
+// that has come back only if the backup is the latest, since a later operation may have named the value and begun a new wait.
+func (k *Keeper) eraseAgain(ctx context.Context, b Backup) error {
+	b.Erased = slices.Clone(b.Erased)
+	if !b.IsLatest {
+		b.Erased = slices.DeleteFunc(b.Erased, k.vault.Has)
+	}
+	return k.giveUp(ctx, due{erased: b.Erased})
+}
+
+// Reprieve takes a value off the list of erased values. It is for a value that the device held at a later time than this folder knows of.
+func (k *Keeper) Reprieve(h value.Handle) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.erased.Strike(h)
+}
+
 // eachErased calls f with each listed value that the rows are sure not to have named again.
 func (k *Keeper) eachErased(ctx context.Context, f func(value.Handle)) error {
 	k.mu.Lock()
@@ -137,7 +154,7 @@ func (k *Keeper) eachErased(ctx context.Context, f func(value.Handle)) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if group, isKnown := k.host.GroupOf(h); isKnown && standingOf(group) >= Whole {
+		if group, isKnown := k.host.GroupOf(h); isKnown && standingOf(group) >= Whole && !k.vault.Has(h) {
 			f(h)
 		}
 	}

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"bytes"
 	"io/fs"
 	"strings"
 	"testing"
@@ -95,5 +96,37 @@ func TestAQueryWaitsForANewValueThatItsHubHasYetToFetch(t *testing.T) {
 		if phone.AwaitSmall(t.Context()); phone.Contents(h) == nil {
 			t.Error("the wait has ended without the value")
 		}
+	})
+}
+
+func TestAValueIsMendedOrUnsharedOnceItsKeepersCopyIsDamaged(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, h := n.share()
+		hub.disk.Flip(nameOf(h), int64(len(photo)/2), 0)
+		hub = n.restart(hub, hub.disk, author)
+		n.connect(author, hub, nil)
+		time.Sleep(2 * verifiedFor)
+		isShared := author.Status(t.Context()).Unshared == 0 // This comes first, since reading the copy finds the damage.
+		if isShared && !bytes.Equal(hub.Contents(h), photo) {
+			t.Error("the value counts as shared, and its only keeper cannot read it")
+		}
+	})
+}
+
+func TestAKeeperReadsItsCopyOnEachLinkAndEachDay(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, h := n.share()
+		for range 2 {
+			hub.disk.Flip(nameOf(h), 5000, 0)
+			author = n.restart(author, author.disk, hub)
+			n.connect(author, hub, nil)
+			time.Sleep(2 * time.Second)
+			author.expectUnshared(1)
+			hub.expectWithin(time.Minute, h, photo)
+		}
+		time.Sleep(time.Hour)
+		hub.disk.Flip(nameOf(h), 5000, 0)
+		time.Sleep(auditGap)
+		hub.expectWithin(0, h, photo)
 	})
 }

@@ -22,6 +22,8 @@ type Export struct {
 	Gives func(value.Handle, Naming) bool
 	// WithoutLost lets the export succeed though the device has lost values.
 	WithoutLost bool
+	// Seal signs a backup's settings and its list of erased values.
+	Seal opfile.Seal
 }
 
 // Missing lists the values that the rows name, and that the device should have and lacks.
@@ -76,10 +78,18 @@ func (k *Keeper) listAbsent(ctx context.Context, x Export) (map[value.Handle]opf
 			absent[h] = opfile.Lacking
 		}
 	}
-	if isBackup && err == nil {
-		err = k.eachErased(ctx, func(h value.Handle) { absent[h] = opfile.Erased })
-	}
 	return absent, err
+}
+
+// exportCustody writes what Restore takes back. That comes first, so that a file which is cut short brings no value without it.
+func (k *Keeper) exportCustody(ctx context.Context, out opfile.ValueWriter, seal opfile.Seal) error {
+	err := k.eachErased(ctx, func(h value.Handle) {
+		_ = out.Write(opfile.Value{Handle: h, Absence: opfile.Erased}) // An error is sticky.
+	})
+	k.mu.Lock()
+	custody := opfile.Custody{EraseAfter: k.EraseAfter, QuotaBytes: k.QuotaBytes}
+	k.mu.Unlock()
+	return cmp.Or(err, out.WriteCustody(custody, seal))
 }
 
 // Export adds the section of values to a file whose operations have been written.
@@ -93,6 +103,11 @@ func (k *Keeper) Export(ctx context.Context, to io.Writer, x Export) error {
 		return err
 	}
 	out := opfile.NewValueWriter(to)
+	if x.Gives == nil {
+		if err := k.exportCustody(ctx, out, x.Seal); err != nil {
+			return err
+		}
+	}
 	for _, h := range given {
 		body, err := k.read(h, 0, h.BodyBytes())
 		e, hasFile := k.vault.Entry(h)

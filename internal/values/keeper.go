@@ -125,6 +125,7 @@ const (
 
 // A Keeper looks after one replica's values. Its methods are safe on any goroutine.
 type Keeper struct {
+	// Restore changes EraseAfter and QuotaBytes, while it holds both sweeping and mu.
 	Settings
 	host   Host
 	self   op.Key
@@ -135,8 +136,9 @@ type Keeper struct {
 	// The replica had run for ranBefore at the time started.
 	ranBefore time.Duration
 	started   time.Time
-	// uptime is machineUptime, except in tests.
-	uptime func() time.Duration
+	// These are machineUptime and siteTime, except in tests.
+	uptime   func() time.Duration
+	siteTime func() time.Time
 
 	// sweeping is held for the whole of a sweep, and comes before reviewing. It guards savedAt, which is when the countdown was last saved.
 	sweeping sync.Mutex
@@ -151,6 +153,8 @@ type Keeper struct {
 	sweptAt atomic.Uint32
 	// reviewing is held for the whole of a review. It comes before mu.
 	reviewing *semaphore.Weighted
+	// verifying is held while a value is read in order to vouch for it. It comes before mu.
+	verifying *semaphore.Weighted
 	// traffic counts the bytes of values that have been sent or received.
 	traffic atomic.Int64
 	// nudged holds a token if a review is due, and rejudged if a sweep is.
@@ -159,8 +163,9 @@ type Keeper struct {
 	sessions atomic.Pointer[map[Link]*session]
 
 	// mu guards the rest, and each session's queue.
-	mu    sync.Mutex
-	named map[value.Handle]Naming
+	mu      sync.Mutex
+	sources sources
+	named   map[value.Handle]Naming
 	// written gathers each Census.Written.
 	written map[value.Handle]bool
 	// wants has the values that are being sought or stored. Only its writer may write a value's file.
@@ -177,7 +182,7 @@ type Keeper struct {
 	errandBytes int64
 	// sent is how far peers have fetched each of the device's own values that is not shared yet.
 	sent map[value.Handle]int
-	// verifiedAt is when each value that a peer has offered was last read and found sound.
+	// verifiedAt is when each value that a peer has offered or audited was last read and found sound.
 	verifiedAt map[value.Handle]time.Time
 	// shared has the device's own values that a peer is said to keep.
 	shared map[value.Handle]bool
@@ -220,6 +225,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 	}
 	k := &Keeper{
 		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(), uptime: machineUptime,
+		siteTime: siteTime, verifying: semaphore.NewWeighted(1),
 		reviewing: semaphore.NewWeighted(1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
 		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
 		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},
@@ -256,7 +262,7 @@ func (k *Keeper) Put(group string, contents []byte) (value.Handle, error) {
 	label := vault.Label{Group: group, Author: k.self, Sponsor: k.self}
 	k.mu.Lock()
 	if !k.tryCharge(h, label) {
-		k.mu.Unlock()
+		defer k.mu.Unlock()
 		return value.Handle{}, fmt.Errorf("%w: this device's values may take %d MiB until some are erased", ErrQuota, k.QuotaBytes>>20)
 	}
 	w := k.addWant(h, label)

@@ -174,3 +174,56 @@ func TestDamageToTheSettingsShortensNoWait(t *testing.T) {
 		t.Errorf("with both files damaged, the wait is %v", got)
 	}
 }
+
+func TestWithNoUptimeAWrongClockAndALiarEraseNoOthersValueEarly(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, liar := n.add(), n.add()
+		n.hasNoUptime, n.cacheBytes = true, 64<<20
+		browser, details := n.add(), []byte("asthma")
+		h := author.name(must(author.Put("north", details)), "north")
+		n.connect(author, browser, nil)
+		browser.expectWithin(time.Minute, h, details)
+		var claimed time.Duration
+		n.connect(liar, browser, func(m *message) bool {
+			if m.kind == kindTime {
+				claimed += year
+				m.number += uint64(claimed.Milliseconds())
+			}
+			return true
+		})
+		n.deleteRow(h)
+		time.Sleep(2 * sweepGap)
+		browser.mu.Lock()
+		browser.countdown.Cohorts[0].Began.CalendarMs -= year.Milliseconds()
+		browser.mu.Unlock()
+		if time.Sleep(browser.EraseAfter / 2); !browser.vault.Has(h) {
+			t.Error("the value is erased early")
+		}
+		if time.Sleep(browser.EraseAfter); browser.vault.Has(h) {
+			t.Error("the value is not erased")
+		}
+	})
+}
+
+func TestAPageThatIsMostlyClosedErasesOthersValuesByItsHubsAndItsSitesTime(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		hub := n.add()
+		n.hasNoUptime, n.cacheBytes = true, 64<<20
+		page, details := n.add(), []byte("asthma")
+		h := hub.name(must(hub.Put("north", details)), "north")
+		n.connect(hub, page, nil)
+		page.expectWithin(time.Minute, h, details)
+		page.stop()
+		n.deleteRow(h)
+		for wakes := range 4 {
+			page.stop()
+			time.Sleep(8 * time.Minute)
+			page = n.restart(page, page.disk, hub)
+			n.connect(hub, page, nil)
+			if time.Sleep(20 * time.Second); page.vault.Has(h) != (wakes < 3) {
+				t.Fatalf("after %d sleeps, whether the value is here is %v", wakes+1, page.vault.Has(h))
+			}
+		}
+	})
+}

@@ -124,6 +124,7 @@ func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d.uptime = func() time.Duration { return time.Since(time.Unix(0, 0)) }
 	if n.hasNoUptime {
 		d.uptime = func() time.Duration { return 0 }
+		d.siteTime = time.Now
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -28,6 +28,29 @@ type saved struct {
 	Countdown, HandOver, Disowning erasure.Countdown
 	// MarksCached is false in a file of the builds whose labels did not say which values were fetched on demand.
 	MarksCached bool
+	// Sources is nil in a file of the builds that kept only the settings in force.
+	Sources *sources
+}
+
+// sources says where a folder's settings come from. A zero stands for no word on that setting.
+type sources struct {
+	// Chosen is what the owner has given this folder, and Restored what the device's backups have brought.
+	Chosen, Restored Settings
+}
+
+var defaults = Settings{EraseAfter: defaultEraseAfter, QuotaBytes: defaultQuota}
+
+func (s sources) settings() Settings { return s.Chosen.or(s.Restored).or(defaults) }
+
+// sourcesOf takes each setting that is not the default for the owner's choice.
+func sourcesOf(s Settings) *sources {
+	if s.EraseAfter == defaults.EraseAfter {
+		s.EraseAfter = 0
+	}
+	if s.QuotaBytes == defaults.QuotaBytes {
+		s.QuotaBytes = 0
+	}
+	return &sources{Chosen: s}
 }
 
 var errDamaged = errors.New("the file is damaged")
@@ -66,13 +89,15 @@ func recall(folder disk.FS, chosen Settings) (s saved, isStale bool, err error) 
 		}
 	}
 	s.MarksCached = s.MarksCached || s.Settings.CacheBytes <= 0
-	s.Settings = chosen.or(s.Settings)
-	return s, s.Settings != last || s.Settings != spare.Settings, nil
+	before := *cmp.Or(s.Sources, sourcesOf(s.Settings))
+	s.Sources = &sources{Chosen: chosen.or(before.Chosen), Restored: before.Restored}
+	s.Settings = s.Sources.settings()
+	return s, *s.Sources != before || s.Settings != last || s.Settings != spare.Settings, nil
 }
 
 // remember writes both files.
 func remember(folder disk.FS, s saved) error {
-	for i, contents := range []saved{s, {Settings: s.Settings, MarksCached: true}} {
+	for i, contents := range []saved{s, {Settings: s.Settings, MarksCached: true, Sources: s.Sources}} {
 		text, err := json.Marshal(contents)
 		if err == nil {
 			err = writeSaved(folder, savedFiles[i], text)
@@ -84,12 +109,12 @@ func remember(folder disk.FS, s saved) error {
 	return nil
 }
 
-// or fills in each zero from the last run's settings, or else from the defaults.
-func (s Settings) or(last Settings) Settings {
+// or fills in each zero from other settings.
+func (s Settings) or(other Settings) Settings {
 	return Settings{
-		EraseAfter: cmp.Or(s.EraseAfter, last.EraseAfter, defaultEraseAfter),
-		QuotaBytes: cmp.Or(s.QuotaBytes, last.QuotaBytes, defaultQuota),
-		CacheBytes: cmp.Or(s.CacheBytes, last.CacheBytes),
+		EraseAfter: cmp.Or(s.EraseAfter, other.EraseAfter),
+		QuotaBytes: cmp.Or(s.QuotaBytes, other.QuotaBytes),
+		CacheBytes: cmp.Or(s.CacheBytes, other.CacheBytes),
 	}
 }
 
@@ -115,6 +140,7 @@ func (k *Keeper) load() error {
 		return err
 	}
 	k.Settings, k.ranBefore, k.countdown, k.handOver, k.disowning = s.Settings, s.Running, s.Countdown, s.HandOver, s.Disowning
+	k.sources = *s.Sources
 	if k.EraseAfter == forever {
 		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
 	}
@@ -126,11 +152,16 @@ func (k *Keeper) load() error {
 	return nil
 }
 
+// state is valid while the caller holds k.mu.
+func (k *Keeper) state() saved {
+	return saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true, &k.sources}
+}
+
 // save leaves the save due if it fails.
 func (k *Keeper) save() error {
 	k.savedAt = time.Time{}
 	k.mu.Lock()
-	text, err := json.Marshal(saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true})
+	text, err := json.Marshal(k.state())
 	k.mu.Unlock()
 	if err == nil {
 		err = writeSaved(k.folder, savedFiles[0], text)

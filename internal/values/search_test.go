@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/long"
@@ -147,16 +148,23 @@ func (s *story) reinstate(i int) { s.devices[i].beginSessionsAgain() }
 func (s *story) restore(i int) {
 	d := s.devices[i]
 	var backup bytes.Buffer
-	must(0, opfile.NewWriter(&backup, op.ID{}).Close())
-	must(0, d.Export(s.t.Context(), &backup, Export{WithoutLost: true}))
+	seal := opfile.Seal{Signer: op.NewSigner(d.self)}
+	must(0, opfile.NewValuedWriter(&backup, seal.DB, seal.Signer, coverage.Statement{}).Close())
+	must(0, d.Export(s.t.Context(), &backup, Export{WithoutLost: true, Seal: seal}))
 	had := d.vault.Entries()
 
 	d = s.reboot(i, disktest.New(), d.CacheBytes, d.hasLeft.Load())
 	must(0, d.ReviewAll(s.t.Context()))
 	file := opfile.NewReader(&backup)
 	file.Next()
+	var erased []value.Handle
 	must(0, file.Values(func(v opfile.Value) (err error) {
-		if v.Absence == opfile.Present {
+		switch {
+		case v.Custody != nil:
+			err = d.Restore(s.t.Context(), Backup{Custody: *v.Custody, Erased: erased, IsLatest: true})
+		case v.Absence == opfile.Erased:
+			erased = append(erased, v.Handle)
+		case v.Absence == opfile.Present:
 			_, err = d.Import(s.t.Context(), d.self, v)
 		}
 		return err

@@ -61,7 +61,7 @@ func (p *Peer) mayBeAsked(w *want) bool {
 	return p.Reads.Has(w.label.Group) || p.Link != nil && p.Key == w.label.Author
 }
 
-// A session is the trade in values on one link. One of its goroutines answers the peer, and the other pulls.
+// A session is the trade in values on one link. One of its goroutines answers the peer, one pulls, and one inspects.
 type session struct {
 	keeper *Keeper
 	link   Link
@@ -87,6 +87,8 @@ type session struct {
 	// opened is closed once the peer has said that it listens.
 	opened chan struct{}
 	audit  audit
+	// The peer's audits pass from answer to inspect through uninspected, and back through inspected.
+	uninspected, inspected chan inspection
 	// refused has the whole values that the peer has asked for and not got. Only answer uses it.
 	refused map[value.Handle]bool
 
@@ -107,7 +109,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 			s = &session{
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
 				reminded: make(chan struct{}, 1), opened: make(chan struct{}), words: map[value.Handle]word{}, refused: map[value.Handle]bool{},
-				queue: newQueue(), began: time.Now(),
+				queue: newQueue(), began: time.Now(), uninspected: make(chan inspection, 1), inspected: make(chan inspection),
 			}
 			s.life, s.end = context.WithCancel(ctx)
 		}
@@ -115,6 +117,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		if isNew {
 			s.askForAll() // So whoever sees the session sees what is sought from it.
 			running.Go(func() { s.answer(s.life) })
+			running.Go(func() { s.inspect(s.life) })
 			running.Go(func() { (&puller{session: s}).run(s.life) })
 		}
 		if isNew || !s.told.Reads.Equal(p.Reads) || !s.told.MayRead.Equal(p.MayRead) {
@@ -224,6 +227,7 @@ func (s *session) answer(ctx context.Context) {
 	var offers []value.Handle
 	var offersDue <-chan time.Time
 	owesOffers := false
+	auditDue := time.Tick(auditGap)
 	for {
 		if owesOffers && s.isOpen() && len(s.audit.asked) == 0 { // The audit may make them needless.
 			offers, offersDue, owesOffers = s.listOffers(), time.After(0), false
@@ -249,6 +253,10 @@ func (s *session) answer(ctx context.Context) {
 			s.resumeAudit()
 			s.announceRefused()
 			owesOffers = len(offers) == 0
+		case in := <-s.inspected:
+			s.answerAudit(in)
+		case <-auditDue:
+			s.askAgain()
 		case <-s.audit.overdue:
 			s.sendAudit()
 		case <-offersDue:
@@ -330,7 +338,7 @@ func (s *session) handle(m message) {
 	case kindFetched:
 		s.endErrand(h)
 	case kindAudit:
-		s.answerAudit(m)
+		s.queueAudit(m)
 	case kindAudited:
 		s.hearAudit(m)
 	case kindAskTime:
@@ -356,11 +364,8 @@ func (s *session) hearOpen(flags uint64) {
 	if flags&answersOpen == 0 {
 		s.send(message{kind: kindOpen, number: answersAudits | answersOpen})
 	}
-	s.keeper.mu.Lock()
-	maps.DeleteFunc(s.words, func(_ value.Handle, w word) bool { return w != awaits })
-	s.keeper.mu.Unlock()
 	s.audit.isAnswered = flags&answersAudits != 0
-	s.restartAudit()
+	s.askAgain()
 }
 
 func (s *session) isOpen() bool {
@@ -387,7 +392,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	k := s.keeper
 	e, _ := k.vault.Entry(h)
 	peer := s.currentPeer()
-	e.IsWhole = e.IsWhole && k.verify(h) // The peer may delete its copy on the answer.
+	e.IsWhole = e.IsWhole && s.verify(h) // The peer may delete its copy on the answer.
 	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
 		s.announce(h, e.Label)
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 func (k *Keeper) keepSweeping(ctx context.Context) {
-	due := time.NewTimer(min(time.Second, k.EraseAfter/sweepsInWait)) // A short command is over by then.
+	due := time.NewTimer(min(time.Second, k.wait()/sweepsInWait)) // A short command is over by then.
 	for {
 		select {
 		case <-ctx.Done():
@@ -38,9 +38,9 @@ func (k *Keeper) keepSweeping(ctx context.Context) {
 		if _, err := k.sweep(ctx); err != nil && ctx.Err() == nil {
 			k.logger.Warn("cannot review the values; will try again", "error", err)
 		}
-		rest := min(restFactor*time.Since(began), k.EraseAfter/sweepsInWait)
+		rest := min(restFactor*time.Since(began), k.wait()/sweepsInWait)
 		// Sweeps come sooner after a start, since a phone may run for only a few seconds.
-		due.Reset(min(k.EraseAfter/sweepsInWait, max(sweepGap, restFactor*rest), time.Since(k.started)+rest+time.Second))
+		due.Reset(min(k.wait()/sweepsInWait, max(sweepGap, restFactor*rest), time.Since(k.started)+rest+time.Second))
 		sleep(ctx, rest)
 	}
 }
@@ -91,6 +91,9 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	due, hasChanged, isWaiting := k.countDown(held, standings)
 	err = k.giveUp(ctx, due)
 	k.remindPeers(isWaiting)
+	if isWaiting && len(*k.sessions.Load()) > 0 {
+		hasChanged = k.askSite() || hasChanged
+	}
 	if hasChanged || time.Since(k.savedAt) > min(saveGap, k.EraseAfter/sweepsInWait) {
 		err = errors.Join(err, k.save())
 	}
@@ -123,4 +126,18 @@ func (k *Keeper) hearTime(peer op.Key, running time.Duration) {
 	k.handOver.Hear(peer, running)
 	k.disowning.Hear(peer, running)
 	k.timesHeard.Add(1)
+}
+
+// askSite has the waits take in the time of a browser's site, and reports whether there was an answer.
+func (k *Keeper) askSite() bool {
+	now := k.siteTime()
+	if now.IsZero() {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, c := range []*erasure.Countdown{&k.countdown, &k.handOver, &k.disowning} {
+		c.HearSite(now)
+	}
+	return true
 }

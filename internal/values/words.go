@@ -2,13 +2,13 @@ package values
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
-	"tidewatch.example/tidewatch/internal/store/vault"
 )
 
 // This file keeps track of what peers say that they keep.
@@ -31,6 +31,8 @@ const (
 	// auditedAtOnce is how many handles fit one message, with a group's name.
 	auditedAtOnce = 160
 	auditPatience = answerTime / 2
+	// auditGap is how long a peer's word stands on one link.
+	auditGap = 24 * time.Hour
 )
 
 // An audit asks a peer about the device's own values, one message at a time. Only the session's answer uses it, but for the counts.
@@ -222,6 +224,14 @@ func (s *session) restartAudit() {
 	s.remind(false)
 }
 
+// askAgain forgets all that the peer has said it keeps.
+func (s *session) askAgain() {
+	s.keeper.mu.Lock()
+	maps.DeleteFunc(s.words, func(_ value.Handle, w word) bool { return w != awaits })
+	s.keeper.mu.Unlock()
+	s.restartAudit()
+}
+
 // resumeAudit starts the audit afresh if that is due. Otherwise it asks about the values that are unshared, or that the peer awaits.
 func (s *session) resumeAudit() {
 	k, a, peer := s.keeper, &s.audit, s.currentPeer()
@@ -297,56 +307,4 @@ func (s *session) hearAudit(m message) {
 		}
 	}
 	s.continueAudit()
-}
-
-// verifiedFor is how long a reading of a whole value stands, so that offers cannot keep the disk busy.
-const verifiedFor = 10 * time.Minute
-
-// verify reads a whole value unless that was done lately, and reports whether it is sound.
-func (k *Keeper) verify(h value.Handle) bool {
-	k.mu.Lock()
-	last := k.verifiedAt[h]
-	k.mu.Unlock()
-	if time.Since(last) < verifiedFor {
-		return true
-	}
-	if _, err := k.read(h, 0, h.BodyBytes()); err != nil {
-		return false
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.verifiedAt[h] = time.Now()
-	return true
-}
-
-// answerAudit tells the peer only of values that it may read, or has written.
-func (s *session) answerAudit(m message) {
-	k, peer := s.keeper, s.currentPeer()
-	if m.offset > len(m.data) {
-		return
-	}
-	group := string(m.data[:m.offset])
-	knowsRows := k.host.Standing(group) >= Whole
-	answer := message{kind: kindAudited, number: m.number}
-	for h, rest, ok := value.Cut(m.data[m.offset:]); ok; h, rest, ok = value.Cut(rest) {
-		e, _ := k.vault.Entry(h)
-		k.mu.Lock()
-		isOverQuota := k.overQuota[h]
-		_, isWritten := k.written[h]
-		_, isNamed := k.named[h]
-		k.mu.Unlock()
-		w := declines
-		switch mayKnow := h.IsOf(group) && (peer.mayRead(group) || peer.Key == e.Author); {
-		case !mayKnow || isOverQuota || !k.wouldKeep(h, vault.Label{Group: group, Author: e.Author}):
-		case e.IsWhole:
-			w = keeps
-		case knowsRows && isWritten && !isNamed:
-			w = needless
-		default:
-			w = awaits
-			s.askFor(h)
-		}
-		answer.data = append(answer.data, byte(w))
-	}
-	s.send(answer)
 }

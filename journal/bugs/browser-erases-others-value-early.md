@@ -1,6 +1,6 @@
 # browser-erases-others-value-early: a wrong clock and a liar make a browser erase another author's value early
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a review of what [the rule for a value's last copy](../custody-of-values.md) leaves out.
 
@@ -8,8 +8,12 @@
 
 **Cause.** This is what is left of [early-erasure](early-erasure.md). With no uptime, `Countdown.Due` in internal/values/erasure bounds a peer's time by the calendar alone. `takesPeersTime` in internal/values/custody.go allows that for others' values.
 
-**What was tried.** No fix has been built.
+**Fix.** In a browser, the clock of the page's site takes the place of the uptime. A peer's time counts only as far as the `Date` of the site's answers has moved during the wait.
+The page already trusts that site for its code. With no answer, only running time counts.
 
-**Left to try.** Find a third measure that a page can trust, such as the time of the server that it was loaded from. To refuse every peer's time would keep others' personal data in a page for years.
+**Test.** `TestWithNoUptimeAWrongClockAndALiarEraseNoOthersValueEarly` and `TestAPageThatIsMostlyClosedErasesOthersValuesByItsHubsAndItsSitesTime`, in internal/values.
+The model of erasure now also has a browser with both a wrong clock and a liar.
 
-**Test.** `TestBugWithNoUptimeAWrongClockAndALiarEraseNoOthersValueEarly` in internal/values is expected to fail. It has real keepers with modelled links and time, and no real browser.
+**Cost.** While a value waits and a peer is linked, each sweep makes a `HEAD` request for the Worker's script: about one a minute.
+
+**Rejected.** Refusing every peer's time. A page that is open for ten minutes a day would keep others' personal data for over five years.

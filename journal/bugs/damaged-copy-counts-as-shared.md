@@ -1,6 +1,6 @@
 # damaged-copy-counts-as-shared: a value counts as shared though its keeper's copy is damaged
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a review of what [the rule for a value's last copy](../custody-of-values.md) leaves out.
 
@@ -8,8 +8,11 @@
 
 **Cause.** `answerAudit` in internal/values/words.go says that it keeps a value if the vault's entry is whole. It reads none of the value.
 
-**What was tried.** No fix has been built.
+**Fix.** A keeper reads its copy before it answers an audit. A reading stands for ten minutes, and never for a later link. The reading has its own goroutine, so the link goes on serving, and all links take turns.
+A link that lasts is audited again each day.
 
-**Left to try.** Call `verify` before that answer. It would read all of an author's values on a new link, so it must be paced, and the audit must wait for it. Reading the values in the background would only shorten the time for which the count is wrong.
+**Test.** `TestAValueIsMendedOrUnsharedOnceItsKeepersCopyIsDamaged` and `TestAKeeperReadsItsCopyOnEachLinkAndEachDay`, in internal/values.
 
-**Test.** `TestBugAValueIsMendedOrUnsharedOnceItsKeepersCopyIsDamaged` in internal/values is expected to fail. It has real keepers, with modelled disks, links and time.
+**Cost.** On each new link a hub reads and hashes that author's values, which is at most one quota. That takes one core at most, and the author's `sync` waits for it.
+
+**Rejected.** Reading the values in the background, which only shortens the time for which the count is wrong.

@@ -1,6 +1,6 @@
 # restore-resets-erase-after: a restore from an export puts the wait for erasure back to 14 days
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a review of what [the rule for a value's last copy](../custody-of-values.md) leaves out.
 
@@ -8,8 +8,12 @@
 
 **Cause.** The settings are only in the folder's `values/erasure` and its copy. An export has none, so `Settings.or` in internal/values takes the defaults.
 
-**What was tried.** No fix has been built.
+**Fix.** A backup has its writer's wait and quota, signed, ahead of the values. A device that imports its own backup takes each setting that its owner has not given the new folder.
+Of several backups it takes the greatest, so their order does not matter. The quota had the same flaw. The cache is left out, since it depends on the new disk, and to fetch all loses nothing.
 
-**Left to try.** Put the settings in a backup, and adopt them when a device restores its own. That changes the format, and a forged file must not be able to shorten the wait. Or have a restored folder erase nothing until it is given a wait, as one with damaged settings does.
+**Test.** `TestARestoreDoesNotShortenTheWaitForErasure` and `TestOnlyADevicesOwnSoundBackupSetsAWaitThatItsOwnerHasNotChosen`, in internal/testing/acceptance/values.
 
-**Test.** `TestBugARestoreDoesNotShortenTheWaitForErasure` in internal/testing/acceptance/values is expected to fail. It reads the folder's setting, and does not wait for the erasure.
+**Cost.** One more kind of line in format 9, of about 160 bytes. A backup by an earlier build has no settings, and nor has a restore from peers alone: those folders begin at the defaults.
+
+**Rejected.** Having a restored folder erase nothing until it is given a wait. Most owners never set one, so personal data would stay for good.
+Taking the backup's wait whenever it is longer would let an old backup undo an owner's later choice.

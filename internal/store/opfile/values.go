@@ -3,7 +3,9 @@ package opfile
 import (
 	"bufio"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 
 // An export may go on after its end mark with erasable values. That section is valuesMagic, then for each value
 // either a line with its handle and perhaps its author, and then its body, or a line with its handle and its Absence, and then an empty line.
+// A backup also has a line with its Custody.
 const valuesMagic = "tidewatch values 1\n"
 
 // An Absence says why a file that mentions a value does not have it.
@@ -32,22 +35,33 @@ type Value struct {
 	Absence Absence
 	Author  op.Key // by the writer's word, or zero
 	Body    []byte
+	// Custody is set, and nothing else, in the entry that has a backup's settings. Its signature has been verified.
+	Custody *Custody
+}
+
+func (v Value) addTo(erased hash.Hash) {
+	if v.Absence == Erased {
+		erased.Write(v.Handle.Append(nil))
+	}
 }
 
 // A ValueWriter adds the section to an export whose operations have been written.
 type ValueWriter struct {
 	w *bufio.Writer // Its errors are sticky, so only the last write's is checked.
+	// erased hashes the handles of the entries that are Erased.
+	erased hash.Hash
 }
 
 // NewValueWriter begins the section, which is complete only after Close.
 func NewValueWriter(to io.Writer) ValueWriter {
 	w := bufio.NewWriter(to)
 	w.WriteString(valuesMagic)
-	return ValueWriter{w}
+	return ValueWriter{w, sha256.New()}
 }
 
 // Write adds one entry.
 func (w ValueWriter) Write(v Value) error {
+	v.addTo(w.erased)
 	fmt.Fprintln(w.w, v.Handle, cmp.Or(string(v.Absence), v.Author.String()))
 	_, err := w.w.Write(v.Body)
 	return err
@@ -64,7 +78,7 @@ func beginsValues(r *bufio.Reader) bool {
 	return string(head) == valuesMagic
 }
 
-// Values calls take with each entry of a file for which Next has returned io.EOF.
+// Values calls take with each entry of a file for which Next has returned io.EOF. A damaged Custody fails the call, but keeps out no value.
 func (r *Reader) Values(take func(Value) error) error {
 	if !beginsValues(r.r) {
 		if r.promisesValues {
@@ -73,6 +87,8 @@ func (r *Reader) Values(take func(Value) error) error {
 		return nil
 	}
 	_, _ = r.r.Discard(len(valuesMagic))
+	erased := sha256.New()
+	var badCustody error
 	for {
 		line, err := r.r.ReadSlice('\n')
 		if err != nil {
@@ -84,10 +100,16 @@ func (r *Reader) Values(take func(Value) error) error {
 			} else if err != io.EOF {
 				return err
 			}
-			return nil
+			return badCustody
 		}
-		v, err := r.value(string(line[:len(line)-1]))
+		var v Value
+		if text := string(line); !strings.HasPrefix(text, custodyPrefix) {
+			v, err = r.value(text[:len(text)-1])
+		} else if v.Custody, badCustody = r.custody(text, erased); badCustody != nil {
+			continue
+		}
 		if err == nil {
+			v.addTo(erased)
 			err = take(v)
 		}
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
@@ -162,3 +163,6 @@ func (d *sqlDevice) Contents(h value.Handle) (contents []byte) {
 	d.readValues, d.lackedValue = true, d.lackedValue || contents == nil
 	return contents
 }
+
+// Seal signs what a backup says of its writer's values.
+func (e *Export) Seal() opfile.Seal { return opfile.Seal{DB: e.log.DB(), Signer: e.signer} }

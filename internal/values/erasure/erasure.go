@@ -4,7 +4,7 @@
 // time, which a replica measures with its monotonic clock. But an app that runs for minutes a day would then keep a value
 // for years. So a peer's running time counts too, between two readings that this replica took during the wait, as far as
 // both the calendar and the machine's uptime agree. Neither a wrong clock nor a lying peer can move the uptime.
-// A browser has no uptime, so there the two together can hasten an erasure.
+// A browser has no uptime, so there the clock of the page's site takes its place. The page already trusts that site for its code.
 package erasure
 
 import (
@@ -49,6 +49,8 @@ type cohort struct {
 	Values    map[value.Handle]bool
 	// SwitchedOn is how long the machine is known to have been on since the wait began.
 	SwitchedOn time.Duration
+	// Site has the times of a browser's site, since 1970. It is zero until the site has answered during the wait.
+	Site readings `json:",omitzero"`
 }
 
 // readings are a peer's running time as a cohort first heard it, and as it last did.
@@ -130,6 +132,14 @@ func (c *Countdown) Hear(peer op.Key, running time.Duration) {
 	}
 }
 
+// HearSite takes in the time of the site from which a browser has loaded the replica.
+func (c *Countdown) HearSite(now time.Time) {
+	for _, each := range c.Cohorts {
+		each.Site.Last = now.Sub(time.Unix(0, 0))
+		each.Site.First = cmp.Or(each.Site.First, each.Site.Last)
+	}
+}
+
 // Due lists the surely unnamed values that have waited long enough. A peer's time counts only for a value whose
 // group is synced, since a replica that has slept may have yet to hear of a revocation that names the value again.
 func (c *Countdown) Due(now Moment, wait time.Duration, unnamed map[value.Handle]bool, isSynced func(value.Handle) bool) (due []value.Handle) {
@@ -140,6 +150,8 @@ func (c *Countdown) Due(now Moment, wait time.Duration, unnamed map[value.Handle
 		}
 		if now.Uptime > 0 {
 			witnessed = min(witnessed, each.SwitchedOn)
+		} else {
+			witnessed = min(witnessed, each.Site.span())
 		}
 		hasRun, isWitnessed := now.Running-each.Began.Running >= wait, min(witnessed, each.byCalendar(now)) >= wait
 		for h := range each.Values {

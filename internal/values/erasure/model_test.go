@@ -26,6 +26,8 @@ const (
 	quiet = wait + 4*day
 )
 
+var firstDay = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // A variant is the design, or a simpler one that must fail.
 type variant string
 
@@ -67,7 +69,7 @@ type world struct {
 	handles  []value.Handle
 	named    map[value.Handle]bool
 	replicas []*replica
-	// areBrowsers takes the uptime from each replica that has at most one of a wrong clock and a liar.
+	// areBrowsers takes the uptime from each replica, and gives it a site.
 	areBrowsers bool
 }
 
@@ -167,8 +169,7 @@ func (w *world) wake(r *replica) error {
 func (w *world) sweep(r *replica, unnamed map[value.Handle]bool, isLinked, isSynced bool) []value.Handle {
 	hub, liar, calendar := op.Key{1}, op.Key{2}, op.Key{3}
 	now := Moment{r.running, (w.now + r.clockError).Milliseconds(), w.now - r.bootedAt + time.Minute}
-	isBrowser := w.areBrowsers && !(r.hasWrongClock && r.hasLiar)
-	if isBrowser || w.variant == withoutUptime {
+	if w.areBrowsers || w.variant == withoutUptime {
 		now.Uptime = 0
 	}
 	hasChanged := r.countdown.Update(now, wait, unnamed)
@@ -179,12 +180,17 @@ func (w *world) sweep(r *replica, unnamed map[value.Handle]bool, isLinked, isSyn
 		r.lastReading = w.replicas[0].running
 		r.countdown.Hear(hub, r.lastReading)
 	}
+	if isLinked && w.areBrowsers && w.variant != withoutUptime {
+		r.countdown.HearSite(firstDay.Add(w.now))
+	}
 	if r.hasLiar {
 		r.countdown.Hear(liar, time.Duration(w.rng.Uint64()))
 	}
 	switch w.variant {
 	case calendarAlone:
 		r.countdown.Hear(calendar, w.now+r.clockError)
+	case withoutUptime:
+		r.countdown.HearSite(firstDay.Add(w.now + r.clockError))
 	case peersAlone:
 		now.CalendarMs += 1000 * day.Milliseconds()
 	}
