@@ -9,14 +9,12 @@ A † marks a fix that has had no independent check yet.
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
-- [browser-erases-others-value-early](browser-erases-others-value-early.md): a wrong clock and a liar make a browser erase another author's value early
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up or a renewal that had not heard of a revocation keeps the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
-- [damaged-copy-counts-as-shared](damaged-copy-counts-as-shared.md): a value counts as shared though its keeper's copy is damaged
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [explain-answers-from-old-copy](explain-answers-from-old-copy.md): a restored folder that waits calls an operation live that it has cancelled
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
@@ -45,16 +43,13 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [merged-foreign-keys-refuse-inserts](merged-foreign-keys-refuse-inserts.md): after two founders each add a table's 64th foreign key, no device can give the 65th a value
 - [narrowed-followers-never-refill](narrowed-followers-never-refill.md): a group stays unsynced if every follower has once left it out
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
-- [old-backup-revives-erased-value](old-backup-revives-erased-value.md): an old backup brings an erased value back to a restored device
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
-- [output-replaces-damaged-backup](output-replaces-damaged-backup.md): `value get` and `propose` replace a backup whose first bytes are damaged
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
 - [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
 - [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
-- [restore-resets-erase-after](restore-resets-erase-after.md): a restore from an export puts the wait for erasure back to 14 days
 - [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md): a restored device does not wait for a peer of which its folder has no trace
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
@@ -854,6 +849,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [app-folder-serves-values](app-folder-serves-values.md): an app's folder could be the replica's own `values/`
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [brief-sync-makes-no-keeper](brief-sync-makes-no-keeper.md): a phone that only ran `sync` was not waited for
+- [browser-erases-others-value-early](browser-erases-others-value-early.md): a wrong clock and a liar make a browser erase another author's value early
 - [browser-localtime-ignores-summer-time](browser-localtime-ignores-summer-time.md): in a browser, `'localtime'` was an hour off across a change to summer time
 - [browser-loses-saved-writes](browser-loses-saved-writes.md): unless the app asked for lasting storage, a browser could evict the key and unsent writes
 - [browser-misses-present-peer](browser-misses-present-peer.md): without WebSockets, a page with over ten absent peers might never call a present one
@@ -880,6 +876,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [cut-in-one-group-stops-hub](cut-in-one-group-stops-hub.md): damage to another's write in one group stopped a hub altogether
 - [cut-log-answers-without-peers](cut-log-answers-without-peers.md): a damaged folder that knew of no peer answered with 16 of its 100 rows
+- [damaged-copy-counts-as-shared](damaged-copy-counts-as-shared.md): a value counts as shared though its keeper's copy is damaged
 - [damaged-keeper-frees-last-copy](damaged-keeper-frees-last-copy.md): a follower whose file was damaged said that it kept the value, so a leaver deleted the last sound copy
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
@@ -958,10 +955,12 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [newcomers-free-leavers-copy](newcomers-free-leavers-copy.md): a device that had dropped a group deleted a live photo on the word of members who lacked its row
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
 - [notice-outlasts-its-cause](notice-outlasts-its-cause.md): a notice of a lost change stayed after the change was back
+- [old-backup-revives-erased-value](old-backup-revives-erased-value.md): an old backup brings an erased value back to a restored device
 - [old-hub-answers-unmarked](old-hub-answers-unmarked.md): a restored hub read its groups without its own writes, through calls that cannot say so
 - [old-label-stays-shared](old-label-stays-shared.md): a value that was shared under d1b82ab3 stayed shared after its keeper was revoked
 - [one-call-transaction-is-locked](one-call-transaction-is-locked.md): a libSQL transaction in one call could still fail because of a peer's write
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
+- [output-replaces-damaged-backup](output-replaces-damaged-backup.md): `value get` and `propose` replace a backup whose first bytes are damaged
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
 - [past-row-has-anothers-rowid](past-row-has-anothers-rowid.md): in one past view, a look-up by key gives a row another row's `rowid`
@@ -992,6 +991,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [restore-adopts-others-values](restore-adopts-others-values.md): a device that was restored after a drop took others' values for its own, and never erased them
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
+- [restore-resets-erase-after](restore-resets-erase-after.md): a restore from an export puts the wait for erasure back to 14 days
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
 - [restored-note-beats-newer-note](restored-note-beats-newer-note.md): the app entered an old note again, and that beat a person's newer one
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
