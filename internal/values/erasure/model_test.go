@@ -180,7 +180,11 @@ func (w *world) sweep(r *replica, unnamed map[value.Handle]bool, isLinked, isSyn
 		r.lastReading = w.replicas[0].running
 		r.countdown.Hear(hub, r.lastReading)
 	}
-	if isLinked && w.areBrowsers && w.variant != withoutUptime {
+	switch {
+	case w.variant == withoutUptime || w.variant == calendarAlone || w.variant == peersAlone: // These designs have no third measure.
+		r.countdown.HearSite(firstDay)
+		r.countdown.HearSite(firstDay.Add(wait))
+	case isLinked && w.areBrowsers:
 		r.countdown.HearSite(firstDay.Add(w.now))
 	}
 	if r.hasLiar {
@@ -189,8 +193,6 @@ func (w *world) sweep(r *replica, unnamed map[value.Handle]bool, isLinked, isSyn
 	switch w.variant {
 	case calendarAlone:
 		r.countdown.Hear(calendar, w.now+r.clockError)
-	case withoutUptime:
-		r.countdown.HearSite(firstDay.Add(w.now + r.clockError))
 	case peersAlone:
 		now.CalendarMs += 1000 * day.Milliseconds()
 	}
