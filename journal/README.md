@@ -62,6 +62,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [lives.md](lives.md): lives: keeping apart the rows that one key has had
 - [adjustments.md](adjustments.md): changes that no person asked for, and why they beat nobody
 - [removed-on-purpose.md](removed-on-purpose.md): when a write that is in no row is no conflict
+- [ties-and-partings.md](ties-and-partings.md): saying which lives are one row, without copying a value
 - [crowds-of-lives.md](crowds-of-lives.md): folding one more insert without counting all the lives of its row
 - [local-rowids.md](local-rowids.md): local rowids: number each row once
 - [one-journal.md](one-journal.md): one journal for a folder's own facts, and one fsync for a save

@@ -27,7 +27,7 @@ Ties were also first anchored on the writes that they replace, and so [outlasted
 
 **What is left.**
 
-- A tie in a `UNIQUE` column that refuses NULL still claims the value. A row that loses by that is listed as `hidden`.
+- The ties of this page have since been [replaced](ties-and-partings.md).
 - A purge's delete also ends an unsent insert of its key that is no later than the hidden life's. That insert is listed as `stranded`.
 - A sole founder's NULL stays if the parent's delete turns out to be a thief's, and no conflict lists the reference.
 - A submitter's deletes lapse if its work is cancelled, though the drop stays.

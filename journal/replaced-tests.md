@@ -302,3 +302,8 @@ The story "they do so under rules 1" sent a new column and its trigger as one tr
 
 `TestNothingIsHeldBackForLong` demanded that a write is still held after 31 s while a liar keeps the replica busy, which is [the bug](bugs/held-writes-show-late.md). `TestABacklogOfHeldOperationsDoesNotFillTheWindow` has two authors stand for a crowd.
 Both now tell the replica that it is taking a crowd's backlog. Their assertions are unchanged.
+
+## Tests that ties and partings changed
+
+This has yet to be checked by someone else. `TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop` now founds its database under rules 2, with the same story and assertions.
+Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing to refuse.

@@ -12,6 +12,7 @@ type fold struct {
 	table   *app.Table
 	writes  []*write           // the live ones, in order. The rest of the fold refers to them by their places here
 	inserts []*write           // those of them that are inserts
+	ties    []*write           // and those that are ties
 	begun   map[wire.Life]bool // by a live insert
 	kept    map[wire.Life]bool // by a live REPLACE
 	deleted bool               // the key has a live delete
@@ -42,6 +43,9 @@ func (m *Model) newFold(r *row) *fold {
 	var existing []wire.Life
 	exists := map[wire.Life]bool{}
 	for _, w := range f.writes {
+		if w.Tie != nil {
+			f.ties = append(f.ties, w)
+		}
 		switch w.Verb {
 		case wire.Delete:
 			f.deleted, existing = true, nil
@@ -195,6 +199,9 @@ func (l *life) setCells(table *app.Table, w *write, place int, share share) {
 		var named []wire.Dot
 		if i < len(w.References) {
 			named = w.References[i]
+		}
+		if w.rulesNumber < 3 {
+			named = slices.DeleteFunc(slices.Clone(named), isLastResort)
 		}
 		setsColumn := slices.ContainsFunc(w.Sets, func(set wire.Set) bool { return slices.Contains(fk.Columns, int(set.Column)) })
 		inPrimaryKey := slices.Max(fk.Columns) < table.Key

@@ -112,9 +112,23 @@ func (m *Model) showingLives(r *row) (lives []showing) {
 	if r.fold == nil {
 		r.fold = m.newFold(r)
 	}
+	var leaders map[*life][][]*life
+	yields := func(l *life, columns ...int) bool {
+		lists := r.fold.leaders(l, columns...)
+		if len(lists) > 0 {
+			leaders[l] = append(leaders[l], lists...)
+		}
+		return len(lists) > 0
+	}
+	if len(r.fold.ties) > 0 {
+		leaders = map[*life][][]*life{}
+	}
 	for _, l := range r.fold.lives {
-		s, shows := showing{life: l}, !m.hasLostValue(r, l)
+		s, shows := showing{life: l}, yields(l, r.table.Unique) || !m.hasLostValue(r, l)
 		for i, fk := range r.table.Foreign {
+			if fk.OnDelete != app.SetNull && yields(l, fk.Columns...) {
+				continue
+			}
 			if !shows || l.parents[i] == "" || m.referenceHolds(fk, m.rows[l.parents[i]], l.names[i]) {
 				continue
 			}
@@ -127,7 +141,7 @@ func (m *Model) showingLives(r *row) (lives []showing) {
 			lives = append(lives, s)
 		}
 	}
-	return lives
+	return withoutFollowers(lives, leaders)
 }
 
 func (m *Model) referenceHolds(fk app.ForeignKey, parent *row, named []wire.Dot) bool {
@@ -140,7 +154,7 @@ func (m *Model) referenceHolds(fk app.ForeignKey, parent *row, named []wire.Dot)
 			return true
 		}
 		isFirst := !l.isReused && !(cascades && l.hasReplace)
-		return isFirst && !slices.ContainsFunc(parent.fold.inserts, func(w *write) bool { return w.isCoveredBy(named) })
+		return (isFirst || l.hasStanding(lastResorts(named), cascades)) && !slices.ContainsFunc(parent.fold.inserts, func(w *write) bool { return w.isCoveredBy(named) })
 	})
 }
 

@@ -194,8 +194,8 @@ func (r *Reader) anchor() Anchor {
 
 // flagged reads a change's flags, and the optional fields that they announce.
 func (r *Reader) flagged(c *Change) {
-	flags := r.Byte()
-	c.Entry = flags &^ (sourceBit | livesBit | savedBit | settlesBit)
+	flags := byte(r.Uint())
+	c.Entry = flags % sourceBit
 	if flags&sourceBit != 0 {
 		c.Source = [8]byte(r.Take(8))
 	}
@@ -214,6 +214,12 @@ func (r *Reader) flagged(c *Change) {
 	}
 	if flags&settlesBit != 0 {
 		c.Settles = [8]byte(r.Take(8))
+	}
+	if flags&tieBit != 0 {
+		c.Tie = &Tie{List(r, r.Uint), List(r, func() Life { return Life(r.Take(8)) })}
+	}
+	if flags&partingsBit != 0 {
+		c.Partings = List(r, func() [16]byte { return [16]byte(r.Take(16)) })
 	}
 }
 

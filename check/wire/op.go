@@ -131,6 +131,16 @@ type Change struct {
 	Place   *uint64
 	Saved   []Set
 	Settles [8]byte // zero if there is none
+
+	// These are of rules 3. Each parting is a life's name and a ground.
+	Tie      *Tie
+	Partings [][16]byte
+}
+
+// A Tie has some lives yield, in some columns, to the lives that its change names.
+type Tie struct {
+	Columns  []uint64
+	Yielding []Life
 }
 
 // A Life is the name of the change that began a life. Zeros name a key's old life, which has the changes of rules 1.
@@ -155,6 +165,8 @@ const (
 	livesBit
 	savedBit
 	settlesBit
+	tieBit
+	partingsBit
 )
 
 // A Dot covers an author's writes up to a depth, or anyone's if its tag is zero. With depth 0, it covers one operation's.
@@ -514,7 +526,7 @@ func (b Buffer) change(c Change, numbers map[ID]int) Buffer {
 	if flags == 0 && len(c.References) == 0 {
 		b = b.Uint(8*c.Table + c.Verb).lift(c)
 	} else {
-		b = append(append(b.Uint(8*c.Table+extraBit+c.Verb).lift(c), flags), fields...)
+		b = append(b.Uint(8*c.Table+extraBit+c.Verb).lift(c).Uint(uint64(flags)), fields...)
 		if c.Entry != First {
 			b = b.dots(c.Ends)
 		}
@@ -559,6 +571,22 @@ func (c Change) flagged() (flags byte, b Buffer) {
 	}
 	if c.Settles != [8]byte{} {
 		flags, b = flags+settlesBit, append(b, c.Settles[:]...)
+	}
+	if c.Tie != nil {
+		flags, b = flags+tieBit, b.Count(len(c.Tie.Columns))
+		for _, column := range c.Tie.Columns {
+			b = b.Uint(column)
+		}
+		b = b.Count(len(c.Tie.Yielding))
+		for _, name := range c.Tie.Yielding {
+			b = append(b, name[:]...)
+		}
+	}
+	if len(c.Partings) > 0 {
+		flags, b = flags+partingsBit, b.Count(len(c.Partings))
+		for _, parting := range c.Partings {
+			b = append(b, parting[:]...)
+		}
 	}
 	return flags, b
 }

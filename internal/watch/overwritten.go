@@ -113,7 +113,9 @@ func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.
 		return w.log.Err()
 	}
 	return visitWrites(w.log, w.view, p, func(table *schema.Table, raw *op.RawChange, at merge.Stamp) {
-		visit(table, raw, w.stampOf(table, raw, at))
+		if raw.Tie == nil {
+			visit(table, raw, w.stampOf(table, raw, at))
+		}
 	})
 }
 
@@ -195,7 +197,7 @@ func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Skimmed) (beaten []oplo
 	}
 	for place := range changes {
 		raw := &changes[place]
-		if raw.Settles != 0 || !isOwn && len(w.byClaim) == 0 && len(w.byKey[string(raw.Key)]) == 0 {
+		if raw.Settles != 0 || raw.Tie != nil || !isOwn && len(w.byClaim) == 0 && len(w.byKey[string(raw.Key)]) == 0 {
 			continue
 		}
 		catalog, err := w.view.CatalogOf(w.log, p)

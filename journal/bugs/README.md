@@ -9,7 +9,6 @@ A † marks a fix that has had no independent check yet.
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
-- [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up or a renewal that had not heard of a revocation keeps the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
@@ -28,7 +27,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 cannot pass on its later writes
-- [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [leaver-keeps-own-values](leaver-keeps-own-values.md): an author that has left a group keeps its values there, even once their rows are deleted
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
@@ -68,7 +66,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
-- [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 - [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 
@@ -853,6 +850,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [browser-localtime-ignores-summer-time](browser-localtime-ignores-summer-time.md): in a browser, `'localtime'` was an hour off across a change to summer time
 - [browser-loses-saved-writes](browser-loses-saved-writes.md): unless the app asked for lasting storage, a browser could evict the key and unsent writes
 - [browser-misses-present-peer](browser-misses-present-peer.md): without WebSockets, a page with over ten absent peers might never call a present one
+- [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md): confirming a cut's bystanders dropped its dispute
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
 - [chmod-stops-intact-folder](chmod-stops-intact-folder.md): after `chmod -R` or a backup by hard links, an intact folder refused everything
@@ -928,6 +926,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [keeper-that-dropped-counts-as-asked](keeper-that-dropped-counts-as-asked.md): a restored phone went by a peer that had dropped its group
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
+- [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
 - [late-submit-cancels-bystander](late-submit-cancels-bystander.md): submitting a thief's revocation cancelled a member's work that no signer had seen
@@ -1020,6 +1019,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
+- [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [tie-undoes-concurrent-move](tie-undoes-concurrent-move.md): deleting an empty parent undid another device's move of a row
 - [ties-stop-at-ten-thousand](ties-stop-at-ten-thousand.md): deleting an empty parent split the rows beyond the first 9,999
 - [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count

@@ -1,6 +1,6 @@
 # founders-drop-rejoins-old-life: a constraint that several founders drop brings an old row's counts back into a new one
 
-**Status:** open.
+**Status:** open for an insert that has no partings, and otherwise fixed under rules 3.
 
 **Found by.** Reading, while lives were built.
 
@@ -37,5 +37,8 @@ Like a sole founder's purge, it misses what an offline device has entered again,
 
 **Test.** rejoin_test.go in internal/testing/acceptance/rows, with a search in which no row that shows may change by the drop.
 
-**What is left.** The submitter's writes are now [adjustments](../adjustments.md), but a replica that gets the drop before them still shows the sum meanwhile: `TestBugADropThatArrivesBeforeItsAdjustmentsAddsNoOldCount`.
-The proposal is signed before they exist, and the root cannot descend from a group, so no writer can prevent that. It takes the second option, and so a new rules number, which has not been built. The offline case is [returning-row-adds-up](returning-row-adds-up.md).
+**The second fix.** The submitter's writes are [adjustments](../adjustments.md), and a replica that got the drop before them showed the sum meanwhile. The proposal is signed before they exist, and the root cannot descend from a group.
+Under rules 3 the new row's insert [parts from the old life](../ties-and-partings.md), so no adjustment is needed: `TestADropThatArrivesBeforeItsAdjustmentsAddsNoOldCount`.
+
+**What is left.** An insert has no partings if it was signed under rules 2, or if its device lacked the old life. The sum then still shows until the adjustments come: `TestBugUnderRulesTwoADropThatArrivesFirstAddsAnOldCount`.
+Left to try, for the root's tables alone: make the adjustments before the proposal is drafted, and refuse a submission that needs more.

@@ -1,6 +1,6 @@
 # lapsed-tie-splits-honest-row: revoking a thief takes an honest amount out of a count
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent attempt to break the fix of [tie-launders-thiefs-value](tie-launders-thiefs-value.md), on real processes. That fix caused it: release d1b82ab3 passes the case below.
 
@@ -8,17 +8,12 @@
 
 **Cause.** The tie that moved the member's life to the hall was anchored on the last write alone, which was the thief's.
 
-**Fix.** A tie is also anchored on the writes that give other lives the same value, if they are not earlier than the tie. Earlier ties do not count, since they may repeat a thief's value.
+**What failed.** Anchoring the tie on the other lives' writes of the same value helped only if an honest life had the thief's value. Anchoring it on every later life would have left the thief's value in an honest life.
 
-**Test.** `TestATieOutlastsAThiefWhoOnlyRepeatedAnHonestValue`.
+**Fix.** [A tie has no value](../ties-and-partings.md), and needs no anchor. The life yields to whichever named life has a later value, so the next takes over when a thief's is cancelled.
+A thief may also have moved the life itself away from the gym, so that no life was there when the gym was deleted. So the writer also ties a life that any live write had put there.
 
-**Cost.** Up to 16 more anchors in a tie, and a read of each of those writes. No format or rule changes.
+**Test.** `TestRevokingAThiefWhoNamedAThirdParentSplitsNoRow`, `TestRevokingAThiefWhoMovedARowSplitsNoRow` and `TestATieOutlastsAThiefWhoOnlyRepeatedAnHonestValue`.
 
-**What is left.** The tie still lapses if no honest life has the thief's value. `TestBugRevokingAThiefWhoNamedAThirdParentSplitsNoRow` shows that. By reading, the same holds if the thief overwrote the honest life's cell, even with the same value.
-
-Two ways were weighed and not built:
-
-- Anchoring on every later life, whatever its value, keeps the count. But it leaves the thief's value in an honest life, where it can claim a `UNIQUE` value or show later.
-- Undoing the earlier fix brings back a worse bug. That one took only two entries, and showed a revoked thief's value in place of an honest one, with no conflict. This one takes three, and the amount is kept and listed.
-
-Left to try: one tie for each later life's value, each anchored on that life's write, so that the next takes over when one lapses.
+**Cost.** The fold reads the last 64 writes of a row of several lives when a life joins it, if a constrained cell has been written again. That was not timed.
+The second kind of tie is left out under rules 2, or if the writer may not update the row. The life then goes with its deleted parent after the revocation, as a row of one life would, and is listed as `stranded`.

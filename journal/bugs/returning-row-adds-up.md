@@ -1,6 +1,6 @@
 # returning-row-adds-up: a hidden row that returns is added to one that an offline device has entered under its key
 
-**Status:** open.
+**Status:** open under rules 2, and fixed under rules 3.
 
 **Found by.** A comparison of the documents with earlier ones.
 
@@ -8,10 +8,13 @@
 
 **Cause.** Where several founders drop a constraint, or a `CHECK` is loosened, hidden rows are promised to return. The device that makes the change cannot know that a key has been used again.
 
-**Fix.** None for those changes. A sole founder's drop brings no row back, and [its delete](../adjustments.md) now spares the new row. The submitter could delete such rows too, but the signers are told that they return. The phone could end the old life as it enters the new one, but revoking a thief must bring back what the thief's cascade removed. Neither was built.
+**Fix.** Under rules 3 the new insert [parts from the hidden life](../ties-and-partings.md), and names the constraints that hide it. The life stays hidden in any catalog that lacks one of those.
+What someone writes to the old row while it has returned is listed as `stranded`.
 
-**Test.** `TestBugARowThatReturnsIsNotAddedToOneThatWasEnteredOffline`.
+**Test.** partings_test.go in internal/testing/acceptance/rows.
 
-**Cost.** None.
+**Cost.** An insert of a key that has a hidden life takes 16 bytes more for each constraint, and reads the key's lives.
 
-**Left to try.** Under a new rules number, an insert could name the lives that its writer saw hidden, and end them in any catalog that has lost a constraint of the insert's own.
+**What is still open.** An insert that is signed under rules 2 has no partings: `TestBugUnderRulesTwoARowThatReturnsAddsUp`. That fold is frozen, and neither writer can refuse just the write that goes wrong.
+The phone has not heard of the drop, so it would have to refuse every use of a key that a cascade has emptied. The submitter has not heard of the insert, and a raise just before the drop does not reach the phone either.
+The phone could delete the old life as it enters the new one, but revoking a thief must bring back what the thief's cascade removed.

@@ -1,20 +1,20 @@
 # tie-launders-thiefs-value: a thief's value outlasted the thief, in a tie
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent attempt to break adjustments, on real processes.
 
 **How it showed.** A nurse and a thief entered one guest. The office tightened a `CHECK`, and then revoked the thief. The guest kept the thief's dose, with no conflict.
 
-**Cause.** Nothing made a tie lapse with the write whose value it repeats.
+**Cause.** A tie was a copy of the value that the row showed, signed by an honest device. Nothing made the copy lapse with the original.
 
-**Fix.** A tie is anchored on that write, or on its author, since only such an anchor can give an earlier time. After the revocation the honest life is hidden and listed.
+**What failed.** The tie was first anchored on the write whose value it repeated. It still stayed if the cut kept another of the thief's writes, or if the life whose value showed was hidden later.
+And when it did lapse, it could [split a row of two honest lives](lapsed-tie-splits-honest-row.md).
 
-**Test.** `TestATieLapsesWithTheThiefWhoseValueItRepeats`.
+**Fix.** Under rules 3 [a tie has no value](../ties-and-partings.md). Under rules 2 the writer makes no tie, and refuses the request that would need one. The code that copied values is deleted.
 
-**Cost.** A tie that lapses can [split a row of two honest lives](lapsed-tie-splits-honest-row.md).
+**Test.** `TestNoRowShowsAValueThatOnlyATieGivesIt`, `TestATieKeepsNoValueOfAThiefWhoseEarlierWriteIsKept`, `TestUnderRulesTwoARequestThatNeedsATieIsRefused` and `TestATieLapsesWithTheThiefWhoseValueItRepeats`.
 
-**What is left.** The tie stays if the cut keeps another of the thief's writes to the row that is later than the honest one. It also stays if the life whose value showed is hidden later, and not cancelled, and a tie's NULL then shows.
-`TestBugNoRowShowsAValueThatOnlyATieGivesIt` shows the second. Left to try: list the replaced write as a conflict while a tie is the winner of its cell.
+**Cost.** A new field, and a refusal under rules 2. The ties that earlier builds have signed are ordinary updates, and keep their effect.
 
-**An independent try at breaking it.** A thief's insert or update over two honest lives; no stolen value stayed, but it showed lapsed-tie-splits-honest-row.
+**An independent try at breaking the first fix.** A thief's insert or update over two honest lives; no stolen value stayed, but it showed lapsed-tie-splits-honest-row.

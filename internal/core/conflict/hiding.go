@@ -39,21 +39,20 @@ func (l *life) shows() bool {
 
 func (l *life) isUpheld() bool {
 	k := l.key
+	if l.isParted() {
+		return false
+	}
 	if l.hidesItself() {
 		return k.view.restores != nil && k.view.restores(k.trail)
 	}
-	return !slices.ContainsFunc(k.table.ForeignKeys, func(fk schema.ForeignKey) bool { return !fk.Nulls() && l.isBroken(&fk) })
+	hides := func(fk schema.ForeignKey) bool { return !fk.Nulls() && !l.yields(fk.Columns) && l.isBroken(&fk) }
+	return !slices.ContainsFunc(k.table.ForeignKeys, hides) && !l.hasLostLeaders()
 }
 
 func (l *life) hidesItself() bool {
 	t := l.key.table
-	fails := func(f schema.Filter) bool { return !f.Admits(l.values(f.Columns)) }
-	hides := func(u schema.Unique) bool {
-		givesWay := func(fk schema.ForeignKey) bool {
-			return fk.Nulls() && slices.ContainsFunc(fk.Columns, func(column int) bool { return slices.Contains(u.Columns, column) })
-		}
-		return !slices.ContainsFunc(t.ForeignKeys, givesWay) && l.hasLost(&u)
-	}
+	fails := func(f schema.Filter) bool { return !f.Admits(l.values(f.Columns)) && !l.yields(f.Columns) }
+	hides := func(u schema.Unique) bool { return !t.GivesWay(&u) && l.hasLost(&u) && !l.yields(u.Columns) }
 	return slices.ContainsFunc(t.Filters, fails) || slices.ContainsFunc(t.Uniques, hides)
 }
 
@@ -95,7 +94,10 @@ func (l *life) isBroken(fk *schema.ForeignKey) bool {
 		named = l.namedByAllInserts(fk)
 	}
 	isNamed := func(insert *Write) bool { return insert.isCoveredBy(named) && parent.view.has(insert) }
-	adopts := func(p *life) bool { return p.admitsStrays(fk) && p.shows() }
+	lastResort := named.LastResort()
+	adopts := func(p *life) bool {
+		return (p.admitsStrays(fk) || lastResort != "" && p.hasStanding(lastResort, fk)) && p.shows()
+	}
 	return !admitsAny(named) && (!parent.hasLife(adopts) || slices.ContainsFunc(parent.inserts.writes, isNamed))
 }
 

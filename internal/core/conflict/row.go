@@ -18,7 +18,7 @@ type Source interface {
 	Knowledge
 	// Row reads a row of the present catalog.
 	Row(table schema.TableID, key []op.Value) *Row
-	// Outline lists, in order, a key's inserts, its deletes, and the updates that set a foreign key, or
+	// Outline lists, in order, a key's inserts, its deletes, its ties, and the updates that set a foreign key, or
 	// a cell that is constrained in the table. Cancelled writes are included. The table may be of any catalog.
 	Outline(table *schema.Table, key []op.Value) []*Write
 	// Times gives each write to a key the time that its anchors would give it, if just some operations were live.

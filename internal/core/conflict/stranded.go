@@ -20,7 +20,7 @@ func (f *finder) isStranded(w *Write) bool {
 
 // isAdjustment reports whether a write is an update that no person has asked for.
 func (w *Write) isAdjustment() bool {
-	return w.Verb == op.Update && w.TimeMs+w.Lift == op.AdjustmentTime && len(w.Anchors) > 0
+	return w.Tie != nil || w.Verb == op.Update && w.TimeMs+w.Lift == op.AdjustmentTime && len(w.Anchors) > 0
 }
 
 func (f *finder) isRemoved(w *Write) bool {

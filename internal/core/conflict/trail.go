@@ -20,6 +20,8 @@ type trail struct {
 	lives                     map[op.Life]*lifeTrail
 	// enders are the inserts of rules 1 that have causes.
 	enders []*Write
+	// bonds has, for each life, the ties in which it yields, those without columns that name it, and the inserts that part from it.
+	bonds map[op.Life][]*Write
 	// anchored are the writes whose places in the order depend on the view.
 	anchored []*Write
 	// removals are the live deletes and REPLACEs.
@@ -43,7 +45,9 @@ func newTrail(table *schema.Table, key []op.Value, writes []*Write) *trail {
 		if len(w.Anchors) > 0 {
 			t.anchored = append(t.anchored, w)
 		}
+		t.addBonds(w)
 		switch {
+		case w.Tie != nil:
 		case w.Verb == op.Insert:
 			t.addInsert(w)
 		case w.Verb == op.Delete:
@@ -168,7 +172,7 @@ func (c *Change) namedFor(fk *schema.ForeignKey) (_ op.Seen, isSet bool) {
 	for number, own := range c.Own.ForeignKeys {
 		isItsColumn := func(set op.Set) bool { return slices.Contains(own.Columns, set.Column) }
 		if own.ID == fk.ID && (c.Verb == op.Insert || slices.ContainsFunc(c.Sets, isItsColumn)) {
-			return c.Named(number), true
+			return c.Own.Reference(c.Named(number)), true
 		}
 	}
 	return "", false

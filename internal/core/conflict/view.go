@@ -19,7 +19,8 @@ type view struct {
 	// restores, unless it is nil, reports whether a key's lives that hide themselves are to count as showing.
 	restores func(*trail) bool
 
-	keys map[*trail]*viewedKey
+	grounds map[op.Ground]bool // the catalog's; nil until they are needed
+	keys    map[*trail]*viewedKey
 	// presumed has the lives that are being judged, and those that have been found to show meanwhile. See shows.
 	presumed []*life
 }

@@ -33,6 +33,7 @@ const (
 	hasOtherLives
 	isUnited
 	hasOrphanedCells
+	isBonded
 )
 
 // A slot's flags, which fit one byte.
@@ -56,7 +57,7 @@ func flag(set bool, bit uint64) uint64 {
 func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
 	flags |= flag(r.movedIn, isMovedIn) | flag(r.first != op.OldLife, hasNewLife) | flag(r.divided, isDivided) | flag(r.unjoined, isUnjoined)
-	flags |= flag(r.hasOthers, hasOtherLives) | flag(r.united, isUnited) | flag(r.hasOrphans, hasOrphanedCells)
+	flags |= flag(r.hasOthers, hasOtherLives) | flag(r.united, isUnited) | flag(r.hasOrphans, hasOrphanedCells) | flag(r.bonded, isBonded)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(b, flags), r.tail), r.trails)
 	if flags&hasEndings != 0 {
@@ -138,7 +139,7 @@ func (r *Row) Decode(encoded []byte) error {
 		r.first = op.Life(in.Uint64())
 	}
 	r.divided, r.unjoined, r.hasOthers = flags&isDivided != 0, flags&isUnjoined != 0, flags&hasOtherLives != 0
-	r.united, r.hasOrphans = flags&isUnited != 0, flags&hasOrphanedCells != 0
+	r.united, r.hasOrphans, r.bonded = flags&isUnited != 0, flags&hasOrphanedCells != 0, flags&isBonded != 0
 	if r.divided {
 		r.entered = readStamp(&in, r.last)
 		count := in.Count(in.Len(), 8, "the number of lives")

@@ -111,6 +111,7 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, lives op.Lives, items []I
 			b = codec.AppendBytes(b, it.Note)
 		}
 		r.replaced = r.replaced || it.isInsert() && it.entry() == op.Replace
+		r.bonded = r.bonded || it.isBond()
 		r.movedIn = r.movedIn || it.Slot == sources
 		r.reused = r.reused || it.isDelete() || it.isInsert() && it.entry() == op.Again
 	}

@@ -65,6 +65,11 @@ func (r *Row) HasOrphans() bool { return r.hasOrphans }
 // IsMember reports whether the row takes the writes of a life that is present.
 func (r *Row) IsMember(name op.Life) bool { return !r.divided || r.united || r.member(name) != nil }
 
+// IsMadeOf reports whether an insert is live and present, in one of the row's members.
+func (r *Row) IsMadeOf(insert Insert, log Log) bool {
+	return log.Live(insert.Pos) && insert.After(r.Winner(deletes), log) && slices.ContainsFunc(slices.Collect(insert.Lives.All()), r.IsMember)
+}
+
 func (r *Row) member(name op.Life) *member {
 	place, found := slices.BinarySearchFunc(r.members, name, member.compareName)
 	if !found {

@@ -80,6 +80,16 @@ func (r *Row) LivesBeyond(named op.Lives, a Archive, log Log) (sets []op.Lives, 
 	return sets, nil
 }
 
+// LeadersToName is those of a row's lives that a tie should name, given the elected slots of its columns.
+func LeadersToName(lives []*Life, slots []int, log AuthorLog) op.Lives {
+	candidates := make([]candidate, len(lives))
+	for i, life := range lives {
+		candidates[i] = candidate{name: life.Name, origin: Insert{Stamp: life.lastToSet(slots)}}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return b.origin.Compare(a.origin.Stamp, log) })
+	return op.MakeLives(inTurns(candidates, limit.Lives, log)...)
+}
+
 // candidates lists the key's lives, cancelled or not, deepest first.
 func (r *Row) candidates(inserts []Insert, log AuthorLog) (candidates []candidate, isPresent map[op.Life]bool) {
 	slices.SortFunc(inserts, func(a, b Insert) int { return ClaimStamp(a.Stamp).Compare(ClaimStamp(b.Stamp), log) })

@@ -75,8 +75,17 @@ func (s Standing) Admits(named op.Seen) bool { return s.admitsAll || s.standing.
 // AdmitsStrays reports whether a reference holds that names no live insert at all, if the row shows.
 func (s Standing) AdmitsStrays() bool { return s.admitsAll || s.hasFirst }
 
-// NamesLive reports whether a reference that names those inserts is no stray. It is only for a Standing that AdmitsStrays.
+// NamesLive reports whether a reference that names those inserts is no stray. Unless the Standing AdmitsStrays, call FindLive first.
 func (s Standing) NamesLive(named op.Seen) bool { return s.live.hasAnyOf(named) }
+
+// FindLive reads all the live inserts of the Standing's row.
+func (s *Standing) FindLive(r *Row, a Archive, log Log) error {
+	c, err := r.censusSince(Stamp{}, a, log)
+	if err == nil {
+		s.live = makeInsertSet(c.inserts, log)
+	}
+	return err
+}
 
 // Floor is the least Reach of a reference that is admitted.
 func (s Standing) Floor() uint32 {

@@ -143,6 +143,7 @@ type Row struct {
 	reused   bool // a delete, or an insert of a key that had been used
 	replaced bool // a REPLACE
 	movedIn  bool // an insert that has a source
+	bonded   bool // a tie or a parting
 
 	// These are explained in lives.go.
 	first      op.Life  // the life of the first write that was recorded

@@ -215,6 +215,17 @@ func (d *decoder) some(most, size int, what string) int {
 	return n
 }
 
+// ascending takes some items of one size, which must ascend as bytes.
+func (d *decoder) ascending(count, size int, what string) string {
+	s := stringOf(d.Take(count*size), d.isFixed)
+	for at := size; at < len(s); at += size {
+		if s[at-size:at] >= s[at:at+size] {
+			d.Failf("%s out of order", what)
+		}
+	}
+	return s
+}
+
 func (d *decoder) text(most int, what string) string {
 	s := string(d.Take(d.some(most, 1, what)))
 	if !isText(s) {
@@ -253,7 +264,7 @@ func (d *decoder) rows(time int64) Rows {
 			c.Key[k] = readValue(&d.Reader, d.isFixed)
 		}
 		c.Sets = d.sets(spare)
-		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && len(c.Sets) == 0 {
+		if c.Verb > Delete || c.Verb == Delete && len(c.Sets) > 0 || c.Verb == Update && (len(c.Sets) == 0) != (c.Tie != nil) {
 			d.Failf("verb %d with %d columns", uint8(c.Verb), len(c.Sets))
 		}
 		room -= c.footprint()

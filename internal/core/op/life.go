@@ -95,11 +95,7 @@ func (d *decoder) lives(place int) (lives Lives, own int) {
 	if own > place {
 		d.Failf("a change names the place of one that is not earlier")
 	}
-	lives = Lives(stringOf(d.Take(head/2*lifeBytes), d.isFixed))
-	for i := 1; i < lives.Len(); i++ {
-		if lives.At(i-1) >= lives.At(i) {
-			d.Failf("lives out of order")
-		}
-	}
-	return lives, own
+	return d.names(head / 2), own
 }
+
+func (d *decoder) names(count int) Lives { return Lives(d.ascending(count, lifeBytes, "lives")) }

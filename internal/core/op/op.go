@@ -303,6 +303,11 @@ type Change struct {
 	Saved []Set
 	// Settles, unless it is 0, makes an Insert or an Update the marker of a settlement, and names the change that is settled.
 	Settles Life
+
+	// Tie, from rules 3 on, makes an Update a tie, which has no Sets.
+	Tie *Tie
+	// Partings, from rules 3 on, has the hidden lives that an Insert of a used key leaves behind.
+	Partings Partings
 }
 
 // A Set writes one column outside the primary key.

@@ -23,8 +23,10 @@ const (
 	flagLives
 	flagSaved
 	flagSettles
+	flagTie
+	flagPartings
 
-	allExtras = flagSettles<<1 - 1
+	allExtras = flagPartings<<1 - 1
 )
 
 // An Entry says what an insert's writer knew of the row that had its key.
@@ -99,6 +101,12 @@ func (c *Change) appendOpening(b []byte, numbers causeNumbers) []byte {
 	if extras&flagSettles != 0 {
 		b = binary.BigEndian.AppendUint64(b, uint64(c.Settles))
 	}
+	if extras&flagTie != 0 {
+		b = c.Tie.appendTo(b)
+	}
+	if extras&flagPartings != 0 {
+		b = c.Partings.appendTo(b)
+	}
 	if c.Entry != First {
 		b = c.Ends.appendTo(b)
 	}
@@ -121,7 +129,7 @@ func (c *Change) extras() uint64 {
 		return 0
 	}
 	return uint64(c.Entry) | flag(c.Source != 0, flagSource) | flag(c.NamesLives(), flagLives) |
-		flag(len(c.Saved) > 0, flagSaved) | flag(c.Settles != 0, flagSettles)
+		flag(len(c.Saved) > 0, flagSaved) | flag(c.Settles != 0, flagSettles) | flag(c.Tie != nil, flagTie) | flag(c.Partings != "", flagPartings)
 }
 
 func (c Cause) appendTo(b []byte, numbers causeNumbers) []byte {
@@ -217,6 +225,12 @@ func (d *decoder) changeOpening(time int64, place int) RawChange {
 	if extras&flagSettles != 0 {
 		c.Settles = Life(nonzero(&d.Reader, "a settlement"))
 	}
+	if extras&flagTie != 0 {
+		c.Tie = d.tie()
+	}
+	if extras&flagPartings != 0 {
+		c.Partings = d.partings()
+	}
 	if c.Entry != First {
 		c.Ends = d.seen(limit.EndsDots)
 	}
@@ -246,5 +260,9 @@ func (d *decoder) checkExtras(verb Verb, extras uint64) {
 		d.Failf("only an update or a REPLACE names lives or saves counters back")
 	case extras&flagSettles != 0 && verb == Delete:
 		d.Failf("a delete settles nothing")
+	case extras&flagTie != 0 && extras != flagTie|flagLives:
+		d.Failf("a tie is an update that names lives, and has no other flag")
+	case extras&flagPartings != 0 && entry != Again:
+		d.Failf("only an insert of a used key has partings")
 	}
 }

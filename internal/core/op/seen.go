@@ -26,6 +26,9 @@ type Dot struct {
 // Anyone is the tag that stands for every author.
 const Anyone = 0
 
+// LastResort is Anyone for a reference of rules 3, but only while the reference's other dots cover no live insert.
+const LastResort = math.MaxUint64
+
 const dotBytes = 12
 
 // An Origin is as much of an operation as a Seen tells apart.
@@ -90,6 +93,22 @@ func (s Seen) Covers(o Origin) bool {
 	return byAuthor || byAnyone || byID && dot.Depth == 0
 }
 
+// LastResort has a dot for anyone in place of the dots with that tag, and no other. It is empty if there are none.
+func (s Seen) LastResort() Seen {
+	if _, found := s.Seek(LastResort, 1); !found {
+		return ""
+	}
+	return MakeSeen(Dot{Anyone, s.At(s.Len() - 1).Depth})
+}
+
+// WithoutLastResort leaves out the dots with that tag.
+func (s Seen) WithoutLastResort() Seen {
+	for s.LastResort() != "" {
+		s = s[:len(s)-dotBytes]
+	}
+	return s
+}
+
 // Depth is the greatest that a dot has.
 func (s Seen) Depth() (depth uint32) {
 	for i := range s.Len() {
@@ -111,11 +130,5 @@ func (s Seen) Reach() uint32 {
 func (s Seen) appendTo(b []byte) []byte { return append(codec.AppendInt(b, s.Len()), s...) }
 
 func (d *decoder) seen(most int) Seen {
-	s := Seen(stringOf(d.Take(dotBytes*d.Count(most, dotBytes, "the number of dots")), d.isFixed))
-	for at := dotBytes; at < len(s); at += dotBytes {
-		if s[at-dotBytes:at] >= s[at:at+dotBytes] {
-			d.Failf("dots out of order")
-		}
-	}
-	return s
+	return Seen(d.ascending(d.Count(most, dotBytes, "the number of dots"), dotBytes, "dots"))
 }

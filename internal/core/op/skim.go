@@ -61,7 +61,10 @@ func (c *Change) footprint() int {
 		causeBytes += int(unsafe.Sizeof(terms)) + len(terms)*int(unsafe.Sizeof(Term{}))
 	}
 	anchorBytes := cap(c.Anchors) * int(unsafe.Sizeof(Anchor{}))
-	seenBytes := len(c.Ends) + len(c.Lives)
+	seenBytes := len(c.Ends) + len(c.Lives) + len(c.Partings)
+	if c.Tie != nil {
+		seenBytes += int(unsafe.Sizeof(Tie{})) + len(c.Tie.Yielding) + cap(c.Tie.Columns)*int(unsafe.Sizeof(0))
+	}
 	for _, seen := range c.References {
 		seenBytes += int(unsafe.Sizeof(seen)) + len(seen)
 	}

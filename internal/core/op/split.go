@@ -28,6 +28,9 @@ type RawChange struct {
 	OwnLife int
 	Saved   []Set
 	Settles Life
+
+	Tie      *Tie
+	Partings Partings
 }
 
 // withoutValues is the Change, but for its key and its sets.
@@ -35,7 +38,7 @@ func (c *RawChange) withoutValues() Change {
 	return Change{
 		Table: c.Table, Verb: c.Verb, Lift: c.Lift, Anchors: c.Anchors,
 		Entry: c.Entry, Ends: c.Ends, Cause: c.Cause, Source: c.Source, References: c.References,
-		Lives: c.Lives, OwnLife: c.OwnLife, Saved: c.Saved, Settles: c.Settles,
+		Lives: c.Lives, OwnLife: c.OwnLife, Saved: c.Saved, Settles: c.Settles, Tie: c.Tie, Partings: c.Partings,
 	}
 }
 

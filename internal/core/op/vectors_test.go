@@ -59,6 +59,8 @@ func TestVectors(t *testing.T) {
 	add("good", slices.Concat(goodSamples(), oddSamples()))
 	add("bad signature", badlySignedSamples())
 	add("malformed", malformedSamples())
+	add("good", []sample{{"ties and partings", signed(bonded).Encode()}})
+	add("malformed", malformedBonds())
 	want := append(must(json.MarshalIndent(map[string]any{"operations": vectors}, "", "  ")), '\n')
 	if *update {
 		if err := os.WriteFile(vectorsFile, want, 0o644); err != nil {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,9 @@ import (
 // generated column that a CHECK rests on and that has a bound on its inputs.
 type Filter struct {
 	// ID differs between any two filters that could hide different rows.
-	ID      [16]byte
+	ID [16]byte
+	// Ground names the filter in a parting. Unlike the ID, it is part of the protocol.
+	Ground  op.Ground
 	Columns []int // It reads these.
 
 	rule    [16]byte // It is the id of the CHECK or the column, and outlasts the filter.
@@ -26,12 +29,16 @@ func (t *Table) layFilters() {
 	t.Filters = nil
 	for _, each := range t.checks {
 		if last := each.latest(); each.reworded {
-			t.Filters = append(t.Filters, Filter{ID: filterID(each.id, last.meaning()), Columns: t.numbers(last.columns), rule: each.id, wording: last})
+			t.Filters = append(t.Filters, Filter{
+				ID: filterID(each.id, last.meaning()), Ground: filterGround(each.id, len(each.rules)), Columns: t.numbers(last.columns), rule: each.id, wording: last,
+			})
 		}
 	}
 	for _, c := range t.checkedColumns() {
 		if c.inputBytes != 0 {
-			t.Filters = append(t.Filters, Filter{ID: filterID(c.ID, c.inputBytes), Columns: t.numbers(c.generated.expr.columns), rule: c.ID, bounded: c})
+			t.Filters = append(t.Filters, Filter{
+				ID: filterID(c.ID, c.inputBytes), Ground: filterGround(c.ID, c.inputBytes), Columns: t.numbers(c.generated.expr.columns), rule: c.ID, bounded: c,
+			})
 		}
 	}
 }
@@ -39,6 +46,11 @@ func (t *Table) layFilters() {
 func filterID(of [16]byte, version any) [16]byte {
 	sum := sha256.Sum256(fmt.Append(of[:], version))
 	return [16]byte(sum[:])
+}
+
+func filterGround(of [16]byte, version int) op.Ground {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(of[:], uint32(version)))
+	return op.GroundOf([16]byte(sum[:]))
 }
 
 // Admits reports whether a row passes. The row is by column, and only Columns are read.

@@ -18,7 +18,7 @@ func (c *Catalog) Validate(ch *op.Change) error {
 	if err != nil {
 		return err
 	}
-	problem := cmp.Or(c.misfitRules(ch), t.misfit(ch), t.misfitSaved(ch))
+	problem := cmp.Or(c.misfitRules(ch), t.misfit(ch), t.misfitSaved(ch), t.misfitTie(ch))
 	if problem == "" && t == c.Names {
 		problem = c.misfitName(ch)
 	}
@@ -137,7 +137,7 @@ func (t *Table) misfit(ch *op.Change) string {
 	switch {
 	case ch.Verb == op.Insert && len(ch.Sets) != len(t.Columns)-len(t.Key):
 		return "an insert must set every column"
-	case ch.Verb == op.Delete && len(ch.Sets) > 0, ch.Verb == op.Update && len(ch.Sets) == 0:
+	case ch.Verb == op.Delete && len(ch.Sets) > 0, ch.Verb == op.Update && len(ch.Sets) == 0 && ch.Tie == nil:
 		return "an update sets some columns, and a delete none"
 	case ch.Verb == op.Update:
 		return t.splitCell(ch)
@@ -281,6 +281,9 @@ func (d *definition) judge(e *evaluator) objection {
 			if !slices.Contains(d.of, ch.Sets[i].Column) {
 				return wrongColumn
 			}
+		}
+		if !tiesOnly(ch, d.of) {
+			return wrongColumn
 		}
 	}
 	if !e.satisfies(&d.using) {

@@ -31,6 +31,8 @@ func (c *Catalog) misfitRules(ch *op.Change) string {
 	switch {
 	case needsRules2 && !c.HasLives():
 		return "lives, saved counters, settlements and anchors on authors need rules 2"
+	case (ch.Tie != nil || ch.Partings != "") && !c.HasBonds():
+		return "ties and partings need rules 3"
 	case needsRules1 && c.HasLives():
 		return "only rules 1 have causes and sources"
 	}

@@ -17,7 +17,7 @@ func (c *Catalog) ValidateSettlement(rows op.Rows) error {
 	t := c.TableByNumber(rows[0].Table)
 	isApplication := func(ch op.Change) bool {
 		isConstrained := func(s op.Set) bool { return t.IsConstrained(s.Column) }
-		return !isMarker(ch) && ch.Verb == op.Update && ch.Table == t.Number && !slices.ContainsFunc(ch.Sets, isConstrained)
+		return !isMarker(ch) && ch.Verb == op.Update && ch.Tie == nil && ch.Table == t.Number && !slices.ContainsFunc(ch.Sets, isConstrained)
 	}
 	if t == c.Names || len(rows) > 2 || len(rows) == 2 && !isApplication(rows[1]) {
 		return fmt.Errorf("%w: a settlement is a marker in one of the app's tables, and at most one update there of cells that can hide no row", ErrConstraint)

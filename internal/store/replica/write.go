@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -209,7 +210,7 @@ func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Sta
 		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
 		Removed: step.Removed(), Permits: r.permits,
 	})
-	if err != nil {
+	if err = cmp.Or(err, stamped.Refusal); err != nil {
 		return tables.Stamped{}, err
 	}
 	return stamped, r.stageTies(stamped.Ties, step)

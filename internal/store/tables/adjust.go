@@ -13,8 +13,8 @@ import (
 
 // An adjustment is a change that the writer adds by itself, so that a statement or a schema change does only what it says.
 //
-// An adjustment must never beat a person's write, even one that is still on its way. So it has no time of its own. Its
-// anchors put it just behind the writes that it replaces, and it has no effect once the writes that called for it are cancelled.
+// An adjustment must never beat a person's write, even one that is still on its way. So a tie has no values, and any other has no
+// time of its own. Its anchors put it just behind the writes that it replaces, and it has no effect once those are cancelled.
 // Whatever would have beaten those writes beats the adjustment. Where no such place will do, the request is refused.
 
 // An Adjuster works out adjustments under the tables' own catalog. It is good until the tables are advanced.
@@ -23,11 +23,13 @@ type Adjuster struct {
 	fold    *fold
 	source  *conflictSource
 	permits func(*op.Change) bool
+	// hiding has, by row, the grounds on which its lives are hidden. See groundsAt.
+	hiding map[string][]op.Ground
 }
 
 // NewAdjuster returns one for what has been advanced over. Permits reports whether the device may make a change.
 func (t *Tables) NewAdjuster(permits func(*op.Change) bool) *Adjuster {
-	return &Adjuster{t, t.fold, newConflictSource(t.fold), permits}
+	return &Adjuster{t, t.fold, newConflictSource(t.fold), permits, map[string][]op.Ground{}}
 }
 
 // Err is the failure to read that has made the Adjuster's answers void, or nil.
@@ -54,15 +56,17 @@ func obstacle(t *table, key []op.Value, remedy string) Adjustments {
 	return Adjustments{Obstacles: []string{fmt.Sprintf("%s %v (%s)", t.Name, key, remedy)}}
 }
 
-func setByHand(t *table, key []op.Value, columns []int) Adjustments {
-	return obstacle(t, key, "first set its "+t.list(columns, "", ", ")+" with UPDATE")
-}
-
 // row is a row's merge state, which no other call disturbs.
 func (a *Adjuster) row(t *table, key []op.Value) *merge.Row {
 	row := new(merge.Row)
 	a.fold.db.ok(asDamage(row.Decode(a.fold.rows.peek(string(t.layout.appendKey(nil, key))))))
 	return row
+}
+
+// familyOf reads the constrained columns of a row's lives, and any further ones.
+func (a *Adjuster) familyOf(t *table, key []op.Value, row *merge.Row, further ...int) *family {
+	columns := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.constrained, further))))
+	return a.fold.familyFetchedBy(t, key, row, columns, a.source.fetch)
 }
 
 // latest sorts some writes, last first, and returns those that are worth an anchor.
@@ -121,7 +125,7 @@ func (a *Adjuster) update(t *table, key []op.Value, row *merge.Row, sets []op.Se
 		c.Lives = a.fold.livesToName(merge.KeyOf(t.ID, key), row, merge.CautiousSpares)
 	}
 	nameParents(&c, t.Table, func(_ int, parent merge.RowKey) op.Seen {
-		return a.fold.insertsSeen(a.fold.layoutOf(parent.Table).keyOf(parent))
+		return asReference(a.fold.insertsSeen(a.fold.layoutOf(parent.Table).keyOf(parent)), a.fold.catalog)
 	})
 	return c
 }
@@ -135,7 +139,7 @@ func (a *Adjuster) Clear(own *schema.Table, key []op.Value, sets []op.Set) (clea
 		switch last := a.lastToSet(t, row, cell.Columns[0]); {
 		case len(inCell) == 0:
 		case row.Shown && a.sharesItsTime(last):
-			cleared.Add(setByHand(t, key, cell.Columns))
+			cleared.Add(obstacle(t, key, "first set its "+t.list(cell.Columns, "", ", ")+" with UPDATE"))
 		default:
 			cleared.Changes = append(cleared.Changes, a.update(t, key, row, inCell, a.behind(last)...))
 		}

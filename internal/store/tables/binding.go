@@ -12,6 +12,7 @@ import (
 // its rows' merge state. It is immutable.
 type binding struct {
 	table      *table // as the current catalog has it
+	own        *schema.Table
 	slots      []int  // by column; unused in the key
 	isCounter  []bool // by column
 	references []boundReference
@@ -27,7 +28,7 @@ type boundReference struct {
 
 // bind makes a binding, but for its table. SlotOf gives a column's or a foreign key's slot.
 func bind(own *schema.Table, slotOf func(id [16]byte) int) *binding {
-	b := &binding{slots: make([]int, len(own.Columns)), isCounter: make([]bool, len(own.Columns))}
+	b := &binding{own: own, slots: make([]int, len(own.Columns)), isCounter: make([]bool, len(own.Columns))}
 	for i, c := range own.Columns {
 		if c.Cell >= 0 {
 			b.slots[i], b.isCounter[i] = slotOf(c.ID), c.Counter
@@ -77,10 +78,10 @@ func (f *fold) binding(own *schema.Table) *binding {
 }
 
 // appendItems appends what a change does to each slot. It reports whether the change
-// bears on references: whether it is an insert or a delete, or sets a foreign key.
+// bears on references: whether it is an insert or a delete, is a tie, or sets a foreign key.
 func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.Cause) (_ []merge.Item, links bool) {
-	links = c.Verb != op.Update
-	if links {
+	items, links = merge.AppendBonds(items, c, b.slots), c.Verb != op.Update || c.Tie != nil
+	if c.Verb != op.Update {
 		items = merge.AppendExistence(items, c, cause)
 	}
 	for s := range c.Sets.All() {
@@ -94,7 +95,7 @@ func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.C
 		items = append(items, item)
 		for i, reference := range b.references {
 			if reference.column == s.Column {
-				items = append(items, merge.Item{Slot: reference.slot, Value: blobOf(string(c.Named(i)))})
+				items = append(items, merge.Item{Slot: reference.slot, Value: blobOf(string(b.own.Reference(c.Named(i))))})
 				links = true
 			}
 		}
@@ -102,7 +103,7 @@ func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.C
 	if c.Verb == op.Insert {
 		for i, reference := range b.references {
 			if reference.column < 0 {
-				items = append(items, merge.Item{Slot: reference.slot, Effect: merge.Note, Note: string(c.Named(i))})
+				items = append(items, merge.Item{Slot: reference.slot, Effect: merge.Note, Note: string(b.own.Reference(c.Named(i)))})
 			}
 		}
 	}

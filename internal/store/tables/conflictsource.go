@@ -137,7 +137,10 @@ func (s *conflictSource) Outline(own *schema.Table, primary []op.Value) []*confl
 		column := own.ColumnByID(l.Slots[it.Slot-merge.FirstSlot])
 		return column < 0 || own.IsConstrained(column) // A slot that is no column's may be a foreign key's.
 	}
-	return s.historyAt(own, key, func(w merge.Write) bool { return w.Verb != op.Update || slices.ContainsFunc(w.Items, isConstrained) })
+	return s.historyAt(own, key, func(w merge.Write) bool {
+		isTie := len(w.Items) == 0
+		return w.Verb != op.Update || isTie || slices.ContainsFunc(w.Items, isConstrained)
+	})
 }
 
 // A supposedLog is a merge.Log with other verdicts.
@@ -192,6 +195,7 @@ func (s *conflictSource) changeAt(o *rowsOp, place int) conflict.Change {
 			Verb: raw.Verb, Entry: raw.Entry, Key: op.ReadValues(nil, raw.Key), Sets: slices.Collect(raw.Sets.All()),
 			Saved: raw.Saved, Settles: raw.Settles, Lift: raw.Lift, Anchors: raw.Anchors,
 			Ends: raw.Ends, Cause: raw.Cause, References: raw.References, Lives: raw.Lives, OwnLife: raw.OwnLife,
+			Tie: raw.Tie, Partings: raw.Partings,
 		},
 		ID: conflict.ID{Op: e.ID, Place: place}, Pos: o.pos, Author: log.KeyOf(e.Author), Partition: log.PartitionOf(e.Author),
 		Depth: o.depth, TimeMs: o.time, Catalog: o.catalog, Own: o.catalog.TableByNumber(raw.Table),
@@ -284,7 +288,7 @@ func (s *conflictSource) hiddenAt(t *table, key string) (hidden HiddenRow, taker
 				faults, takers = append(faults, u.Columns), s.appendTaker(takers, u, key, life.values)
 			}
 		}
-		if len(faults) == 0 && t.Admits(life.values) {
+		if len(faults) == 0 && !slices.ContainsFunc(t.Filters, life.subject(key, row).fails) || family.bonds.IsParted(life.Name, f.grounds) {
 			continue
 		}
 		for _, fk := range t.parents {

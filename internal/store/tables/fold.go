@@ -43,6 +43,7 @@ type fold struct {
 	rereads []Reread // since the last Advance ended
 
 	catalog  *schema.Catalog
+	grounds  map[op.Ground]bool        // the catalog's
 	tables   []*table                  // by the catalog's numbers
 	strata   []*stratum                // parents first
 	dropped  map[schema.TableID]*table // see droppedTable
@@ -79,7 +80,7 @@ type fold struct {
 	refused   map[*table][]string // the keys of rows that show, and that SQLite would not take
 	stepBytes int
 	fetched   map[merge.Stamp][]merge.Item
-	kept      *keptOps // nil but while a cyclic stratum is settled
+	kept      *keptOps // nil unless the step comes back to operations row after row
 	outcome   outcome
 	output    output
 	parent    merge.Row

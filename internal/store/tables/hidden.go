@@ -63,12 +63,12 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 			return
 		}
 		slices.SortFunc(suspects, func(a, b lsm.Entry) int { return bytes.Compare(a.Key, b.Key) })
-		former := maps.Clone(f.numbered)
+		former, grounds := maps.Clone(f.numbered), f.grounds
 		f.db.begin()
 		f.adopt(next, forwards)
 		for _, suspect := range suspects {
 			t := former[tableNumber(suspect.Key)]
-			for _, c := range f.rejoined(suspect) {
+			for _, c := range f.rejoined(suspect, grounds) {
 				visit(t.Table, c)
 			}
 		}
@@ -79,8 +79,8 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 	return nil
 }
 
-// rejoined compares a row with the state that it had before the change. See Rejoining.
-func (f *fold) rejoined(was lsm.Entry) (found []merge.Conflict) {
+// rejoined compares a row with the state that it had, and the grounds that there were, before the change. See Rejoining.
+func (f *fold) rejoined(was lsm.Entry, grounds map[op.Ground]bool) (found []merge.Conflict) {
 	t, key := f.splitKey(string(was.Key))
 	row := f.own.decode(f.rows.peek(string(was.Key)))
 	var before merge.Row
@@ -88,12 +88,12 @@ func (f *fold) rejoined(was lsm.Entry) (found []merge.Conflict) {
 		return nil
 	}
 	eras := map[int]bool{}
-	for _, life := range f.fetchedFamilyOf(t, key, row).lives {
-		if !row.IsMember(life.Name) {
-			continue
+	family := f.fetchedFamilyOf(t, key, row)
+	for _, life := range family.lives {
+		if row.IsMember(life.Name) || family.bonds.IsParted(life.Name, f.grounds) && !family.bonds.IsParted(life.Name, grounds) {
+			eras[life.Era] = true
 		}
-		eras[life.Era] = true
-		if before.Shown && !before.IsMember(life.Name) {
+		if before.Shown && row.IsMember(life.Name) && !before.IsMember(life.Name) {
 			found = append(found, merge.Conflict{Key: key, Life: op.MakeLives(life.Name), Hidden: true})
 		}
 	}
@@ -137,7 +137,7 @@ func visitRows(ctx context.Context, s *State, log *oplog.Reader, id schema.Table
 func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Conflict {
 	encoded, values := string(t.layout.appendKey(nil, key)), t.values(nil, key, row)
 	if !row.IsDivided() {
-		c := f.breaches(t, subject{encoded, row, row, values}, func(u unique) bool {
+		c := f.breaches(t, subject{key: encoded, row: row, child: row, values: values}, func(u unique) bool {
 			lost, _ := f.lost(u, encoded, values)
 			return lost
 		})
@@ -169,7 +169,7 @@ func (f *fold) conflictOf(t *table, key []op.Value, row *merge.Row) merge.Confli
 // conflictOfLife has only the values that constraints read.
 func (f *fold) conflictOfLife(t *table, key []op.Value, row *merge.Row, family *family, life judgedLife) merge.Conflict {
 	encoded := string(t.layout.appendKey(nil, key))
-	c := f.breaches(t, subject{encoded, row, life, life.values}, func(u unique) bool { return f.lifeHasLost(t, u, encoded, family, life) })
+	c := f.breaches(t, life.subject(encoded, row), func(u unique) bool { return f.lifeHasLost(t, u, encoded, family, life) })
 	c.Key = slices.Clone(key)
 	return c
 }
@@ -179,15 +179,15 @@ func (f *fold) breaches(t *table, s subject, isLost func(unique) bool) merge.Con
 	c := merge.Conflict{Values: s.values}
 	for _, fk := range t.parents {
 		parent, points := fk.parentKey(nil, s.values)
-		if !points {
+		if !points || s.hasYielded(fk.ID) {
 			continue
 		}
-		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, standingKey{row: string(parent), plain: fk.Plain()}, fk, s.child) {
+		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, standingKey{row: string(parent), plain: fk.Plain()}, fk, s) {
 			c.Broken = append(c.Broken, fk.ID)
 		}
 	}
 	for _, u := range t.uniques {
-		if isLost(u) {
+		if !s.hasYielded(u.ID) && isLost(u) {
 			c.Lost = append(c.Lost, u.ID)
 		}
 	}

@@ -18,6 +18,7 @@ type layout struct {
 	Number  uint16
 	Slots   [][16]byte // the ids of columns and foreign keys, by slot from merge.FirstSlot on
 	Written bool       // some operation has written to it
+	Parted  bool       `json:",omitempty"` // some insert has had partings
 
 	// These are of the catalog that the rows are shown under, and nil if that lacks the table.
 	Columns, Constraints [][16]byte
@@ -27,6 +28,7 @@ type layout struct {
 // describe sets up f's tables in memory.
 func (f *fold) describe(c *schema.Catalog) {
 	f.catalog, f.tables, f.parents = c, nil, map[schema.TableID]*table{}
+	f.grounds = c.Grounds()
 	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]*binding{}
 	for _, st := range c.Stored() {
 		l := f.layoutFor(st.ID)

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A key that has had several lives is judged life by life, and the lives that show are joined into its row.
@@ -25,17 +27,21 @@ const (
 type judgedLife struct {
 	*merge.Life
 	values []op.Value
+	// yielded has the ids of the constraints that do not judge the life, since it is tied to a later value.
+	yielded [][16]byte
 }
 
 // A family is the present lives of one key.
 type family struct {
 	census *merge.Census
 	lives  []judgedLife
+	bonds  merge.Bonds
+	yields []merge.Yield
 	// claimants has the lives that keep each UNIQUE value that has been asked about.
 	claimants map[merge.Claim]map[op.Life]bool
 }
 
-// familyOf reads some columns of the lives of a row. The values are void if f.own lacks a write afterwards.
+// familyOf reads some columns, which include t.constrained, of the lives of a row. The values are void if f.own lacks a write afterwards.
 func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row, columns []int) *family {
 	f.own.layout = t.layout
 	census, err := row.Census(&f.own.archive, f.own)
@@ -51,9 +57,26 @@ func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row, columns []int)
 		for _, c := range columns {
 			values[c] = life.Value(t.slots[c], t.Columns[c].Default)
 		}
-		family.lives = append(family.lives, judgedLife{life, values})
+		family.lives = append(family.lives, judgedLife{Life: life, values: values})
+	}
+	family.bonds, err = census.Bonds()
+	if f.db.ok(asDamage(err)) && row.HasBonds() {
+		family.findYields(t)
 	}
 	return family
+}
+
+// findYields works out what the ties make of each constraint that can hide a life.
+func (family *family) findYields(t *table) {
+	yielded := map[*merge.Life][][16]byte{}
+	for _, h := range t.hiders() {
+		for _, y := range family.bonds.Yields(t.slotsOf(t.outsideKey(h.columns))) {
+			family.yields, yielded[y.Life] = append(family.yields, y), append(yielded[y.Life], h.id)
+		}
+	}
+	for i := range family.lives {
+		family.lives[i].yielded = slices.Compact(yielded[family.lives[i].Life])
+	}
 }
 
 // fetchedFamilyOf is familyOf outside a step. It fetches the writes that it needs.
@@ -71,11 +94,16 @@ func (f *fold) familyFetchedBy(t *table, key []op.Value, row *merge.Row, columns
 	return f.familyOf(t, key, row, columns)
 }
 
-// judgedSlots lists the slots of some columns, and of the foreign keys.
-func (t *table) judgedSlots(columns []int) (slots []int) {
+func (t *table) slotsOf(columns []int) (slots []int) {
 	for _, c := range columns {
 		slots = append(slots, t.slots[c])
 	}
+	return slots
+}
+
+// judgedSlots lists the slots of some columns, and of the foreign keys.
+func (t *table) judgedSlots(columns []int) []int {
+	slots := t.slotsOf(columns)
 	for _, fk := range t.parents {
 		slots = append(slots, fk.slot)
 	}
@@ -122,17 +150,26 @@ func (f *fold) relinkLives(t *table, o *outcome, row *merge.Row) {
 		f.setNulled(t, row, shown)
 		f.noteResting(t, o, shown)
 	}
+	if hasSkippedStates := hasCome || o.recheck || o.first != 0 && f.edits[o.first-1].next != 0; len(shown) > 1 && hasSkippedStates && !m.lacks {
+		f.noteFormerSupports(t, o.key, row, shown)
+	}
 }
 
 // judgeLives lists those of a family's lives that show.
 func (f *fold) judgeLives(t *table, key string, row *merge.Row, family *family) (shown []judgedLife) {
+	isHidden := map[*merge.Life]bool{}
 	for _, life := range family.lives {
 		isLost := func(u unique) bool { return f.lifeHasLost(t, u, key, family, life) }
-		if f.judgeRow(t, subject{key, row, life, life.values}, isLost) {
-			shown = append(shown, life)
+		if family.bonds.IsParted(life.Name, f.grounds) || !f.judgeRow(t, life.subject(key, row), isLost) {
+			isHidden[life.Life] = true
 		}
 	}
-	return shown
+	merge.HideFollowers(family.yields, isHidden)
+	return slices.DeleteFunc(slices.Clone(family.lives), func(life judgedLife) bool { return isHidden[life.Life] })
+}
+
+func (life judgedLife) subject(key string, row *merge.Row) subject {
+	return subject{key: key, row: row, child: life, values: life.values, yielded: life.yielded}
 }
 
 // relinkNewcomers judges only the lives of the step's inserts, and reports whether that has settled the row.
@@ -140,7 +177,7 @@ func (f *fold) judgeLives(t *table, key string, row *merge.Row, family *family) 
 // Inserts that follow all writes to the row's constrained cells give their own lives those cells, and change no other life's.
 // So they are judged as if the key had no other writes. If all show, the row was right to take them.
 func (f *fold) relinkNewcomers(t *table, o *outcome, row *merge.Row) bool {
-	if o.recheck || o.updatesLinks || !row.Shown || row.NeedsJoin() || !row.HasSeveralMembers() || row.HasOrphans() {
+	if o.recheck || o.updatesLinks || !row.Shown || row.NeedsJoin() || !row.HasSeveralMembers() || row.HasOrphans() || row.HasBonds() {
 		return false
 	}
 	var former, newcomers merge.Row
@@ -244,32 +281,50 @@ func (f *fold) setNulled(t *table, row *merge.Row, shown []judgedLife) {
 	}
 }
 
-// A support is a parent's key or a claim's, without which a row would be hidden.
-type support struct {
-	key     string // empty if the row has no reference or no value
-	columns []int  // those of the constraint
-	isPlain bool   // it is a parent whose REPLACE ends no reference
+// A hider is a constraint that can hide a row: a foreign key, a UNIQUE constraint or a filter.
+type hider struct {
+	id      [16]byte
+	ground  op.Ground
+	columns []int
+	// At most one of these is set.
+	fk     *foreignKey
+	unique *schema.Unique
 }
 
-// supportsOf has an item for each constraint that can hide a row with these values, in the same order for all rows.
-func (t *table) supportsOf(values []op.Value) (supports []support) {
+func (t *table) hiders() (hiders []hider) {
 	for _, fk := range t.parents {
-		if key, points := fk.parentKey(nil, values); !fk.Nulls() {
-			supports = append(supports, support{columns: fk.Columns, isPlain: fk.Plain()})
-			if points {
-				supports[len(supports)-1].key = string(key)
-			}
+		if !fk.Nulls() {
+			hiders = append(hiders, hider{id: fk.ID, ground: op.GroundOf(fk.ID), columns: fk.Columns, fk: fk})
 		}
 	}
 	for _, u := range t.uniques {
-		if claim, has := merge.ClaimOf(u.Unique, values); u.nulls == nil {
-			supports = append(supports, support{columns: u.Columns})
-			if has {
-				supports[len(supports)-1].key = claimKey(claim)
-			}
+		if u.nulls == nil {
+			hiders = append(hiders, hider{id: u.ID, ground: op.GroundOf(u.ID), columns: u.Columns, unique: u.Unique})
 		}
 	}
-	return supports
+	for _, filter := range t.Filters {
+		hiders = append(hiders, hider{id: filter.ID, ground: filter.Ground, columns: filter.Columns})
+	}
+	return hiders
+}
+
+// support is the key of the parent or the claim without which the constraint would hide a row with these values. It is empty if there is none.
+func (h hider) support(values []op.Value) string {
+	if h.fk != nil {
+		if key, points := h.fk.parentKey(nil, values); points {
+			return string(key)
+		}
+	} else if h.unique != nil {
+		if claim, has := merge.ClaimOf(h.unique, values); has {
+			return claimKey(claim)
+		}
+	}
+	return ""
+}
+
+// outsideKey lists those of some columns that are outside the primary key.
+func (t *table) outsideKey(columns []int) []int {
+	return slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return t.Columns[c].Cell < 0 })
 }
 
 // noteResting lists a row under each support on which its lives disagree.
@@ -277,19 +332,43 @@ func (f *fold) noteResting(t *table, o *outcome, shown []judgedLife) {
 	if len(shown) == 1 {
 		return
 	}
-	own := t.supportsOf(o.values)
-	for _, life := range shown {
-		for i, s := range t.supportsOf(life.values) {
-			if s.key == own[i].key {
-				continue
-			}
-			for _, key := range []string{s.key, own[i].key} {
-				if key != "" {
-					f.db.exec(addResting, blobOf(key), blobOf(o.key))
-					f.hasResting = true
-				}
+	for _, h := range t.hiders() {
+		own := h.support(o.values)
+		for _, life := range shown {
+			if support := h.support(life.values); support != own {
+				f.rest(o.key, support)
+				f.rest(o.key, own)
 			}
 		}
+	}
+}
+
+// noteFormerSupports lists a row of several lives under the supports that its latest writes have given it, if any constrained cell has
+// been written again. Should that prove a thief's doing, the lives are back on those supports, and need a tie for each that has been lost.
+func (f *fold) noteFormerSupports(t *table, key string, row *merge.Row, shown []judgedLife) {
+	const mostWrites, mostSupports = 64, 256
+	slots := t.slotsOf(t.constrained)
+	if !t.HasBonds() || !slices.ContainsFunc(shown, func(life judgedLife) bool { return life.IsRewritten(slots) }) {
+		return
+	}
+	writes, err := row.History(&f.own.archive, f.own, mostWrites)
+	f.db.ok(asDamage(err))
+	noted := 0
+	f.kept = cmp.Or(f.kept, new(keptOps)) // The rows of one large operation may all come here.
+	f.eachSupport(key, slices.DeleteFunc(writes, func(w merge.Stamp) bool { return w.Pos >= firstProvisional }), func(support string, exists bool) bool {
+		if exists {
+			f.rest(key, support)
+		}
+		noted++
+		return noted < mostSupports
+	})
+}
+
+// rest lists a row under a support, unless that is empty.
+func (f *fold) rest(row, support string) {
+	if support != "" {
+		f.db.exec(addResting, blobOf(support), blobOf(row))
+		f.hasResting = true
 	}
 }
 

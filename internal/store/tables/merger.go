@@ -152,6 +152,7 @@ func (m *merger) compare(t *table, o *outcome, row *merge.Row) {
 // edit does an action with an edit's change, and reports whether that bears on constraints.
 func (m *merger) edit(row *merge.Row, e *edit, a action) (links bool) {
 	change := op.RawChange{Verb: e.verb, Sets: m.fold.sets[e.from:e.to], Entry: e.entry, Ends: e.extras.ends, Source: e.extras.source, References: e.extras.references}
+	change.Tie, change.Partings = e.extras.tie, e.extras.partings
 	if e.namesLives {
 		change.Lives = e.lives
 	}

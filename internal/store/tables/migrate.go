@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -109,6 +111,7 @@ type migration struct {
 
 func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 	m := migration{refilled: map[*layout]bool{}, rejudged: map[*layout]bool{}}
+	hasOtherGrounds := f.differsInConstraints(c)
 	for _, l := range f.layouts {
 		t := c.TableByID(l.ID)
 		wasThere := l.Columns != nil
@@ -116,7 +119,7 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 		case !l.Written:
 		case t == nil:
 			m.rehash = m.rehash || wasThere && d == forwards
-		case !wasThere || !slices.Equal(l.Constraints, constraintIDs(t)):
+		case !wasThere || !slices.Equal(l.Constraints, constraintIDs(t)) || l.Parted && hasOtherGrounds:
 			m.rejudged[l] = true
 		default:
 			columns := columnIDs(t)
@@ -127,6 +130,14 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 		}
 	}
 	return m
+}
+
+// differsInConstraints reports whether any table has other constraints in a catalog. A liar's parting may name any table's.
+func (f *fold) differsInConstraints(c *schema.Catalog) bool {
+	isLost := func(l *layout) bool { return len(l.Constraints) > 0 && c.TableByID(l.ID) == nil }
+	return slices.ContainsFunc(f.layouts, isLost) || slices.ContainsFunc(c.Tables, func(t *schema.Table) bool {
+		return !slices.Equal(cmp.Or(f.layoutOf(t.ID), &layout{}).Constraints, constraintIDs(t))
+	})
 }
 
 // addDescendants adds the tables whose rows depend on t's.
@@ -159,7 +170,9 @@ func constraintIDs(t *schema.Table) (ids [][16]byte) {
 		ids = append(ids, u.ID)
 	}
 	for _, filter := range t.Filters {
-		ids = append(ids, filter.ID)
+		if ids = append(ids, filter.ID); t.HasBonds() {
+			ids = append(ids, [16]byte(binary.BigEndian.AppendUint64(make([]byte, 8), uint64(filter.Ground))))
+		}
 	}
 	return ids
 }

@@ -79,6 +79,14 @@ type subject struct {
 	child child
 	// values has nothing nulled.
 	values []op.Value
+	// yielded has the ids of the constraints that do not judge the subject.
+	yielded [][16]byte
+}
+
+func (s subject) hasYielded(constraint [16]byte) bool { return slices.Contains(s.yielded, constraint) }
+
+func (s subject) fails(filter schema.Filter) bool {
+	return !s.hasYielded(filter.ID) && !filter.Admits(s.values)
 }
 
 // A child is the references of a subject.
@@ -94,7 +102,7 @@ func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
 		f.relinkLives(t, o, row)
 		return
 	}
-	row.Shown = row.Exists() && f.judgeRow(t, subject{o.key, row, row, o.values}, func(u unique) bool {
+	row.Shown = row.Exists() && f.judgeRow(t, subject{key: o.key, row: row, child: row, values: o.values}, func(u unique) bool {
 		lost, _ := f.lost(u, o.key, o.values)
 		return lost
 	})
@@ -102,11 +110,11 @@ func (f *fold) relink(t *table, o *outcome, row *merge.Row) {
 
 // judgeRow reports whether a subject shows, and sets which of its references read NULL.
 func (f *fold) judgeRow(t *table, s subject, isLost func(unique) bool) bool {
-	if !t.Admits(s.values) {
+	if slices.ContainsFunc(t.Filters, s.fails) {
 		return false
 	}
 	for _, fk := range t.parents {
-		switch holds := f.follow(fk, s); {
+		switch holds := s.hasYielded(fk.ID) || f.follow(fk, s); {
 		case fk.Nulls():
 			s.child.SetNulled(fk.slot, !holds)
 		case !holds:
@@ -114,7 +122,7 @@ func (f *fold) judgeRow(t *table, s subject, isLost func(unique) bool) bool {
 		}
 	}
 	for _, u := range t.uniques {
-		switch lost := isLost(u); {
+		switch lost := !s.hasYielded(u.ID) && isLost(u); {
 		case lost && u.nulls != nil:
 			s.child.SetNulled(u.nulls.slot, true)
 		case lost:
@@ -144,11 +152,11 @@ func (f *fold) follow(fk *foreignKey, s subject) bool {
 		parent = f.parentRow(string(key))
 	}
 	t, asked := fk.child, standingKey{row: string(key), plain: fk.Plain()}
-	if parent.Shown && f.admits(parent, asked, fk, s.child) {
+	if parent.Shown && f.admits(parent, asked, fk, s) {
 		return true
 	}
 	mayPresume := t.stratum.presuming && fk.parent.stratum == t.stratum && !fk.Nulls()
-	if asked.ofAllLives = true; mayPresume && f.admits(parent, asked, fk, s.child) {
+	if asked.ofAllLives = true; mayPresume && f.admits(parent, asked, fk, s) {
 		t.presumed = append(t.presumed, touch{key: s.key, recheck: true})
 		return true
 	}
@@ -157,24 +165,37 @@ func (f *fold) follow(fk *foreignKey, s subject) bool {
 }
 
 // admits reports whether a child's reference holds if the lives of its parent show that are asked about.
-func (f *fold) admits(parent *merge.Row, asked standingKey, fk *foreignKey, c child) bool {
+func (f *fold) admits(parent *merge.Row, asked standingKey, fk *foreignKey, s subject) bool {
 	if !parent.Exists() {
 		return false
 	}
 	namesAny := func(test func(op.Seen) bool) bool {
-		found, err := c.NamesAny(fk.slot, test, &f.own.archive, f.own)
+		found, err := s.child.NamesAny(fk.slot, test, &f.own.archive, f.own)
 		f.db.ok(asDamage(err))
 		return found
 	}
+	var lastResort op.Seen // the deepest
 	if namesAny(func(named op.Seen) bool {
+		lastResort = max(lastResort, named.LastResort())
 		// A reference inside the primary key is first asked about with nothing named, which needs no history.
 		return parent.SurelyAdmits(named, asked.plain, f.own) || named != "" && f.standingOf(parent, asked).Admits(named)
 	}) {
 		return true
 	}
 	standing := f.standingOf(parent, asked)
-	return standing.AdmitsStrays() && !namesAny(standing.NamesLive)
+	if standing.AdmitsStrays() {
+		return !namesAny(standing.NamesLive)
+	}
+	if !standing.Admits(lastResort) {
+		return false
+	}
+	f.rest(s.key, asLastResort(asked.row))
+	asked.withLive = true
+	return !namesAny(f.standingOf(parent, asked).NamesLive)
 }
+
+// asLastResort is the support of the children that may hold by their last resorts. Any insert of the parent can end that.
+func asLastResort(parent string) string { return parent + "\xff" }
 
 // reach is the greatest depth of an insert that a child names.
 func (f *fold) reach(fk *foreignKey, c child) (reach uint32) {
@@ -188,8 +209,8 @@ func (f *fold) reach(fk *foreignKey, c child) (reach uint32) {
 
 // A standingKey is a row and the arguments of its Standing.
 type standingKey struct {
-	row               string
-	plain, ofAllLives bool
+	row                         string
+	plain, ofAllLives, withLive bool
 }
 
 // standingOf is a row's Standing. It is kept until the row changes or the step ends, since many children may ask.
@@ -200,7 +221,9 @@ func (f *fold) standingOf(row *merge.Row, asked standingKey) merge.Standing {
 		return standing
 	}
 	standing, err := row.Standing(asked.plain, asked.ofAllLives, &f.own.archive, f.own)
-	f.db.ok(asDamage(err))
+	if f.db.ok(asDamage(err)) && asked.withLive {
+		f.db.ok(asDamage(standing.FindLive(row, &f.own.archive, f.own)))
+	}
 	if f.standings == nil || len(f.standings) == mostKept {
 		f.standings = map[standingKey]merge.Standing{}
 	}
@@ -209,8 +232,8 @@ func (f *fold) standingOf(row *merge.Row, asked standingKey) merge.Standing {
 }
 
 func (f *fold) forgetStanding(key string) {
-	for kinds := 0; kinds < 4 && len(f.standings) > 0; kinds++ {
-		delete(f.standings, standingKey{key, kinds&1 != 0, kinds&2 != 0})
+	for kinds := 0; kinds < 8 && len(f.standings) > 0; kinds++ {
+		delete(f.standings, standingKey{key, kinds&1 != 0, kinds&2 != 0, kinds&4 != 0})
 	}
 }
 
@@ -253,6 +276,7 @@ func (f *fold) notify(t *table, o *outcome, row *merge.Row) {
 	if !row.Shown || o.showed && !o.shift.Gained {
 		return
 	}
+	f.recheckResting(asLastResort(o.key))
 	for _, plain := range []bool{false, true} {
 		if slices.ContainsFunc(t.children, func(fk *foreignKey) bool { return fk.Plain() == plain }) {
 			f.wake(o.key, plain, f.standingOf(row, standingKey{row: o.key, plain: plain}).Floor())

@@ -15,7 +15,7 @@ import (
 
 // These bound a reference, which every child of a row pays for, however many keys have inserted that row.
 const (
-	mostLiveAuthors      = 32 // the rest are covered by depth alone
+	mostLiveAuthors      = 32 // the rest are covered by depth alone. Before rules 3 the bound is what fits
 	mostCancelledAuthors = 16 // the rest are left out
 	mostIDs              = 4  // of one author's cancelled inserts, which may be too deep for a dot
 )
@@ -24,6 +24,7 @@ const (
 type authorsWrites struct {
 	op.Dot
 	hasLive   bool
+	upholds   merge.Stamp // the last of its inserts that are in the row, if the row's children may have to do without some authors
 	latest    Pos
 	cancelled []op.Dot // the ids of the last of its cancelled inserts
 }
@@ -47,16 +48,16 @@ func (s sightings) add(write merge.Stamp, isInsert bool, log merge.Log) {
 	}
 }
 
-// dots covers the writes of the authors that have a live one, deepest first, and then those of
-// the others that wrote last. It gives the greatest depth of the live authors that it left out.
-func (s sightings) dots(mostLive, mostCancelled int) (dots []op.Dot, leftOut uint32) {
+// dots covers the writes of the authors that have a live one, and then those of the others that wrote last.
+// It prefers those who last upheld the row, and then the deepest. It gives the greatest depth of the live authors that it left out.
+func (s sightings) dots(mostLive, mostCancelled, mostDots int) (dots []op.Dot, leftOut uint32) {
 	authors := slices.SortedFunc(maps.Values(s), func(a, b *authorsWrites) int { return cmp.Compare(b.latest, a.latest) })
-	var live []op.Dot
+	var live []*authorsWrites
 	withIDs := 0
 	for _, w := range authors {
 		switch {
 		case w.hasLive:
-			live = append(live, w.Dot)
+			live = append(live, w)
 		case len(dots) < mostCancelled:
 			dots = append(dots, w.Dot)
 		}
@@ -66,11 +67,29 @@ func (s sightings) dots(mostLive, mostCancelled int) (dots []op.Dot, leftOut uin
 			dots, withIDs = append(dots, w.cancelled...), withIDs+1
 		}
 	}
-	slices.SortStableFunc(live, func(a, b op.Dot) int { return cmp.Compare(b.Depth, a.Depth) })
-	if len(live) > mostLive {
-		live, leftOut = live[:mostLive], live[mostLive].Depth
+	slices.SortStableFunc(live, func(a, b *authorsWrites) int {
+		return cmp.Or(cmp.Compare(b.upholds.Time, a.upholds.Time), cmp.Compare(b.upholds.Depth, a.upholds.Depth), cmp.Compare(b.Depth, a.Depth))
+	})
+	for i, w := range live {
+		if i < mostLive && len(dots) < mostDots {
+			dots = append(dots, w.Dot)
+		} else {
+			leftOut = max(leftOut, w.Depth)
+		}
 	}
-	return append(dots, live...), leftOut
+	return dots, leftOut
+}
+
+// noteUpholders finds each author's last insert among those that the row consists of.
+func (s sightings) noteUpholders(row *merge.Row, inserts []merge.Insert, log merge.Log) {
+	for _, insert := range inserts {
+		if insert.Pos >= firstProvisional || !row.IsMadeOf(insert, log) {
+			continue
+		}
+		if w := s[log.Origin(insert.Pos).Author]; insert.After(w.upholds, log) {
+			w.upholds = insert.Stamp
+		}
+	}
 }
 
 // insertsSeen covers a row's inserts, for a reference to it or a REPLACE of it.
@@ -88,7 +107,15 @@ func (f *fold) insertsSeen(key string) op.Seen {
 	for _, insert := range inserts {
 		seen.add(insert.Stamp, true, f.own)
 	}
-	dots, leftOut := seen.dots(mostLiveAuthors, mostCancelledAuthors)
+	if len(seen) > mostLiveAuthors {
+		seen.noteUpholders(row, inserts, f.own)
+	}
+	const mostDots = limit.ReferenceDots - 2 // One is for anyone, and one for this device's staged inserts.
+	mostLive := mostDots
+	if f.catalog.HasBonds() {
+		mostLive = mostLiveAuthors
+	}
+	dots, leftOut := seen.dots(mostLive, mostCancelledAuthors, mostDots)
 	if leftOut != 0 {
 		dots = append(dots, op.Dot{Tag: op.Anyone, Depth: leftOut})
 	}
@@ -100,6 +127,26 @@ func (f *fold) insertsSeen(key string) op.Seen {
 	}
 	f.seen[key] = op.MakeSeen(dots...)
 	return f.seen[key]
+}
+
+func namesAnyone(seen op.Seen) bool {
+	_, found := seen.Seek(op.Anyone, 1)
+	return found
+}
+
+// asReference makes a last resort of a dot for anyone, if the catalog's rules have that.
+// The dot could otherwise cover the insert of a later row, which the writer lacks.
+func asReference(seen op.Seen, c *schema.Catalog) op.Seen {
+	if !c.HasBonds() || !namesAnyone(seen) {
+		return seen
+	}
+	dots := seen.AppendDots(nil)
+	for i := range dots {
+		if dots[i].Tag == op.Anyone {
+			dots[i].Tag = op.LastResort
+		}
+	}
+	return op.MakeSeen(dots...)
 }
 
 // livesToName is merge.Row.LivesToName. That reads all the inserts of a divided row, so the answer
@@ -180,6 +227,6 @@ func (f *fold) writesSeen(row *merge.Row) op.Seen {
 		seen.add(w.Stamp, w.Effect == merge.Note, f.own)
 	}
 	const spare = limit.ReferenceDots // for ids, and for this device's own writes
-	dots, _ := seen.dots(limit.EndsDots-2*spare, spare)
+	dots, _ := seen.dots(limit.EndsDots-2*spare, spare, limit.EndsDots)
 	return op.MakeSeen(dots...)
 }

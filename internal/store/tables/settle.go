@@ -59,15 +59,17 @@ type extras struct {
 	source     uint64
 	references []op.Seen
 	anchors    []op.Anchor
+	tie        *op.Tie
+	partings   op.Partings
 }
 
 var noExtras extras
 
 func extrasOf(c *op.RawChange, cause merge.Cause) *extras {
-	if c.Source == 0 && len(c.Ends)+len(cause)+len(c.References)+len(c.Anchors) == 0 {
+	if c.Source == 0 && c.Tie == nil && len(c.Ends)+len(cause)+len(c.References)+len(c.Anchors)+len(c.Partings) == 0 {
 		return &noExtras
 	}
-	return &extras{c.Ends, cause, c.Source, c.References, c.Anchors}
+	return &extras{c.Ends, cause, c.Source, c.References, c.Anchors, c.Tie, c.Partings}
 }
 
 // A touch is a row that a step must visit. Edits are numbered from 1.
@@ -103,6 +105,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		from := len(f.sets)
 		f.sets = append(withRoom(f.sets, len(c.Sets)), c.Sets...)
 		t := b.table
+		t.layout.Parted = t.layout.Parted || c.Partings != ""
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
 		var cause merge.Cause
 		if len(c.Cause) > 0 && a&record != 0 {
@@ -167,7 +170,7 @@ func (f *fold) settleTouched() {
 		f.sets = nil
 	}
 	f.unsaved += f.stepBytes / bytesPerVisit
-	f.edits, f.stepBytes, f.fetched, f.standings = recycle(f.edits), 0, nil, nil
+	f.edits, f.stepBytes, f.fetched, f.standings, f.kept = recycle(f.edits), 0, nil, nil, nil
 	f.rows.trim(f.options.CacheBytes / 2)
 	f.rows.writeAhead(f.options.CacheBytes / 2)
 }

@@ -32,6 +32,8 @@ type Transaction struct {
 // Stamped is a transaction's changes, ready to be signed.
 type Stamped struct {
 	Rows op.Rows
+	// Refusal, unless it is nil, says why the database's rules cannot record the changes so that they keep their meaning.
+	Refusal error
 	// Ties must be staged first. See ties.go.
 	Ties Adjustments
 	// RestsOnStaged says, under rules 1, that a row is entered again, and that earlier changes which the tables do not show yet
@@ -75,7 +77,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 			s.old.Keep()
 		}
 	}
-	return Stamped{Rows: rows, Ties: ties, RestsOnStaged: s.old != nil && s.old.RestsOnStaged(), Keep: keep}, nil
+	return Stamped{Rows: rows, Refusal: s.refusal, Ties: ties, RestsOnStaged: s.old != nil && s.old.RestsOnStaged(), Keep: keep}, nil
 }
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.
@@ -106,12 +108,14 @@ const ownDepth = math.MaxUint32
 
 // A stamper stamps one transaction.
 type stamper struct {
-	tables  *Tables
-	tx      Transaction
-	stamped map[merge.RowKey]stagedRow // the rows that it has changed
-	inserts map[merge.RowKey]op.Seen   // see insertsSeen
-	room    merge.AnchorRoom           // under rules 1, Dormant stands for all
-	old     *causes.Transaction        // nil unless its catalog has rules 1
+	tables    *Tables
+	tx        Transaction
+	stamped   map[merge.RowKey]stagedRow // the rows that it has changed
+	inserts   map[merge.RowKey]op.Seen   // see insertsSeen
+	room      merge.AnchorRoom           // under rules 1, Dormant stands for all
+	old       *causes.Transaction        // nil unless its catalog has rules 1
+	adjusting *Adjuster                  // nil until it is needed
+	refusal   error                      // see refuse
 }
 
 func newStamper(t *Tables, tx Transaction) *stamper {
@@ -121,6 +125,19 @@ func newStamper(t *Tables, tx Transaction) *stamper {
 		s.old = causes.Begin(newCauseReader(t.fold), t.stampedUnderRules1, tx.Author, tx.Catalog, tx.Edits, tx.Basis < t.Position())
 	}
 	return s
+}
+
+func (s *stamper) adjuster() *Adjuster {
+	if s.adjusting == nil {
+		s.adjusting = s.tables.NewAdjuster(s.tx.Permits)
+	}
+	return s.adjusting
+}
+
+// refuse gives the transaction its Refusal, unless it has one.
+func (s *stamper) refuse(c *op.Change, risk string, neededRules int) {
+	s.refusal = cmp.Or(s.refusal, fmt.Errorf("%w: %s %.100v: under rules %d, %s; the founders must first raise the database to rules %d",
+		schema.ErrConstraint, s.tx.Catalog.TableByNumber(c.Table).Name, c.Key, s.tx.Catalog.Rules(), risk, neededRules))
 }
 
 func (s *stamper) stampAll() op.Rows {
@@ -226,7 +243,7 @@ func (s *stamper) placeInLives(place int, e *merge.Edit, k merge.RowKey, known *
 		return
 	case e.Verb == op.Insert && !e.NamesLives() && (e.Prior == merge.Absent || e.EndsReferences):
 		if e.EndsReferences || s.isUsedKey(k, *known, e) {
-			e.Entry = op.Again
+			e.Entry, e.Partings = op.Again, s.partings(k, e.Key, *known)
 		}
 		known.lives, known.ownLife = "", place+1
 		return
@@ -338,7 +355,11 @@ func (s *stamper) name(c *op.Change, before []int) {
 		if slices.Contains(before, foreignKey) {
 			own = s.tables.stamped[parent]
 		}
-		return s.withOwn(s.insertsSeen(parent), own.insertDepth)
+		seen := asReference(s.insertsSeen(parent), s.tx.Catalog)
+		if namesAnyone(seen) {
+			s.refuse(c, "a child of a parent that so many devices have saved could pass to the next row with the parent's key", 3)
+		}
+		return s.withOwn(seen, own.insertDepth)
 	})
 }
 

@@ -3,7 +3,9 @@ package tables
 import (
 	"maps"
 	"slices"
+	"sync"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -11,7 +13,8 @@ import (
 
 // Two devices may enter one key with different values. The row shows one of each, and SQL sees no other, but constraints judge
 // each life by its own. So to remove a parent, take a UNIQUE value or add a constraint could hide only some of a row's lives.
-// A tie prevents that: it is an adjustment that gives those lives what the row shows, so that all stay or go together.
+// A tie prevents that: it has those lives yield to the lives with later values, so that all stay or go together.
+// Rules 2 have no ties, so there the request is refused until a person has set the cell.
 
 // ties lists those that must come before a transaction.
 func (s *stamper) ties() (ties Adjustments) {
@@ -28,7 +31,7 @@ func (s *stamper) ties() (ties Adjustments) {
 	if len(shaken) == 0 {
 		return ties
 	}
-	written, adjuster := map[merge.RowKey][]*merge.Edit{}, s.tables.NewAdjuster(s.tx.Permits)
+	written, adjuster := map[merge.RowKey][]*merge.Edit{}, s.adjuster()
 	for i := range s.tx.Edits {
 		k := s.tx.Edits[i].Row(s.tx.Catalog)
 		written[k] = append(written[k], &s.tx.Edits[i])
@@ -39,26 +42,49 @@ func (s *stamper) ties() (ties Adjustments) {
 			continue
 		}
 		k := merge.RowKey{Table: t.ID, Key: key[keyPrefix:]}
-		staged := s.tables.stamped[k]
-		tied := adjuster.tie(t, primary, t.constrained, func(shown, life []op.Value) (columns []int) {
-			own := t.supportsOf(shown)
-			for i, support := range t.supportsOf(life) {
-				isEnded := func(key string) bool { return lost[key].For(support.isPlain) }
-				if isEnded(support.key) != isEnded(own[i].key) {
-					columns = append(columns, t.cellColumn(support.columns))
-				}
+		for _, h := range t.hiders() {
+			column := t.cellColumn(h.columns)
+			if column >= 0 && !s.isRewritten(t.Columns[column].ID, s.tables.stamped[k], written[k]) {
+				ties.Add(adjuster.tieBeforeLosing(lost, t, primary, h))
 			}
-			return slices.DeleteFunc(columns, func(column int) bool { return s.isRewritten(t.Columns[column].ID, staged, written[k]) })
-		})
-		for _, tie := range tied.Changes {
-			for _, set := range tie.Sets {
-				staged.updated = append(slices.Clip(staged.updated), t.Columns[set.Column].ID)
-			}
-			s.stamped[k] = staged
 		}
-		ties.Add(tied)
 	}
 	return ties
+}
+
+// tieBeforeLosing ties the lives of a row that one constraint would treat otherwise than the row, once some supports are lost.
+func (a *Adjuster) tieBeforeLosing(lost map[string]merge.Kinds, t *table, key []op.Value, h hider) Adjustments {
+	isLost := func(values []op.Value) bool { return lost[h.support(values)].For(h.fk != nil && h.fk.Plain()) }
+	former := sync.OnceValue(func() map[op.Life]bool { return a.livesEverGiven(t, key, h, isLost) })
+	return a.tie(t, key, t.outsideKey(h.columns), func(shown []op.Value, life judgedLife) need {
+		stays := !isLost(shown)
+		switch {
+		case isLost(life.values) == stays && !(stays && slices.Contains(life.yielded, h.id)):
+			return necessary
+		case stays && (isLost(life.values) || life.IsRewritten(t.slotsOf(t.outsideKey(h.columns))) && former()[life.Name]):
+			return prudent
+		}
+		return needless
+	})
+}
+
+// livesEverGiven finds the lives to which any live write has given wanted values in the columns of a constraint.
+func (a *Adjuster) livesEverGiven(t *table, key []op.Value, h hider, isWanted func([]op.Value) bool) map[op.Life]bool {
+	isOfCell := func(it merge.Item) bool { return it.Slot == t.slots[t.cellColumn(h.columns)] }
+	setsCell := func(w merge.Write) bool { return slices.ContainsFunc(w.Items, isOfCell) }
+	lives := map[op.Life]bool{}
+	for _, w := range a.source.writesAt(t, string(t.layout.appendKey(nil, key)), setsCell) {
+		values := t.values(nil, key, new(merge.Row))
+		for _, set := range w.Sets {
+			if column := t.ColumnByID(w.Own.Columns[set.Column].ID); column >= 0 {
+				values[column] = set.Value
+			}
+		}
+		for life := range w.Hosts.All() {
+			lives[life] = lives[life] || isWanted(values)
+		}
+	}
+	return lives
 }
 
 // lostSupports has the rows that the transaction removes and the values that it takes, each with the references that this ends.
@@ -102,35 +128,49 @@ func (s *stamper) isRewritten(column schema.ColumnID, staged stagedRow, edits []
 	return staged.deleted || staged.insertDepth != 0 || slices.Contains(staged.updated, column) || slices.ContainsFunc(edits, rewrites)
 }
 
-// TiesBefore lists the ties that must come before a schema change. For each table that gains
-// a filter or a UNIQUE constraint on columns that it has, it reads the merge state of every row.
+// TiesBefore lists the ties that must come before a schema change. It reads the merge state of every row for each table
+// that gains a filter or a UNIQUE constraint on columns that it has and, if any constraint is lost, for each that has partings.
 func (a *Adjuster) TiesBefore(next *schema.Catalog) (ties Adjustments) {
+	grounds := next.Grounds()
+	losesGrounds := slices.ContainsFunc(slices.Collect(maps.Keys(a.fold.grounds)), func(g op.Ground) bool { return !grounds[g] })
 	for _, t := range a.fold.tables {
-		tests := gainedTests(t.Table, next.TableByID(t.ID))
-		var columns []int
-		for _, test := range tests {
-			columns = append(columns, test.columns...)
-		}
-		if len(columns) == 0 {
+		tests, mayPart := gainedTests(t.Table, next.TableByID(t.ID)), losesGrounds && t.layout.Parted && next.TableByID(t.ID) != nil
+		if len(tests) == 0 && !mayPart {
 			continue
 		}
 		var keys []string
 		a.fold.scanRows(t, func(key []op.Value, row *merge.Row) {
-			if row.Shown && row.HasSeveralMembers() {
+			if row.Shown && (row.HasSeveralMembers() || row.HasBonds()) && !a.fold.hides(t, key) {
 				keys = append(keys, string(t.layout.appendKey(nil, key)))
 			}
 		})
 		slices.Sort(keys)
 		for _, key := range keys {
-			ties.Add(a.tie(t, decodeKey(nil, []byte(key)), columns, func(shown, life []op.Value) (columns []int) {
-				for _, test := range tests {
-					if test.hides(life) && !test.hides(shown) {
-						columns = append(columns, test.columns...)
-					}
-				}
-				return slices.DeleteFunc(columns, func(column int) bool { return shown[column] == life[column] })
-			}))
+			primary := decodeKey(nil, []byte(key))
+			for _, test := range tests {
+				ties.Add(a.tie(t, primary, test.columns, test.needOf))
+			}
+			if mayPart {
+				ties.Add(a.keepMembers(t, primary, grounds))
+			}
 		}
+	}
+	return ties
+}
+
+// keepMembers overrules the partings that would take lives out of a row, once only some grounds are left.
+// Such a life was hidden when its key was used again, and a revocation or a move has brought it back since.
+func (a *Adjuster) keepMembers(t *table, key []op.Value, grounds map[op.Ground]bool) (ties Adjustments) {
+	row := a.row(t, key)
+	family := a.familyOf(t, key, row)
+	var kept []op.Life
+	for _, life := range family.lives {
+		if row.IsMember(life.Name) && family.bonds.IsParted(life.Name, grounds) {
+			kept = append(kept, life.Name)
+		}
+	}
+	for some := range slices.Chunk(kept, limit.Lives) {
+		ties.Changes = append(ties.Changes, op.Change{Table: t.Number, Verb: op.Update, Key: key, Lives: op.MakeLives(some...), Tie: new(op.Tie)})
 	}
 	return ties
 }
@@ -139,6 +179,13 @@ func (a *Adjuster) TiesBefore(next *schema.Catalog) (ties Adjustments) {
 type gainedTest struct {
 	columns []int // those that it reads outside the key
 	hides   func(values []op.Value) bool
+}
+
+func (test gainedTest) needOf(shown []op.Value, life judgedLife) need {
+	if test.hides(life.values) && !test.hides(shown) {
+		return necessary
+	}
+	return needless
 }
 
 // gainedTests lists the filters and UNIQUE constraints that a table gains. No life has claimed a value of those.
@@ -162,7 +209,9 @@ func gainedTests(old, next *schema.Table) (tests []gainedTest) {
 				test.columns = append(test.columns, was)
 			}
 		}
-		tests = append(tests, test)
+		if len(test.columns) > 0 {
+			tests = append(tests, test)
+		}
 	}
 	for _, filter := range next.Filters {
 		if !slices.ContainsFunc(old.Filters, func(known schema.Filter) bool { return known.ID == filter.ID }) {
@@ -180,98 +229,51 @@ func gainedTests(old, next *schema.Table) (tests []gainedTest) {
 	return tests
 }
 
-// tie gives a row a tie for each cell that would part its lives. Parting compares the
-// values of the row and of one life in some columns, and lists those that need a tie.
-func (a *Adjuster) tie(t *table, key []op.Value, columns []int, parting func(shown, life []op.Value) []int) (ties Adjustments) {
+// A need says whether a life must yield.
+type need uint8
+
+const (
+	needless need = iota
+	prudent       // only a revocation could part the life from its row
+	necessary
+)
+
+// tie has some of a row's lives yield in some columns. A tie that is only prudent is left out if the device cannot make it.
+func (a *Adjuster) tie(t *table, key []op.Value, columns []int, needOf func(shown []op.Value, life judgedLife) need) (ties Adjustments) {
 	row := a.row(t, key)
 	if !row.Shown || !row.HasSeveralMembers() || a.fold.hides(t, key) {
 		return ties
 	}
-	shown, replacedMs := t.values(nil, key, row), map[int]int64{}
-	agreeing := map[int][]merge.Stamp{} // by cell, the writes that give a life what the row shows
-	for _, life := range a.fold.familyFetchedBy(t, key, row, columns, a.source.fetch).lives {
-		if !row.IsMember(life.Name) {
-			continue
-		}
-		differs := func(column int) bool { return life.values[column] != shown[column] }
-		for _, column := range columns {
-			if cell := t.Columns[column].Cell; cell >= 0 && !slices.ContainsFunc(t.Cells[cell].Columns, differs) {
-				agreeing[cell] = append(agreeing[cell], life.Winner(t.slots[column]))
-			}
-		}
-		for _, column := range parting(shown, life.values) {
-			cell := t.Columns[column].Cell
-			replacedMs[cell] = max(replacedMs[cell], life.Winner(t.slots[column]).Time)
+	isOutside := func(life judgedLife) bool { return !row.IsMember(life.Name) }
+	members, shown := slices.DeleteFunc(a.familyOf(t, key, row, columns...).lives, isOutside), t.values(nil, key, row)
+	var yielding []op.Life
+	greatest := needless
+	for _, life := range members {
+		if need := needOf(shown, life); need != needless {
+			yielding, greatest = append(yielding, life.Name), max(greatest, need)
 		}
 	}
-	t.null(shown, row)
-	for _, cell := range slices.Sorted(maps.Keys(replacedMs)) {
-		inCell := t.Cells[cell].Columns
-		last := a.lastToSet(t, row, inCell[0])
-		follows := replacedMs[cell] == last.Time
-		if follows && a.sharesItsTime(last) {
-			ties.Add(setByHand(t, key, inCell))
-			continue
+	if greatest == needless || greatest == prudent && !t.HasBonds() {
+		return ties
+	}
+	if !t.HasBonds() {
+		return obstacle(t, key, "first set its "+t.list(columns, "", ", ")+" with UPDATE, or raise the database to rules 3")
+	}
+	tie := op.Change{Table: t.Number, Verb: op.Update, Key: key, Lives: a.leadersAmong(members, t, columns)}
+	for some := range slices.Chunk(yielding, limit.Lives) {
+		tie.Tie = &op.Tie{Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Yielding: op.MakeLives(some...)}
+		if greatest == necessary || a.permits(&tie) {
+			ties.Changes = append(ties.Changes, tie)
 		}
-		var sets []op.Set
-		for _, column := range inCell {
-			sets = append(sets, op.Set{Column: column, Value: shown[column]})
-		}
-		tie := a.update(t, key, row, t.withoutClaims(sets), a.whileAnyLive(last, agreeing[cell], replacedMs[cell])...)
-		if tied := withSets(shown, tie.Sets); follows || !a.permits(&tie) || !t.Admits(tied) || len(parting(shown, tied)) > 0 {
-			tie.Sets = sets
-		}
-		ties.Changes = append(append(ties.Changes, tie), a.fold.sequelsOf(t.Table, tie)...)
 	}
 	return ties
 }
 
-// whileAnyLive gives a tie's anchors: one for the write that shows, and one for each person's write of the same value
-// that is not earlier than the tie. It overwrites their list. An earlier tie does not count, since it may only repeat a thief's value.
-func (a *Adjuster) whileAnyLive(last merge.Stamp, agreeing []merge.Stamp, timeMs int64) []op.Anchor {
-	anchors := []op.Anchor{a.whileLive(last, timeMs)}
-	agreeing = slices.DeleteFunc(agreeing, func(write merge.Stamp) bool { return write.Time < max(timeMs, 1) })
-	for _, write := range a.latest(agreeing) {
-		if o := a.source.read(write.Pos); o == nil || o.time == op.AdjustmentTime {
-			continue
-		}
-		if anchor := a.whileLive(write, timeMs); !slices.Contains(anchors, anchor) {
-			anchors = append(anchors, anchor)
-		}
+// leadersAmong names as many of a row's lives as a tie can, those with the latest values in some columns first.
+func (a *Adjuster) leadersAmong(members []judgedLife, t *table, columns []int) op.Lives {
+	lives := make([]*merge.Life, len(members))
+	for i := range members {
+		lives[i] = members[i].Life
 	}
-	return anchors
-}
-
-// whileLive is an anchor that gives a time, which is not later than a write's, for as long as that write is live.
-// So a tie that repeats a thief's value lapses with the thief. Only an anchor on an author can give an earlier time than was signed.
-func (a *Adjuster) whileLive(write merge.Stamp, timeMs int64) op.Anchor {
-	o := a.source.read(write.Pos)
-	if o == nil {
-		return op.Anchor{}
-	}
-	if signed := o.time + o.rows[write.Place].Lift; signed <= timeMs {
-		return op.Anchor{Time: signed, Op: o.id, To: timeMs}
-	}
-	return op.AnchorOn(a.fold.own.Origin(write.Pos).Author, max(timeMs-1, 0))
-}
-
-// withoutClaims has NULL in each UNIQUE column that is no foreign key's. Claims go by depth, so a tie that repeated
-// the row's value could take it from a row to which a person has moved it. The row's later write hides the NULL.
-func (t *table) withoutClaims(sets []op.Set) []op.Set {
-	sets = slices.Clone(sets)
-	for i, set := range sets {
-		isUnique := slices.ContainsFunc(t.uniques, func(u unique) bool { return slices.Contains(u.Columns, set.Column) })
-		if isUnique && !slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return slices.Contains(fk.Columns, set.Column) }) {
-			sets[i].Value = op.Value{}
-		}
-	}
-	return sets
-}
-
-func withSets(values []op.Value, sets []op.Set) []op.Value {
-	values = slices.Clone(values)
-	for _, set := range sets {
-		values[set.Column] = set.Value
-	}
-	return values
+	return merge.LeadersToName(lives, t.slotsOf(columns), a.fold.own)
 }

@@ -44,11 +44,18 @@ func IsUnderRulesOne(t *testing.T) bool {
 	return strings.HasPrefix(t.Name(), "TestUnderRulesOne/") || strings.HasPrefix(t.Name(), "TestBugUnderRulesOne")
 }
 
+// IsUnderRulesTwo is IsUnderRulesOne for rules 2.
+func IsUnderRulesTwo(t *testing.T) bool {
+	return strings.HasPrefix(t.Name(), "TestUnderRulesTwo") || strings.HasPrefix(t.Name(), "TestBugUnderRulesTwo")
+}
+
 func Found(t *testing.T, schema string) *tidewatch.DB {
 	t.Helper()
 	dir := t.TempDir()
 	if IsUnderRulesOne(t) {
 		InitUnderRules(dir, schema, 1)
+	} else if IsUnderRulesTwo(t) {
+		InitUnderRules(dir, schema, 2)
 	} else {
 		must(tidewatch.Init(dir, schema))
 	}

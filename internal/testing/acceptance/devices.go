@@ -19,10 +19,15 @@ import (
 
 // InitUnderRules is tidewatch.Init for a database that begins under an earlier rules number.
 func InitUnderRules(dir, schema string, rules uint32, otherFounders ...tidewatch.Key) tidewatch.ID {
+	return InitSharedUnderRules(dir, schema, rules, otherFounders, 1)
+}
+
+// InitSharedUnderRules is InitUnderRules with a threshold.
+func InitSharedUnderRules(dir, schema string, rules uint32, otherFounders []tidewatch.Key, threshold int) tidewatch.ID {
 	must(tidewatch.DeviceKey(dir))
 	folder := must(disk.Dir(dir))
 	signer := must(replica.ReadKey(folder))
-	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: 1, Schema: schema}
+	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: threshold, Schema: schema}
 	id := must(replica.Found(folder, signer, genesis, time.Now()))
 	must(0, node.NoteFounding(folder, signer.Key()))
 	return id

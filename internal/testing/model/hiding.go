@@ -17,22 +17,25 @@ func (db *database) decideWhatShows(restored map[*life]bool) {
 		}
 	}
 	for _, l := range lives {
-		l.shows = restored[l] || l.exists && !db.hidesItself(l)
+		l.shows = restored[l] || l.exists && !db.isParted(l) && !db.hidesItself(l)
 	}
 	for again := true; again; {
 		again = false
 		for _, l := range lives {
-			hides := func(fk schema.ForeignKey) bool { return fk.OnDelete != schema.SetNull && db.isBroken(l, fk) }
-			if l.shows && !restored[l] && slices.ContainsFunc(l.row.table.ForeignKeys, hides) {
+			hides := func(fk schema.ForeignKey) bool {
+				return fk.OnDelete != schema.SetNull && !l.yields(fk.Columns) && db.isBroken(l, fk)
+			}
+			if l.shows && !restored[l] && (slices.ContainsFunc(l.row.table.ForeignKeys, hides) || l.hasLostLeaders()) {
 				l.shows, again = false, true
 			}
 		}
 	}
 }
 
-// hidesItself holds if a life fails a filter, or has lost a value for which no foreign key gives way.
+// hidesItself holds if a life that is not parted fails a filter, or has lost a value for which no foreign key gives way.
 func (db *database) hidesItself(l *life) bool {
-	return !l.row.table.Admits(l.values) || slices.Contains(db.lost(l), nil)
+	fails := func(f schema.Filter) bool { return !f.Admits(l.values) && !l.yields(f.Columns) }
+	return !db.isParted(l) && (slices.ContainsFunc(l.row.table.Filters, fails) || slices.Contains(db.lost(l), nil))
 }
 
 // claims reports whether a write claims a value of the UNIQUE constraint with that id.
@@ -78,7 +81,9 @@ func (db *database) lost(l *life) (givesWay []*schema.ForeignKey) {
 				among = &fk
 			}
 		}
-		givesWay = append(givesWay, among)
+		if among != nil || !l.yields(u.Columns) {
+			givesWay = append(givesWay, among)
+		}
 	}
 	return givesWay
 }
@@ -106,7 +111,7 @@ func (db *database) isBroken(l *life, fk schema.ForeignKey) bool {
 	isNamedInsert := func(s share) bool { return s.Verb == op.Insert && slices.ContainsFunc(named, s.isCoveredBy) }
 	judges := slices.DeleteFunc(slices.Clone(parent.lives), func(p *life) bool { return !slices.ContainsFunc(p.shares, isNamedInsert) })
 	if len(judges) == 0 {
-		judges = parent.lives
+		judges, named = parent.lives, []op.Seen{lastResorts(named)}
 	}
 	return !slices.ContainsFunc(judges, func(p *life) bool { return p.shows && db.admits(p, named, cascades(fk)) })
 }

@@ -187,9 +187,9 @@ func (l *life) playReferences(s share) {
 		switch {
 		case !s.setsAny(fk.Columns):
 		case isInKey(s.table(), fk):
-			l.named[fk.ID] = append(l.named[fk.ID], s.Named(number))
+			l.named[fk.ID] = append(l.named[fk.ID], s.table().Reference(s.Named(number)))
 		default:
-			l.named[fk.ID] = []op.Seen{s.Named(number)}
+			l.named[fk.ID] = []op.Seen{s.table().Reference(s.Named(number))}
 		}
 	}
 }

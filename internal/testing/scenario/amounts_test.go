@@ -23,7 +23,7 @@ import (
 // what each writer's tables showed before and after its transactions, what it had heard, and the final tables.
 
 func TestNoHonestAmountIsDoubledInheritedOrSilentlyLost(t *testing.T) {
-	searchAmounts(t, 2, func(m *market) {
+	searchAmountsWithLives(t, func(m *market) {
 		m.settles = m.rng.IntN(3) == 0
 		for m.hasAmountsLeft() {
 			m.trade(pick(m.rng, honestPeople...), "insert", "upsert", "upsert", "add", "add", "set", "save", "replace", "delete", "refill")
@@ -54,7 +54,7 @@ func TestNoAmountIsDoubledOrSilentlyLostAcrossARaise(t *testing.T) {
 }
 
 func TestDevicesThatStayInTouchHaveNoConflicts(t *testing.T) {
-	searchAmounts(t, 2, func(m *market) {
+	searchAmountsWithLives(t, func(m *market) {
 		for m.hasAmountsLeft() {
 			m.meet(honestPeople...)
 			m.trade(pick(m.rng, honestPeople...), "insert", "upsert", "upsert", "add", "set", "save", "replace", "delete", "refill")
@@ -66,7 +66,7 @@ func TestDevicesThatStayInTouchHaveNoConflicts(t *testing.T) {
 }
 
 func TestHonestAmountsOutlastThieves(t *testing.T) {
-	searchAmounts(t, 2, func(m *market) {
+	searchAmountsWithLives(t, func(m *market) {
 		verbs := []string{"upsert", "upsert", "add", "add", "set"}
 		if m.rng.IntN(2) == 0 {
 			verbs = append(verbs, "delete")
@@ -87,6 +87,13 @@ func TestHonestAmountsOutlastThieves(t *testing.T) {
 		}
 		m.judgeTheft(m.finish())
 	})
+}
+
+func searchAmountsWithLives(t *testing.T, play func(*market)) {
+	t.Parallel()
+	for _, rules := range []uint32{2, 3} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { searchAmounts(t, rules, play) })
+	}
 }
 
 func searchAmounts(t *testing.T, rules uint32, play func(*market)) {

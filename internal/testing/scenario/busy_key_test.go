@@ -2,9 +2,10 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 const (
@@ -12,10 +13,12 @@ const (
 	stockTheGym = "INSERT INTO stock (org, id, up_org, up) VALUES ('north', 'x', 'north', 'gym')"
 )
 
-// saveGymInTurn has more devices save the gym than a reference has dots for.
-func saveGymInTurn(d *depot) (savers []string) {
+// manySavers is more devices than a reference has dots for.
+const manySavers = 36
+
+func saveGymInTurn(d *depot, devices int) (savers []string) {
 	d.say("online founder")
-	for i := range 36 {
+	for i := range devices {
 		savers = append(savers, fmt.Sprint("saver", i))
 		d.say("founder: grant %s member north", savers[i])
 		d.say("%s: %s", savers[i], saveGym)
@@ -26,7 +29,7 @@ func saveGymInTurn(d *depot) (savers []string) {
 func TestAChildOutlastsTheManyKeysThatReplacedItsParent(t *testing.T) {
 	d := openPlainDepot(t, false)
 	d.say("founder: %s", saveGym)
-	savers := saveGymInTurn(d)
+	savers := saveGymInTurn(d, manySavers)
 	d.say("founder: %s", stockTheGym)
 	for _, name := range savers {
 		d.say("founder: revoke %s keep none", name)
@@ -36,14 +39,44 @@ func TestAChildOutlastsTheManyKeysThatReplacedItsParent(t *testing.T) {
 	}
 }
 
-func TestBugABusyKeyThatIsUsedAgainInheritsNoChild(t *testing.T) {
-	knownbug.Expect(t, "busy-key-inherits-children")
-	d := openPlainDepot(t, false)
-	saveGymInTurn(d)
+func TestABusyKeyThatIsUsedAgainInheritsNoChild(t *testing.T) {
+	for _, rules := range []uint32{2, 3} {
+		wantNoChildInherited(t, openPlainDepotUnder(t, rules, false))
+	}
+}
+
+func wantNoChildInherited(t *testing.T, d *depot) {
+	saveGymInTurn(d, manySavers)
 	d.say("founder: %s", stockTheGym)
 	d.say("carol: DELETE FROM sites WHERE id = 'gym'")
 	d.say("carol: %s", saveGym)
 	if got := d.say("SELECT id FROM stock")[0]; got != "no rows" {
 		t.Errorf("the new gym has the old one's stock: %s", got)
+	}
+}
+
+// The new gym's insert is shallower than those of all who saved the old gym.
+func TestABusyKeyThatIsUsedAgainTakesNewChildren(t *testing.T) {
+	d := openPlainDepot(t, false)
+	saveGymInTurn(d, manySavers)
+	d.say("carol: DELETE FROM sites WHERE id = 'gym'")
+	d.say("carol: %s", saveGym)
+	d.meet("founder", "carol")
+	d.say("founder: %s", stockTheGym)
+	if got := d.say("SELECT id FROM stock")[0]; got != `id="x"` {
+		t.Errorf("the stock has %s", got)
+	}
+}
+
+func TestRules2RefuseAChildThatCannotNameItsParentsInserts(t *testing.T) {
+	t.Parallel()
+	d := openPlainDepotUnder(t, 2, false)
+	saveGymInTurn(d, limit.ReferenceDots)
+	if refusal := fmt.Sprint(d.say("founder: %s", stockTheGym)); !strings.Contains(refusal, "raise the database to rules 3") {
+		t.Fatalf("got %s, want a refusal that names the raise", refusal)
+	}
+	d.say("founder: migrate RULES 3")
+	if refusal := d.say("founder: %s", stockTheGym); refusal != nil {
+		t.Error(refusal)
 	}
 }

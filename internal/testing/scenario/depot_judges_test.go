@@ -30,12 +30,14 @@ func TestOnlyAPersonsWriteBeatsAnother(t *testing.T) {
 	})
 }
 
+// searchDepots tells each story under rules 2 and under rules 3.
 func searchDepots(t *testing.T, play func(*depot)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for story := range 2 * *seeds {
+		seed, rules := *firstSeed+story/2, uint32(2+story%2)
+		t.Run(fmt.Sprint(seed, " under rules ", rules), func(t *testing.T) {
 			t.Parallel()
-			d := newDepot(newWorld(t), seed)
+			d := newDepot(newWorld(t), seed, rules)
 			defer d.close()
 			defer blame(t, func() string {
 				return fmt.Sprintf("repeat with -first %d -seeds 1:\n%s\n", seed, strings.Join(d.story, "\n"))

@@ -10,11 +10,11 @@ import (
 )
 
 // generateCrowded writes a history of a few keys that are entered, removed and entered again. Most such
-// histories begin under rules 1, and some of their writers have not heard of the raise.
-func generateCrowded(rng *rand.Rand, schemaText string, size int) *generator {
+// histories begin under earlier rules than those given, and some of their writers have not heard of the raise.
+func generateCrowded(rng *rand.Rand, schemaText string, size int, rules uint32) *generator {
 	g := newGenerator(rng)
 	g.isCrowded, g.founders, g.quorum = true, g.actors[:1], 1
-	g.found(op.Genesis{Rules: pick[uint32](rng, 1, 1, 2), Threshold: 1, Schema: schemaText})
+	g.found(op.Genesis{Rules: pick(rng, 1, rules-1, rules), Threshold: 1, Schema: schemaText})
 	g.foundersWrite(func(t *turn) op.Body {
 		var grants op.Grants
 		for _, a := range g.actors[1:] {
@@ -32,10 +32,13 @@ func generateCrowded(rng *rand.Rand, schemaText string, size int) *generator {
 		slices.Repeat([]kind{(*turn).revocation, (*turn).withdrawal}, pick(rng, 0, 1, 3)),
 		slices.Repeat([]kind{(*turn).settlement}, pick(rng, 0, 3, 8)),
 		slices.Repeat([]kind{(*turn).migration}, pick(rng, 0, 0, 6)))
+	if rules >= 3 {
+		g.mix = append(g.mix, (*turn).dropConstraint)
+	}
 	for range rng.IntN(size / 2) {
 		g.step()
 	}
-	g.foundersWrite(func(*turn) op.Body { return op.Schema{Text: "RULES 2"} })
+	g.foundersWrite(func(*turn) op.Body { return op.Schema{Text: schema.RaiseText(rules)} })
 	for g.history.Len() < size {
 		g.step()
 	}
@@ -94,6 +97,9 @@ func (t *turn) addLives(rows op.Rows, place int) {
 	c.Cause, c.Source = nil, 0
 	if c.Entry == op.Again {
 		c.Ends = ""
+	}
+	if t.isCrowded {
+		defer t.addBonds(c)
 	}
 	if c.Verb != op.Update && c.Entry != op.Replace {
 		return

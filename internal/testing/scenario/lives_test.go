@@ -15,7 +15,12 @@ import (
 
 // TestCrowdedHistories is TestRandomHistories for the fold alone. Its histories are short and each has one order,
 // so that a search can run very many. Every writer lies, both rules are mixed, and verdicts change.
-func TestCrowdedHistories(t *testing.T) {
+func TestCrowdedHistories(t *testing.T) { searchCrowdedHistories(t, 2) }
+
+// These have ties, partings and last resorts too.
+func TestCrowdedHistoriesUnderRules3(t *testing.T) { searchCrowdedHistories(t, 3) }
+
+func searchCrowdedHistories(t *testing.T, rules uint32) {
 	t.Parallel()
 	const historiesPerSeed = 10
 	reached := &census{counts: map[string]int{}}
@@ -25,7 +30,7 @@ func TestCrowdedHistories(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
 			for range historiesPerSeed {
-				g := generateCrowded(rng, schemaText(pick(rng, "lives", "lives", "lives", "tally", "trees", "shapes")), 12+rng.IntN(30))
+				g := generateCrowded(rng, schemaText(pick(rng, "lives", "lives", "lives", "tally", "trees", "shapes")), 12+rng.IntN(30), rules)
 				deliverQuickly(t, rng, g, seed)
 				reached.inCrowded(g)
 			}

@@ -8,32 +8,14 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-const (
-	closeTheGym     = `DELETE FROM shelters WHERE id = 'gym'`
-	enterWaterAgain = `INSERT INTO stock VALUES ('water', 'hall', 'middle', 5)`
-	wantOnlyTheNew  = `SELECT quantity FROM stock WHERE id = 'water' => [[5]]`
-)
-
-func TestBugARowThatReturnsIsNotAddedToOneThatWasEnteredOffline(t *testing.T) {
+func TestBugUnderRulesTwoARowThatReturnsAddsUp(t *testing.T) {
 	knownbug.Expect(t, "returning-row-adds-up")
-	b := newBoard(t)
-	Play(t, b.first, waterAtTheGym+closeTheGym)
-	offline := b.rival()
-	Play(t, offline, enterWaterAgain)
-	must(b.first.Submit(t.Context(), b.signDrop(atAShelter)))
-	Carry(t, offline, b.first)
-	Play(t, b.first, wantOnlyTheNew)
+	TestARowThatReturnsIsNotAddedToOneThatWasEnteredOffline(t)
 }
 
-func TestBugADropThatArrivesBeforeItsAdjustmentsAddsNoOldCount(t *testing.T) {
+func TestBugUnderRulesTwoADropThatArrivesFirstAddsAnOldCount(t *testing.T) {
 	knownbug.Expect(t, "founders-drop-rejoins-old-life")
-	b := newBoard(t)
-	Play(t, b.first, waterAtTheGym+closeTheGym+"\n"+enterWaterAgain)
-	proposal, other := b.signDrop(atAShelter), OpenOffline(t, b.second)
-	Carry(t, b.first, other)
-	must(b.first.Submit(t.Context(), proposal))
-	must(other.ForceSubmit(t.Context(), proposal)) // which gives it the drop alone, as a link may
-	Play(t, other, wantOnlyTheNew)
+	TestADropThatArrivesBeforeItsAdjustmentsAddsNoOldCount(t)
 }
 
 func TestBugACountThatLooksLikeASavedRowIsARecount(t *testing.T) {

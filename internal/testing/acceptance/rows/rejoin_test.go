@@ -43,7 +43,11 @@ type board struct {
 
 func newBoard(t *testing.T) board {
 	dir, second := t.TempDir(), t.TempDir()
-	must(tidewatch.InitShared(dir, depots, []tidewatch.Key{must(tidewatch.DeviceKey(second))}, 2))
+	if others := []tidewatch.Key{must(tidewatch.DeviceKey(second))}; IsUnderRulesTwo(t) {
+		InitSharedUnderRules(dir, depots, 2, others, 2)
+	} else {
+		must(tidewatch.InitShared(dir, depots, others, 2))
+	}
 	b := board{t, OpenOffline(t, dir), second}
 	must(b.first.Submit(t.Context(), b.sign(tidewatch.Action{Grants: []tidewatch.Grant{{Key: b.first.Key(), Role: "coordinator", Scope: "*"}}})))
 	return b
@@ -111,7 +115,15 @@ func TestAUniqueThatSeveralFoundersDropBringsNoOldRowIntoANewOne(t *testing.T) {
 		SELECT count(*) FROM orders => [[0]]`)
 }
 
-func TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop(t *testing.T) {
+// Rules 2 have no partings, so there the adjustments alone keep old rows out.
+func TestUnderRulesTwoNoLostConstraintBringsAnOldRowIntoANewOne(t *testing.T) {
+	t.Run("foreign keys", TestAConstraintThatSeveralFoundersDropBringsNoOldRowIntoANewOne)
+	t.Run("UNIQUE", TestAUniqueThatSeveralFoundersDropBringsNoOldRowIntoANewOne)
+	t.Run("CHECK", TestALoosenedCheckBringsNoOldRowIntoANewOne)
+	t.Run("at random", TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop)
+}
+
+func TestUnderRulesTwoADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop(t *testing.T) {
 	t.Parallel()
 	b := newBoard(t)
 	Play(t, b.first, waterAtTheGym+"DELETE FROM towns\nINSERT INTO stock VALUES ('water', 'hall', 'middle', 5)")

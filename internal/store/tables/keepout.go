@@ -10,6 +10,7 @@ import (
 )
 
 // This file has the adjustments that keep hidden lives out of their row, once no constraint hides them.
+// They are for the lives that no insert has parted from: see partings.go.
 //
 // A delete ends every life that was entered before it. So a delete just behind a hidden life's inserts ends that life, with
 // its counts and children, and spares any row that was entered later. A life that is no older than its row cannot be ended

@@ -1,0 +1,58 @@
+package model
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/check/wire"
+)
+
+// This file follows "Ties and partings" in docs/protocol/tables.md. The app's schema loses no constraint, so no parting hides a life.
+
+// leaders lists, for each tie by which a life yields in a constraint on some columns, the lives that it yields to.
+func (f *fold) leaders(l *life, columns ...int) (lists [][]*life) {
+	lastSet := func(l *life) (place int) {
+		for _, column := range columns {
+			place = max(place, l.setAt[column])
+		}
+		return place
+	}
+	isRead := func(column uint64) bool { return slices.Contains(columns, int(column)) }
+	for _, w := range f.ties {
+		if !slices.Contains(w.Tie.Yielding, l.name) || !slices.ContainsFunc(w.Tie.Columns, isRead) {
+			continue
+		}
+		isNoLeader := func(other *life) bool { return !slices.Contains(w.lives, other.name) || lastSet(other) <= lastSet(l) }
+		if leaders := slices.DeleteFunc(slices.Clone(f.lives), isNoLeader); len(leaders) > 0 {
+			lists = append(lists, leaders)
+		}
+	}
+	return lists
+}
+
+// withoutFollowers takes away each life that yields only to lives which do not show, until there is none.
+func withoutFollowers(lives []showing, leaders map[*life][][]*life) []showing {
+	areHidden := func(leaders []*life) bool {
+		return !slices.ContainsFunc(lives, func(s showing) bool { return slices.Contains(leaders, s.life) })
+	}
+	for {
+		i := slices.IndexFunc(lives, func(s showing) bool { return slices.ContainsFunc(leaders[s.life], areHidden) })
+		if i < 0 {
+			return lives
+		}
+		lives = slices.Delete(lives, i, i+1)
+	}
+}
+
+func isLastResort(dot wire.Dot) bool {
+	return dot.Depth > 0 && dot.Tag == [8]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+}
+
+// lastResorts has a dot for anyone in place of each last resort, and no other dot.
+func lastResorts(named []wire.Dot) (dots []wire.Dot) {
+	for _, dot := range named {
+		if isLastResort(dot) {
+			dots = append(dots, wire.Dot{Depth: dot.Depth})
+		}
+	}
+	return dots
+}

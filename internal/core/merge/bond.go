@@ -1,0 +1,164 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// A bond is a tie or a parting: what a writer of rules 3 says of the lives that were one row in its tables, and of those that were not.
+// The history has each as a note. docs/protocol/tables.md has the rules.
+
+// bonds is the slot of those notes. No delete has a note.
+const bonds = deletes
+
+// A bond's note begins with its kind.
+const (
+	tieNote = iota
+	partingNote
+)
+
+// AppendBonds appends the note of a change's tie or partings, if it has any. Slots is by column.
+func AppendBonds(items []Item, c *op.RawChange, slots []int) []Item {
+	if c.Partings != "" {
+		return append(items, Item{Slot: bonds, Effect: Note, Note: string(rune(partingNote)) + string(c.Partings)})
+	}
+	if c.Tie == nil {
+		return items
+	}
+	note := codec.AppendBytes([]byte{tieNote}, c.Tie.Yielding)
+	for _, column := range c.Tie.Columns {
+		note = codec.AppendInt(note, slots[column])
+	}
+	return append(items, Item{Slot: bonds, Effect: Note, Note: string(note)})
+}
+
+func (it Item) isBond() bool { return it.Slot == bonds && it.Effect == Note }
+
+// HasBonds reports whether the key has had a tie or a parting, live or not.
+func (r *Row) HasBonds() bool { return r.bonded }
+
+// Bonds is the ties and partings that bear on a key's present lives. The zero Bonds has none.
+type Bonds struct {
+	ties    []tie
+	grounds map[op.Life][]op.Ground // of the partings that no tie overrules
+	log     Log
+}
+
+type tie struct {
+	slots           []int
+	named, yielding []*Life
+}
+
+// Bonds reads the key's live ties, and the partings of its present inserts.
+func (c *Census) Bonds() (Bonds, error) {
+	if !c.row.bonded {
+		return Bonds{}, nil
+	}
+	b := Bonds{grounds: map[op.Life][]op.Ground{}, log: c.log}
+	partedAt, keptAt := map[op.Parting]uint32{}, map[op.Life]uint32{} // the greatest depths
+	var damage error
+	err := c.row.walk(c.archive, c.log, laneOf(bonds, Note), &Stamp{}, func(write Stamp, it Item) {
+		switch in := codec.NewReader([]byte(it.Note)); {
+		case !c.log.Live(write.Pos):
+		case in.Byte() == tieNote:
+			t := c.readTie(&in, c.row.livesOf(it))
+			b.ties, damage = append(b.ties, t), cmp.Or(damage, in.Err())
+			for i := 0; i < len(t.named) && len(t.slots) == 0; i++ {
+				keptAt[t.named[i].Name] = max(keptAt[t.named[i].Name], write.Depth)
+			}
+		case write.After(c.row.Winner(deletes), c.log):
+			for parting := range op.Partings(in.Take(in.Len())).All() {
+				partedAt[parting] = max(partedAt[parting], write.Depth)
+			}
+		}
+	})
+	for parting, depth := range partedAt {
+		if depth >= keptAt[parting.Life] {
+			b.grounds[parting.Life] = append(b.grounds[parting.Life], parting.Ground)
+		}
+	}
+	return b, cmp.Or(err, damage)
+}
+
+func (c *Census) readTie(in *codec.Reader, named op.Lives) tie {
+	t := tie{named: c.presentAmong(named), yielding: c.presentAmong(op.Lives(in.Bytes(in.Len(), "the length of a list of lives")))}
+	for in.Len() > 0 {
+		t.slots = append(t.slots, int(in.AtMost(maxSlots, "a slot")))
+	}
+	return t
+}
+
+func (c *Census) presentAmong(names op.Lives) (lives []*Life) {
+	for name := range names.All() {
+		if life := c.lives[name]; life != nil && len(life.present) > 0 {
+			lives = append(lives, life)
+		}
+	}
+	return lives
+}
+
+// IsParted reports whether an insert has parted from a life on a ground that is not among those of a catalog.
+func (b Bonds) IsParted(life op.Life, grounds map[op.Ground]bool) bool {
+	return slices.ContainsFunc(b.grounds[life], func(ground op.Ground) bool { return !grounds[ground] })
+}
+
+// Has reports whether a parting is in force.
+func (b Bonds) Has(p op.Parting) bool { return slices.Contains(b.grounds[p.Life], p.Ground) }
+
+// A Yield says that one constraint does not judge a life, which instead shows only if one of its leaders does.
+type Yield struct {
+	Life    *Life
+	Leaders []*Life // never empty
+}
+
+// Yields lists what the ties make of a constraint that reads some elected slots.
+func (b Bonds) Yields(slots []int) (yields []Yield) {
+	written := map[*Life]Stamp{}
+	byValue := func(x, y *Life) int { return written[x].Compare(written[y], b.log) }
+	for _, t := range b.ties {
+		if !slices.ContainsFunc(t.slots, func(slot int) bool { return slices.Contains(slots, slot) }) {
+			continue
+		}
+		for _, life := range slices.Concat(t.named, t.yielding) {
+			written[life] = life.lastToSet(slots)
+		}
+		named := slices.SortedFunc(slices.Values(t.named), byValue)
+		for _, life := range t.yielding {
+			if i := slices.IndexFunc(named, func(other *Life) bool { return byValue(other, life) > 0 }); i >= 0 {
+				yields = append(yields, Yield{life, named[i:]})
+			}
+		}
+	}
+	return yields
+}
+
+// lastToSet is the last of the writes that give the life its values in some elected slots.
+func (l *Life) lastToSet(slots []int) (last Stamp) {
+	for _, slot := range slots {
+		if l.Winner(slot).After(last, l.census.log) {
+			last = l.Winner(slot)
+		}
+	}
+	return last
+}
+
+// IsRewritten reports whether the life has one of some elected slots from another write than its first present insert.
+func (l *Life) IsRewritten(slots []int) bool {
+	return l.lastToSet(slots).After(l.present[0].Stamp, l.census.log)
+}
+
+// HideFollowers adds to the hidden lives each that has yielded to only hidden lives, until there is none.
+func HideFollowers(yields []Yield, isHidden map[*Life]bool) {
+	watching := map[*Life][]Yield{} // by the first leader that was not hidden
+	for todo := slices.Clone(yields); len(todo) > 0; todo = todo[1:] {
+		y := todo[0]
+		if i := slices.IndexFunc(y.Leaders, func(leader *Life) bool { return !isHidden[leader] }); i >= 0 {
+			watching[y.Leaders[i]] = append(watching[y.Leaders[i]], Yield{y.Life, y.Leaders[i:]})
+		} else if !isHidden[y.Life] {
+			isHidden[y.Life], todo = true, append(todo, watching[y.Life]...)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package rows_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// twinsAndAThief has a member enter a task at the gym, and then the founder at the hall. The thief has heard of neither.
+func twinsAndAThief(t *testing.T) (pair, *tidewatch.DB) {
+	t.Parallel()
+	p := newPair(t, tasksAtShelters, `INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL), ('school', NULL)`)
+	thief := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(p.founder.Status()).DB, Offline: true}))
+	t.Cleanup(func() { thief.Close() })
+	must(p.founder.Grant(t.Context(), tidewatch.Grant{Key: thief.Key(), Role: "member", Scope: "*"}))
+	Carry(t, p.founder, thief)
+	must(0, thief.Ready(t.Context()))
+	p.write(p.member, `INSERT INTO t VALUES ('sweep', 'gym', NULL, 400)`)
+	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 'hall', NULL, 5)`)
+	return p, thief
+}
+
+// wantWholeAfterRevoking has the founder delete the member's shelter, in which no task shows, and revoke the thief.
+func (p pair) wantWholeAfterRevoking(thief *tidewatch.DB) {
+	Carry(p.t, p.member, p.founder)
+	Carry(p.t, thief, p.founder)
+	p.write(p.founder, `DELETE FROM shelters WHERE id = 'gym'`)
+	must(p.founder.Revoke(p.t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	p.want(`[["hall" 405]]`, `SELECT shelter, hours FROM t`)
+}
+
+func TestATieOutlastsAThiefWhoOnlyRepeatedAnHonestValue(t *testing.T) {
+	p, thief := twinsAndAThief(t)
+	p.write(thief, `INSERT INTO t VALUES ('sweep', 'hall', NULL, 1)`)
+	p.wantWholeAfterRevoking(thief)
+}
+
+func TestRevokingAThiefWhoNamedAThirdParentSplitsNoRow(t *testing.T) {
+	p, thief := twinsAndAThief(t)
+	p.write(thief, `INSERT INTO t VALUES ('sweep', 'school', NULL, 1)`)
+	p.wantWholeAfterRevoking(thief)
+}
+
+func TestRevokingAThiefWhoMovedARowSplitsNoRow(t *testing.T) {
+	for _, moved := range []string{"the member's life", "the founder's life", "both"} {
+		t.Run(moved, func(t *testing.T) {
+			p, thief := twinsAndAThief(t)
+			if moved != "the founder's life" {
+				Carry(t, p.member, thief)
+			}
+			if moved != "the member's life" {
+				Carry(t, p.founder, thief)
+			}
+			p.write(thief, `UPDATE t SET shelter = 'school'`)
+			Carry(t, thief, p.founder)
+			p.wantWholeAfterRevoking(thief)
+		})
+	}
+}
+
+// The member's delete, which has not seen the founder's task, hides the life whose tag had shown.
+func TestNoRowShowsAValueThatOnlyATieGivesIt(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, tasksAtShelters+`CREATE POLICY members ON shelters USING (has_role('member'));`, `INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL)`)
+	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 'gym', 'a', 0)`)
+	p.write(p.member, `INSERT INTO t VALUES ('sweep', 'hall', 'b', 0)`)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `INSERT INTO t VALUES ('mop', NULL, 'a', 0)`)
+	p.write(p.member, `DELETE FROM shelters WHERE id = 'hall'`)
+	p.want(`[]`, `SELECT id FROM t WHERE tag IS NULL AND NOT EXISTS (SELECT 1 FROM tidewatch_conflicts WHERE written ->> 'tag' = 'a')`)
+	p.want(`[["stranded"]]`, `SELECT kind FROM tidewatch_conflicts WHERE written ->> 'tag' = 'a'`)
+}
+
+func TestATieKeepsNoValueOfAThiefWhoseEarlierWriteIsKept(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, dose INTEGER CHECK (dose >= 0), visits COUNTER);`, `SELECT 1`)
+	p.write(p.founder, `INSERT INTO t VALUES ('ann', 0, 1)`)
+	time.Sleep(2 * time.Millisecond)
+	kept := must(p.member.Write(t.Context(), TransactionOf(`INSERT INTO t VALUES ('ann', 5, 1)`))).Op
+	p.write(p.member, `UPDATE t SET dose = 500`)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `ALTER TABLE t ALTER CHECK (dose >= 0) TO (dose > 0)`)
+	must(p.founder.Revoke(t.Context(), tidewatch.Revocation{Key: p.member.Key(), KeepThrough: []tidewatch.ID{*kept}}))
+	Play(t, p.founder, `SELECT dose, visits FROM t => [[5 2]]`)
+}
+
+func TestATieNeedsTheRightToUpdateItsColumns(t *testing.T) {
+	for columns, answer := range map[string]string{"hours": ` => !t ["sweep"] (use a device that may`, "shelter": ""} {
+		t.Run(columns, func(t *testing.T) {
+			p := twinTasks(t, `CREATE ROLE closer GRANTED BY founder; CREATE POLICY closing ON shelters FOR DELETE USING (has_role('closer'));
+				CREATE POLICY editing ON t FOR UPDATE OF `+columns+` USING (has_role('closer'));`)
+			closer := OpenOffline(t, t.TempDir())
+			must(p.founder.Grant(t.Context(), tidewatch.Grant{Key: closer.Key(), Role: "closer", Scope: "*"}))
+			Carry(t, p.founder, closer)
+			Play(t, closer, closeTheGym+answer+"\n"+selectTask+` => [["hall" "b" 405 1]]`)
+		})
+	}
+}
+
+func TestUnderRulesTwoARequestThatNeedsATieIsRefused(t *testing.T) {
+	for request, remedy := range map[string]string{
+		closeTheGym: `UPDATE t SET shelter = 'hall'`,
+		`INSERT INTO t VALUES ('mop', NULL, 'a', 0)`: `UPDATE t SET tag = 'b'`,
+	} {
+		t.Run(request, func(t *testing.T) {
+			p := twinTasks(t, "")
+			Play(t, p.founder, request+` => !with UPDATE, or raise the database to rules 3`)
+			p.write(p.founder, remedy+"; "+request)
+			p.want(`[["hall" "b" 405 1]]`, selectTask)
+		})
+	}
+}
+
+func TestUnderRulesTwoARaiseLetsOldLivesBeTied(t *testing.T) {
+	p := twinTasks(t, "")
+	must(p.founder.Do(t.Context(), tidewatch.Action{Schema: "RULES 3"}))
+	p.write(p.founder, closeTheGym)
+	p.want(`[["hall" "b" 405 1]]`, selectTask)
+}

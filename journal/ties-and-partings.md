@@ -1,0 +1,32 @@
+# Ties and partings: saying which lives are one row
+
+**The problem.** Constraints judge each [life](lives.md) of a key by itself, while SQL sees one row. To keep the two in step, the writer added [ordinary writes](adjustments.md): a copy of the row's value to hold lives together,
+and a delete to keep an old life out. Four open bugs came of that, and two of them had been caused by fixes. A copy outlasts a thief, or lapses and splits the row. A delete comes too late, or from a device that cannot know it is needed.
+
+**The rule.** A writer says what it saw, and never copies a value. A *tie* says that some lives were one row: a life that yields is not judged by its own value while another of them has a later one, and shows only if such a life shows.
+A *parting* says that a life was hidden when its key was used again, and by which constraint: the life stays hidden once the schema has lost that constraint. So each value that a row shows is a person's, and has been judged.
+
+| option for holding lives together | what happens |
+| --- | --- |
+| One copy for each later life's value, each anchored on that life's write | Still a copy. It shows a hidden life's value, and claims a `UNIQUE` value again. Not built |
+| No ties: the fold asks whether a removal had seen both lives | Needs the graph for each cascade, at any depth and across groups. Not built |
+| A tie makes its lives one life | Whoever may set one column could revive a life that another column hides. Not built |
+| All of a tie's lives yield to the latest | A device that knows one life moves it and deletes the new parent, and the other life goes too. Not built |
+| **Named lives yield, in named columns** | Chosen. The policies judge it as an update of those columns, which could hide or revive as much |
+
+| option for keeping an old life out | what happens |
+| --- | --- |
+| The fold goes on judging by dropped constraints | Must leave out the deletes that came after the drop, so it is a second fold. Not built |
+| An insert ends the hidden lives for good | Revoking a thief would not bring back what its cascade removed |
+| The parting holds once any constraint above the table is lost | An unrelated migration between a theft and its revocation would strand the honest row. Not built |
+| **The parting names its constraints** | Chosen |
+
+A revocation or a concurrent move can bring the old life back before the constraint is dropped. The drop must then change no row, so its maker overrules the parting with a tie that has no columns.
+
+**Evidence.** `TestCrowdedHistoriesUnderRules3` has liars sign any ties and partings, and compares the rows and the conflicts with the slow model.
+The searches of depots and of amounts, which know only what SQL showed, run under rules 2 and 3.
+
+**What it costs.** Two fields of a change. Under rules 2, a request that needs a tie is refused. A key that has a tie or a parting has all its lives judged at each insert.
+A change of any constraint judges again each table that has partings. None of this was timed. The tables' format is as it was, since no earlier file has either field.
+
+**What is left.** A drop that arrives before its tie, or that is concurrent with the revocation, leaves the old life out. Its writes are then listed as `stranded`.
