@@ -100,7 +100,7 @@ func newEventfulPast(t *testing.T) *eventfulPast {
 	level()
 	w.cancelled = write(w.revoked, `UPDATE notes SET body = 'under a second grant'`)
 	w.revocation = act(a, replica.Action{Revoke: &apitype.Revocation{Key: w.revoked.key, KeepAll: true}})
-	w.withdrawn = act(a, replica.Action{Revoke: &apitype.Revocation{Key: w.lead.key, KeepNone: true}})
+	w.withdrawn = act(a, replica.Action{Revoke: &apitype.Revocation{Key: w.lead.key, KeepNone: true, CancelBystanders: true}})
 	act(a, replica.Action{Withdraw: &w.withdrawn})
 	must(a.noteOnce("first", `UPDATE notes SET body = 'mine'`))
 	write(w.lead, `UPDATE notes SET body = 'overwritten'`)
