@@ -307,3 +307,7 @@ Both now tell the replica that it is taking a crowd's backlog. Their assertions 
 
 This has yet to be checked by someone else. `TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop` now founds its database under rules 2, with the same story and assertions.
 Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing to refuse.
+
+## The test of a folder with an invalid operation
+
+`TestBugHonestWorkAfterAnInvalidOperationReachesOthers` asked a bare ledger to pass on a write under its old id, which [no fix can do](bugs/invalid-ancestor-strands-work.md). The test of that name in internal/store/replica asks that another replica show the write's rows and the same hash, and that the invalid row be gone.

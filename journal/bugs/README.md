@@ -26,7 +26,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
-- [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 cannot pass on its later writes
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [leaver-keeps-own-values](leaver-keeps-own-values.md): an author that has left a group keeps its values there, even once their rows are deleted
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
@@ -922,6 +921,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
 - [incomplete-may-say-synced](incomplete-may-say-synced.md): a replica that was known to lack operations said that it was synced
+- [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 could not pass on its later writes
 - [keep-all-recuts-old-group](keep-all-recuts-old-group.md): retiring a member cancelled the work that an earlier revocation had kept in its old group
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [keeper-that-dropped-counts-as-asked](keeper-that-dropped-counts-as-asked.md): a restored phone went by a peer that had dropped its group

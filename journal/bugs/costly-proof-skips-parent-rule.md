@@ -10,7 +10,7 @@
 
 **Fix.** Being ordinary is now a part of the verdict, and only `CheckAhead` sets it.
 
-**Test.** `TestAdmissionGivesTheModelsVerdictWhateverShortcutItTakes`, in internal/core/ledger, gives random histories to `History.Admit`, with random costly operations, saves and failed saves, and compares each verdict with the model's. Without the fix 9 of its 24 seeds fail, within a second. `TestAFolderThatSavedAnInvalidOperationOpensAndKeepsItsHonestWork` covers a folder that took such an operation; what is left of that is [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md).
+**Test.** `TestAdmissionGivesTheModelsVerdictWhateverShortcutItTakes`, in internal/core/ledger, gives random histories to `History.Admit`, with random costly operations, saves and failed saves, and compares each verdict with the model's. Without the fix 9 of its 24 seeds fail, within a second. `TestAFolderThatSavedAnInvalidOperationOpensAndKeepsItsHonestWork` covers a folder that took such an operation, and such a folder is mended as in [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md).
 
 **Cost.** One field in a verdict.
 

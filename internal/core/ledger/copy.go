@@ -17,16 +17,18 @@ type original struct {
 	memo     []byte
 }
 
-// CopyWithout fills an empty ledger with all that this one has saved outside a group. Each
+var errBadSavedSignature = fmt.Errorf("%w: a saved operation has a bad signature", oplog.ErrDamaged)
+
+// Copy gives another ledger the saved operations from first to last, but for some. Each
 // operation is verified and judged again, and keeps its memo and the time when it was received.
-func (l *Ledger) CopyWithout(group string, to *Ledger) error {
+func (l *Ledger) Copy(first, last Pos, isLeftOut func(Pos) bool, to *Ledger) error {
 	var (
 		ops       []*op.Op
 		originals []original
 		bytes     int
 	)
-	for p, record := range l.log.Scan(1, l.view.Len) {
-		if l.log.PartitionOf(record.Author) == group {
+	for p, record := range l.log.Scan(first, last) {
+		if isLeftOut(p) {
 			continue
 		}
 		o, err := l.log.Assemble(p, record)
@@ -79,7 +81,7 @@ func (l *Ledger) saveCopies(ops []op.Verified, originals []original) error {
 func (l *Ledger) stageCopy(v op.Verified, from original) error {
 	o := v.Op()
 	if o == nil {
-		return fmt.Errorf("%w: a saved operation has a bad signature", oplog.ErrDamaged)
+		return errBadSavedSignature
 	}
 	parents, missing := l.Resolve(o)
 	if len(missing) > 0 {

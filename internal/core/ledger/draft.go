@@ -150,7 +150,10 @@ func Reserve(c *schema.Catalog, role schema.RoleID, allowance uint64) uint64 {
 
 // Complete fills in what follows from a draft's parents, which are ascending. It lowers the
 // depths that row changes have seen as far as the operation needs to be valid.
-func (desk Desk) Complete(d *op.Draft, parents []Pos) {
+func (desk Desk) Complete(d *op.Draft, parents []Pos) { desk.complete(d, parents, desk.l.catalog()) }
+
+// complete is Complete for row changes that a given catalog numbers.
+func (desk Desk) complete(d *op.Draft, parents []Pos, numbering *schema.Catalog) {
 	l := desk.l
 	s := l.summarize(d.Partition, oplog.NoAuthor, parents, nil)
 	catalog := l.source.schemas.under(s.versions)
@@ -159,7 +162,7 @@ func (desk Desk) Complete(d *op.Draft, parents []Pos) {
 	bounds := boundsOf(d.Partition, d.Depth, s.rootDepth)
 	switch body := d.Body.(type) {
 	case op.Rows:
-		d.Body = fitSeen(l.catalog(), body, bounds)
+		d.Body = fitSeen(numbering, body, bounds)
 	case op.Schema:
 		body.Rows = fitSeen(nil, body.Rows, bounds)
 		d.Body = body
@@ -179,6 +182,26 @@ func (desk Desk) Stage(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
 		return 0, err
 	}
 	return desk.l.AppendLocal(valid), nil
+}
+
+// StageOn is Complete and Stage for a draft whose parents may have an earlier schema than the log. If the log has the operation already, it stages nothing.
+func (desk Desk) StageOn(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
+	l := desk.l
+	catalog := l.source.schemas.under(l.summarize(d.Partition, oplog.NoAuthor, parents, nil).versions)
+	if rows, isRows := d.Body.(op.Rows); isRows {
+		if err := validateRows(catalog, rows); err != nil {
+			return 0, err
+		}
+	}
+	desk.complete(&d, parents, catalog)
+	unsigned, err := s.Prepare(d)
+	if err != nil {
+		return 0, err
+	}
+	if p := l.log.Find(unsigned.ID()); p != 0 {
+		return p, nil
+	}
+	return desk.Stage(s, d, parents)
 }
 
 // CheckProposal checks a proposal as Stage would, but for its founders' signatures. It stages nothing.

@@ -6,7 +6,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -44,18 +43,5 @@ func TestAFolderThatSavedAnInvalidOperationOpensAndKeepsItsHonestWork(t *testing
 				t.Fatalf("the honest write %s is not live", v.Op().ID.Short())
 			}
 		}
-	}
-}
-
-func TestBugHonestWorkAfterAnInvalidOperationReachesOthers(t *testing.T) {
-	knownbug.Expect(t, "invalid-ancestor-strands-work")
-	r, honest := misjudged(t)
-	r.Restart()
-	other := ledgertest.New(t)
-	for _, v := range r.Ops() {
-		_, _ = other.Submit(v) // It refuses the invalid one.
-	}
-	if other.Pos(honest) == 0 {
-		t.Error("another replica refuses the honest write")
 	}
 }

@@ -29,6 +29,7 @@ const (
 	Suspended       = "suspended"
 	Forked          = "forked"
 	CancelledWork   = "cancelled_work"
+	ExpelledWork    = "expelled_work"
 	DisputedCut     = "disputed_cut"
 	LowAllowance    = "low_allowance"
 	UnacceptedGrant = "unaccepted_grant"
@@ -41,7 +42,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, DisarmedPolicy, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {
@@ -72,6 +73,21 @@ func Disputed(key op.Key, sinceMs int64, ops int) apitype.Alert {
 		Kind: DisputedCut, Key: key, SinceMs: sinceMs, Command: fmt.Sprintf("tidewatch recut %s --since %s", key.Short(), since),
 		Message: fmt.Sprintf("was revoked from a time that may have cut its work in the wrong place: the clocks disagree about %d of its changes. Confirm or move the cut", ops),
 	}
+}
+
+// Expelled is the alert for this device once its log has been rewritten without an invalid operation.
+// The counts are of its own operations that it has not signed again.
+func Expelled(own op.Key, waiting, refused int) apitype.Alert {
+	state := "This device has signed its own again"
+	if refused > 0 {
+		state = fmt.Sprintf("%s, but for %d that are invalid without the rest", state, refused)
+	}
+	state += ". Once every device is upgraded, delete reissue.json and restart"
+	if waiting > 0 {
+		state = fmt.Sprintf("%d of this device's wait for another author's; restart it once it has synced with that author", waiting)
+	}
+	return apitype.Alert{Kind: ExpelledWork, Key: own, Message: "had saved an invalid operation under an earlier release, and has moved that and all that followed it to expelled.*.ops. " +
+		"Each author's operations come back when its device is upgraded, and the founders must make their proposals again. " + state}
 }
 
 // Unsaved is the alert for this device while its last save has failed.

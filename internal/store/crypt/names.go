@@ -16,9 +16,9 @@ var (
 		`(draft\.)?ops\.((log|index|times)(\.part-\d{6,})?(\.kept)?|ids\.\d+-\d+|checkpoint|latest|damaged|order|held)`,
 		`(draft\.)?journal(\.unread|\.(facts|times)(\.copy)?)?`,
 		`salvage(\.(json|ids|kept|damaged\.\d+|torn\.[0-9a-f]{12}|unread\.\d+\.\d+-\d+(\.before|\.after)?))?`,
-		`dropped\.[0-9a-f]{12}\.ops`,
+		`(dropped|expelled)\.[0-9a-f]{12}\.ops`,
 		`first-received(\.copy)?|requests(\.copy|\.dropped|\.results(\.\d+)?)?`,
-		`(invites|joined|peers|successions|catching-up|request-warnings)\.json`,
+		`(invites|joined|peers|successions|reissue|catching-up|request-warnings)\.json`,
 		`sql-history(\.[A-Z2-7]{26})?`,
 		`erasure(\.list|\.copy)?|[0-9a-f]{64}\.[0-9a-f]{16}\.\d+(\.part)?`,
 	)

@@ -22,6 +22,24 @@ import (
 //
 // Told is the authors who have heard that the device takes back its acknowledgements. All others' operations are set aside.
 func DropGroup(folder disk.FS, own op.Key, group string, told []op.Key, o oplog.Options) error {
+	return rewriteLog(folder, own, o, func(from, to *ledger.Ledger) error {
+		log := from.Log()
+		if err := outlastDrop(from, own, group); err != nil {
+			return fmt.Errorf("saving request ids: %w", err)
+		}
+		if err := setAside(folder, droppedFormat, log, toKeep(from, own, group, told)); err != nil {
+			return fmt.Errorf("setting operations aside: %w", err)
+		}
+		return from.Copy(1, log.Len(), isInGroup(log, group), to)
+	})
+}
+
+func isInGroup(log *oplog.Log, group string) func(Pos) bool {
+	return func(p Pos) bool { return log.PartitionOf(log.Entry(p).Author) == group }
+}
+
+// rewriteLog replaces the log of a folder that is not open. Fill is given the old ledger, and an empty one.
+func rewriteLog(folder disk.FS, own op.Key, o oplog.Options, fill func(from, to *ledger.Ledger) error) error {
 	o.Own, o.IsOnOwnBranch = own, ledger.IsOnOwnBranch
 	return oplog.Replace(folder, o, func(old, fresh *oplog.Log) error {
 		from, fromErr := ledger.Open(old, op.ID{})
@@ -29,13 +47,7 @@ func DropGroup(folder disk.FS, own op.Key, group string, told []op.Key, o oplog.
 		if err := errors.Join(fromErr, toErr); err != nil {
 			return err
 		}
-		if err := outlastDrop(from, own, group); err != nil {
-			return fmt.Errorf("saving request ids: %w", err)
-		}
-		if err := setAside(folder, from.Log(), toKeep(from, own, group, told)); err != nil {
-			return fmt.Errorf("setting operations aside: %w", err)
-		}
-		return from.CopyWithout(group, to)
+		return fill(from, to)
 	})
 }
 
@@ -99,7 +111,7 @@ func toKeep(l *ledger.Ledger, own op.Key, group string, told []op.Key) (kept []P
 }
 
 // setAside writes some operations to an export file.
-func setAside(folder disk.FS, log *oplog.Log, kept []Pos) error {
+func setAside(folder disk.FS, nameFormat string, log *oplog.Log, kept []Pos) error {
 	if err := log.Err(); err != nil || len(kept) == 0 {
 		return err
 	}
@@ -108,7 +120,7 @@ func setAside(folder disk.FS, log *oplog.Log, kept []Pos) error {
 		id := log.ID(p)
 		sum.Write(id[:])
 	}
-	name := fmt.Sprintf(droppedFormat, op.ID(sum.Sum(nil)).Short())
+	name := fmt.Sprintf(nameFormat, op.ID(sum.Sum(nil)).Short())
 	return disk.Replace(folder, name, func(w io.Writer) error {
 		out := opfile.NewWriter(w, log.DB())
 		for _, p := range kept {

@@ -81,6 +81,8 @@ type Replica struct {
 
 	// Postpones lets StageAction, StageProposal and DryRun return a *PostponedError.
 	Postpones bool
+	// Reissued is nil unless operations have been expelled from the log: see expel.go. Only Open sets it.
+	Reissued *author.Reissued
 
 	folder   disk.FS
 	choices  choices
@@ -105,7 +107,7 @@ func Open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, er
 }
 
 func open(folder disk.FS, signer *op.Signer, o Options) (*Replica, *Snapshot, error) {
-	r, err := openLedger(folder, signer, o)
+	r, err := openSoundLedger(folder, signer, o)
 	if err != nil {
 		return nil, nil, err
 	}

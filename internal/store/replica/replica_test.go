@@ -47,6 +47,7 @@ type device struct {
 	t      *testing.T
 	fs     *disktest.FS
 	latest *Snapshot
+	lead   time.Duration // of the clock by which it runs SQL
 }
 
 func must[T any](v T, err error) T {
@@ -62,7 +63,7 @@ func openDevice(t *testing.T, fs *disktest.FS, signer *op.Signer) *device {
 	if err != nil {
 		t.Fatalf("Open: %v", err)
 	}
-	return &device{r, t, fs, latest}
+	return &device{Replica: r, t: t, fs: fs, latest: latest}
 }
 
 func foundDevice(t *testing.T) *device {
@@ -105,7 +106,7 @@ func (d *device) group(txns ...*txn) error {
 		for sql := range strings.SplitSeq(x.sql, ";") {
 			statements = append(statements, sandbox.Statement{SQL: sql})
 		}
-		x.result, x.err = g.Stage(d.t.Context(), epoch, statements, x.id)
+		x.result, x.err = g.Stage(d.t.Context(), epoch.Add(d.lead), statements, x.id)
 	}
 	g.Close()
 	return d.commit()
@@ -549,7 +550,7 @@ func TestASaveNeedsOneFsync(t *testing.T) {
 	must(Found(fs, founder, op.Genesis{Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: testSchema}, epoch))
 	must(0, errors.Join(fs.Remove(local.RecentFile), fs.Sync())) // so that it is made again at the usual size
 	r, latest, err := Open(fs, founder, Options{})
-	a, b := &device{must(r, err), t, fs, latest}, openDevice(t, disktest.New(), clerk)
+	a, b := &device{Replica: must(r, err), t: t, fs: fs, latest: latest}, openDevice(t, disktest.New(), clerk)
 	defer a.Close()
 	defer b.Close()
 	const insert = `INSERT INTO stock VALUES ('north', hex(randomblob(8)), 1) RETURNING item`

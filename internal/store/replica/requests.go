@@ -159,19 +159,24 @@ func resultOf(a local.Answer) Result {
 	return result
 }
 
-// outlastDrop has the answers and the receipts in a group stand once that is dropped.
-func outlastDrop(l *ledger.Ledger, own op.Key, group string) error {
-	log := l.Log()
+// keepAnswers has the answers stand whose operations are about to leave the log.
+func keepAnswers(log *oplog.Log, isLeaving func(Pos) bool) error {
 	var dropped []local.RequestKey
 	for key, witness := range log.Journal().Witnesses() {
-		if p := log.Find(witness); p != 0 && log.PartitionOf(log.Entry(p).Author) == group {
+		if p := log.Find(witness); p != 0 && isLeaving(p) {
 			dropped = append(dropped, key)
 		}
 	}
 	if err := log.Err(); err != nil {
 		return err
 	}
-	if err := log.Journal().MarkDropped(dropped); err != nil {
+	return log.Journal().MarkDropped(dropped)
+}
+
+// outlastDrop has the answers and the receipts in a group stand once that is dropped.
+func outlastDrop(l *ledger.Ledger, own op.Key, group string) error {
+	log := l.Log()
+	if err := keepAnswers(log, isInGroup(log, group)); err != nil {
 		return err
 	}
 	kept := readReceipts(log.Journal())
