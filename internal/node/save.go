@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // saveWhenDue wakes the saver if the window has operations that are due, or the accounts of loans
@@ -68,8 +69,18 @@ func (n *Node) saver() {
 func (n *Node) admitDeferred(now time.Time) error {
 	if n.history.Deferred() {
 		n.admitAppending(now)
+		n.gather(now)
 	}
 	return nil
+}
+
+// gather lets the steps admit into a save that began at that time, for as long as a slow disk makes that worth while.
+func (n *Node) gather(began time.Time) {
+	n.history.Appending(func() {
+		for n.life.Err() == nil && !n.history.Full() && n.engine.ShouldGather(time.Since(began), n.load.diskTook) {
+			n.aside(func() { time.Sleep(engine.GatherPause) })
+		}
+	})
 }
 
 // admitAppending admits batch after batch for a while. Otherwise a device that is writing would

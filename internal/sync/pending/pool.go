@@ -375,6 +375,9 @@ func (p *Pool) Ready() int {
 	return count
 }
 
+// IsBackfilling reports whether any link's list waits for ancestors.
+func (p *Pool) IsBackfilling() bool { return slices.ContainsFunc(p.sources, (*Source).Backfilling) }
+
 // Waiting reports whether time alone could give Admit something to do.
 func (p *Pool) Waiting() bool {
 	waits := func(s *Source) bool {

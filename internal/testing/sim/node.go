@@ -313,27 +313,21 @@ func (n *node) endStep(heard, more bool) {
 
 func (n *node) isSaving() bool { return n.abandon != nil }
 
-// save starts a save, unless one is under way. It is a coroutine, which stops for the fsync.
+// save starts a save, unless one is under way. It is a coroutine, which stops to gather and for the fsync.
 func (n *node) save() {
 	p := n.process
 	if p.abandon != nil || p.dying {
 		return
 	}
-	resume, abandon := iter.Pull(func(suspend func(struct{}) bool) {
-		n.commit(p, func(write func()) {
-			if suspend(struct{}{}) {
-				write()
-			}
-		})
-	})
+	resume, abandon := iter.Pull(func(wait func(time.Duration) bool) { n.commit(p, wait) })
 	p.abandon = abandon
 	var carryOn func()
 	carryOn = func() {
 		if p.dying {
 			return
 		}
-		if _, waits := resume(); waits {
-			n.w.After(n.w.UpTo(2*n.w.costs.Fsync), func() { n.Do(carryOn) })
+		if pause, waits := resume(); waits {
+			n.w.After(pause, func() { n.Do(carryOn) })
 			return
 		}
 		p.abandon = nil
@@ -344,7 +338,8 @@ func (n *node) save() {
 	carryOn()
 }
 
-func (n *node) commit(p *process, aside func(func())) {
+// commit makes a save. Wait lets time pass, and reports false if the process has ended meanwhile.
+func (n *node) commit(p *process, wait func(time.Duration) bool) {
 	var changes []change
 	stuck := p.history.Stuck()
 	if !stuck {
@@ -354,11 +349,17 @@ func (n *node) commit(p *process, aside func(func())) {
 		c.stage()
 	}
 	if len(changes) == 0 && p.history.Deferred() {
-		p.history.Appending(func() { p.engine.Admit(n.clock()) })
-		n.hasten()
+		p.history.Appending(func() { n.gather(p, wait) })
+		if p.dying {
+			return
+		}
 	}
 	n.must(p.history.Stage(n.clock()))
-	saved, err := p.ledger.CommitAside(n.clock().UnixMilli(), aside)
+	saved, err := p.ledger.CommitAside(n.clock().UnixMilli(), func(write func()) {
+		if wait(n.w.UpTo(2 * n.w.costs.Fsync)) {
+			write()
+		}
+	})
 	if p.dying {
 		return
 	}
@@ -389,6 +390,18 @@ func (n *node) commit(p *process, aside func(func())) {
 		n.hasten()
 	} else if len(saved.Ops) > 0 {
 		n.stepBy(p.usual)
+	}
+}
+
+// gather admits into the save, and then lets the steps do so while that is worth while.
+func (n *node) gather(p *process, wait func(time.Duration) bool) {
+	began := n.clock()
+	p.engine.Admit(began)
+	n.hasten()
+	for !p.history.Full() && p.engine.ShouldGather(n.clock().Sub(began), n.w.costs.Fsync) {
+		if !wait(engine.GatherPause) {
+			return
+		}
 	}
 }
 

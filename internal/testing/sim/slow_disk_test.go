@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 )
@@ -32,9 +31,8 @@ func appendTree(ops []op.Verified, thieves []*ledgertest.Author, size int) []op.
 }
 
 // Three replicas have each built on a tree of forks while they were apart. All times are simulated.
-// A simulated replica waits for a tenth as many fsyncs as a real one, so each takes ten times the 200 ms at which real replicas are late.
-func TestBugNestedForksConvergeLateOnSlowDisks(t *testing.T) {
-	knownbug.Expect(t, "floods-on-slow-disk")
+// A simulated replica waits for a tenth as many fsyncs as a real one, so each takes ten times the 200 ms of a slow disk.
+func TestNestedForksConvergeOnSlowDisks(t *testing.T) {
 	w := newWorld(1, simnet.FieldPath, simnet.FieldLine)
 	defer w.close()
 	w.costs = LaptopCosts
