@@ -129,6 +129,9 @@ func (s *shares) owed(now time.Time, a account) time.Duration {
 	return 0
 }
 
+// SponsorOf is the key of an operation's ledger.Sponsor.
+func (h *History) SponsorOf(o *op.Op) op.Key { return h.ledger.Roster().SponsorOf(o).Key }
+
 // NoteOwnWrite says that this device has written, which counts as others' writing does.
 func (h *History) NoteOwnWrite(now time.Time) { h.shares.noteWrite(now, h.own) }
 

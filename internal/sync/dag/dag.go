@@ -76,6 +76,8 @@ type Writer interface {
 	HasMarkOf(o *op.Op) bool
 	// CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
 	CanRevoke(key op.Key, uses []op.GrantRef) bool
+	// SponsorOf is the key whose allowance pays for an operation in the end.
+	SponsorOf(o *op.Op) op.Key
 	// Admit validates an operation, wanted or not, and returns its Index. An error that wraps
 	// ledger.ErrInvalid is a verdict. After any other, the operation may be offered again.
 	Admit(now time.Time, v op.Verified, parents []Index, how history.Arrival) (Index, error)

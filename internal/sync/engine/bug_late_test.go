@@ -14,9 +14,9 @@ import (
 
 // All times here are simulated.
 
-func TestBugHastyLiarsKeepAReplicaWithOneHonestPeerBehind(t *testing.T) {
+func TestBugHastyLiarsDelayTheBacklogOfOneSponsor(t *testing.T) {
 	knownbug.Expect(t, "hasty-liars-take-processor")
-	catchUpAmongHastyLiars(t, 1)
+	catchUpAmongHastyLiars(t, 1, 1)
 }
 
 func TestBugCancelledAncestorsCrossFiveHopsLate(t *testing.T) {

@@ -14,11 +14,18 @@ import (
 func TestLiarsWhoWriteQuicklyGetOnlyTheirOwnTurns(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	catchUpAmongHastyLiars(t, 2)
+	catchUpAmongHastyLiars(t, 2, 40)
 }
 
-func catchUpAmongHastyLiars(t *testing.T, honestPeers int) {
-	ops := weave("member", 40, 41_000)
+// An equal part of the processor would not do for one honest link in thirteen.
+func TestOneHonestPeerIsEnoughAmongLiarsWhoWriteQuickly(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	catchUpAmongHastyLiars(t, 1, 40)
+}
+
+func catchUpAmongHastyLiars(t *testing.T, honestPeers, honestSponsors int) {
+	ops := weave("member", honestSponsors, 41_000)
 	net := syncnet.New(t, syncnet.Lossless)
 	reader := net.Add()
 	reader.Cost = 100 * time.Microsecond

@@ -89,6 +89,7 @@ type Pool struct {
 	calledAt      time.Time
 	// first is the source that had the last turn with its arrivals, and climber with its ancestors.
 	first, climber int
+	sponsors       recentSponsors
 
 	// open is the batch that is being gathered, and started has those in the pipeline, oldest first.
 	open    *batch
@@ -267,7 +268,6 @@ func (p *Pool) retry(now time.Time) {
 // round assembles queued arrivals. It takes a few from each link in turn, so that one link's
 // backlog does not delay another's live operations. It reports whether there were any.
 func (p *Pool) round(now time.Time) (found bool) {
-	const turn = 64
 	for idle := 0; idle < len(p.sources) && p.mayAssemble(); {
 		p.first = (p.first + 1) % len(p.sources)
 		s := p.takerOfTurn(p.sources[p.first])
@@ -276,7 +276,7 @@ func (p *Pool) round(now time.Time) (found bool) {
 			continue
 		}
 		idle, found = 0, true
-		for count, ends := 0, p.work+turn; p.work < ends && s.queue.len() > 0; count++ {
+		for count, ends := 0, p.work+s.turn(); p.work < ends && s.queue.len() > 0; count++ {
 			if count%history.WarmedOps == 0 {
 				p.warmQueued(&s.queue)
 			}

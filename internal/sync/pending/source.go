@@ -44,6 +44,7 @@ type Source struct {
 
 	arrivals int // all that are charged to it
 	queue    queue
+	isHasty  bool                // the last of its admissions that was sampled had a hasty sponsor: see haste.go
 	parked   map[uint64]*arrival // by entry
 	head     uint64              // the list's head when last looked at
 	headAt   time.Time           // since when it has been there

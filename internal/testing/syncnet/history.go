@@ -225,6 +225,7 @@ func (h *History) Nonce() [16]byte                { return h.op(1).Body.(op.Gene
 // This history knows of no marks, and of no roles.
 func (h *History) HasMarkOf(*op.Op) bool                { return false }
 func (h *History) CanRevoke(op.Key, []op.GrantRef) bool { return false }
+func (h *History) SponsorOf(o *op.Op) op.Key            { return o.Author }
 
 // This history takes every proof.
 func (h *History) IsStray(*op.Op) bool { return false }
