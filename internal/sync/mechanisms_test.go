@@ -224,6 +224,10 @@ var mechanisms = []mechanism{
 		"pending/assemble.go", "f.oldParents == freeOldParents {", "false {"},
 	{"a slow processor takes smaller batches", "pending", "TestASlowProcessorTakesSmallerBatches",
 		"pending/pool.go", "\tp.pace(now)\n", ""},
+	{"and gives hasty sponsors short turns", "engine", "TestOneHonestPeerIsEnoughAmongLiarsWhoWriteQuickly",
+		"pending/haste.go", "if s.isHasty {", "if false {"},
+	{"a save on a slow disk gathers a flood of forks", "../testing/sim", "TestNestedForksConvergeOnSlowDisks",
+		"engine/gathering.go", "return hasTime &&", "return false && hasTime &&"},
 
 	// Pacing.
 	{"what is paced holds up no other link", "engine", "TestAPacedKeyHoldsUpNobodyElse",

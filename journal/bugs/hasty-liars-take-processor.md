@@ -1,6 +1,6 @@
 # hasty-liars-take-processor: members who feed valid writes quickly keep a replica behind that is short of processor time
 
-**Status:** open. Honest links now get their equal part of the processor, which they did not.
+**Status:** open for an honest backlog of very few sponsors, which nothing tells from a liar's.
 
 **Found by.** The outside check, with the tactic `own haste` of its `eclipses`, on a loaded machine.
 
@@ -32,9 +32,22 @@ To be right in each it must take 533,000 operations in 30 s, which is 17,800 a s
 The first guess was wrong because honest links do not split a backlog evenly. One earns a large window and brings thousands, and the other then brings nothing and is choked. So the turn is now lent, and a list is judged by what it lists.
 That also answers liars who list each other's writes. The last row was found by printing the queues: a record that came before its parent spent a turn on being parked, and when woken went behind a thousand of its own descendants, which were then parked too.
 
-**What is left.** With one honest peer among twelve liars, the arithmetic above gives 53 s. Lists are spared only where the line has room. On a narrow or full line they are still ranked by what they bring.
+**What is left.** With one honest peer among twelve liars, equal turns give 53 s. Lists are spared only where the line has room. On a narrow or full line they are still ranked by what they bring.
 In one more run of the outside check's `own haste`, with four liars, the replica caught up in 8.5 s. It has not been run with twelve, and the change has had no independent check.
 
 **What it showed elsewhere.** `TestAShortOutageMakesNoLeaf` then failed on one seed. A receipt that was late just before an outage made the outage pass for a narrow line. Two seconds without receipts now end such a run of late receipts. One second was tried first, and slowed a phone that takes a backlog, whose receipts do come that far apart.
 
-**What is still open.** `TestBugHastyLiarsKeepAReplicaWithOneHonestPeerBehind` in internal/sync/engine/bug_late_test.go is expected to fail. With one honest peer, the replica has 30,287 of the honest 41,000 operations after 30 simulated seconds. Whatever the argument above, that breaks P8.
+**Short turns for hasty sponsors.** The argument above has thirteen backlogs that look alike. But an honest backlog is usually the work of many sponsors, and a liar can make work only in the names of its own.
+So a link's turn is a quarter as long while it brings the operations of a sponsor who has made over one in 32 of those lately admitted (sync/pending/haste.go). The count is by sponsor and over all links, so liars gain nothing by puppets or by relaying for each other.
+
+| honest peers, with a backlog of 40 sponsors | before | after |
+| --- | --- | --- |
+| one | 30,287 of 41,000 in 30 s | all in 15 s |
+| two | 25.5 s | 11 s |
+
+`TestOneHonestPeerIsEnoughAmongLiarsWhoWriteQuickly` in turns_test.go is the test that was expected to fail.
+Four runs of the outside check's `mixed` eclipse, two with the change and two without, showed no gain. Their three replicas shared one core of an overloaded machine. In two traced runs with the change, the victim admitted under 2,000 operations a second in all, and nearly half were honest.
+
+**Cost.** Liars who have dozens of separately enrolled keys can make one honest sponsor look the hasty one. Its part then falls from that of one link to one in 32, as it would if they opened that many links.
+
+**What is still open.** `TestBugHastyLiarsDelayTheBacklogOfOneSponsor` in internal/sync/engine/bug_late_test.go is expected to fail. It is the case of the argument above, and breaks P8 all the same.
