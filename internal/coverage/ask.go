@@ -227,5 +227,6 @@ func (f *Floor) State(partition string, heads []op.ID, canSave bool) Part {
 	if r.isWhole() {
 		stated = doubted
 	}
-	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), Heads: heads, Lacks: f.missing(r, stated)}
+	wasFilled := !r.isWhole() && r.wasFilled() && !r.misses(lacked)
+	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), WasFilled: wasFilled, Heads: heads, Lacks: f.missing(r, stated)}
 }

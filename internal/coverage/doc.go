@@ -12,7 +12,7 @@
 // what it lacks.
 //
 // The folder's own evidence, or a superior's word, stops answers until the operations arrive or the owner accepts the loss.
-// So does being old, until every keeper has been asked. No timer and no third party ends those waits. Any other member's word
+// So does being old, until every keeper that may read the partition has been asked. No timer and no third party ends those waits. Any other member's word
 // becomes a doubt once a whole follower is level with the replica. A doubt only keeps the replica from saying that it is synced.
 //
 // # Where to look
@@ -20,6 +20,7 @@
 //	row.go        a row, and the kinds of missing entry
 //	floor.go      what happens to a folder: restores, cuts, drops and the owner's two words
 //	sources.go    what links and files do to the floor
+//	settle.go     whose word makes a partition whole
 //	keepers.go    the members that an old folder must ask
 //	doubts.go     members' unproved word
 //	words.go      how one word of the owner's covers one event

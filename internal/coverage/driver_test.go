@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 // A statement is what a link or a file says of one partition, ahead of its operations.
 type statement struct {
 	isMade, follows, whole bool
+	wasFilled              bool
 	heads, lacks           set
 	own                    set // the reader's latest write, with its signature, if the reader lacks that
 }
@@ -38,6 +40,20 @@ func (r *running) IsMember(k op.Key) bool { return !r.IsRevoked(k) }
 
 func (r *running) IsSuperior(k op.Key, _ string) bool {
 	return !r.IsRevoked(k) && r.world.outranks(deviceOf(k), r.device.id)
+}
+
+func (r *running) MayHold(k op.Key, partition string) bool {
+	return granted[deviceOf(k)].has(numberOf(partition))
+}
+
+func (r *running) Readers(partition string) iter.Seq[op.Key] {
+	var keys []op.Key
+	for other := range devices {
+		if k := keyOf(other); other != r.device.id && r.IsMember(k) && r.MayHold(k, partition) {
+			keys = append(keys, k)
+		}
+	}
+	return slices.Values(keys)
 }
 
 func keyOf(device int) op.Key { return op.Key{byte(1 + device)} }
@@ -72,7 +88,7 @@ func setOf(ids ...op.ID) (s set) {
 
 // part takes a statement through its encoding.
 func (s statement) part(p int) coverage.Part {
-	sent := coverage.Part{Partition: groupNames[p], Follows: s.follows, IsWhole: s.whole, Heads: idsOf(s.heads), Lacks: idsOf(s.lacks)}
+	sent := coverage.Part{Partition: groupNames[p], Follows: s.follows, IsWhole: s.whole, WasFilled: s.wasFilled, Heads: idsOf(s.heads), Lacks: idsOf(s.lacks)}
 	r := codec.NewReader(coverage.Statement{Parts: []coverage.Part{sent}}.Append(nil))
 	return coverage.ReadStatement(&r).Parts[0]
 }
@@ -155,7 +171,7 @@ func (r *running) save() {
 
 func (driver) state(w *world, d *device, p int) statement {
 	part := d.running.floor.State(groupNames[p], idsOf(w.heads(d.log, p)), !d.isBehind)
-	return statement{isMade: true, follows: part.Follows, whole: part.IsWhole, heads: setOf(part.Heads...), lacks: setOf(part.Lacks...)}
+	return statement{isMade: true, follows: part.Follows, whole: part.IsWhole, wasFilled: part.WasFilled, heads: setOf(part.Heads...), lacks: setOf(part.Lacks...)}
 }
 
 func (driver) hear(d *device, source, p int, s statement) {

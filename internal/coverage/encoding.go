@@ -11,23 +11,25 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// version is the first byte of a floor's encoding. Version 1 ends after the rows.
-const version = 2
+// version is the first byte of a floor's encoding. Version 1 ends after the rows. Version 3 has only more values and flags.
+const version = 3
 
 const (
 	flagAllOpen  = 1 << iota
 	flagAccepted // Only version 1 sets it.
 	flagGivenUp
+	flagLostKeepers
 )
 
 const (
 	flagOld = 1 << iota
 	flagSkipped
+	flagStalled
 )
 
 // Encode gives the floor's durable state. Equal floors give equal bytes.
 func (f *Floor) Encode() []byte {
-	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.hasGivenUp, flagGivenUp)}
+	b := []byte{version, flagIf(f.isAllOpen, flagAllOpen) | flagIf(f.hasGivenUp, flagGivenUp) | flagIf(f.hasLostKeepers, flagLostKeepers)}
 	b = codec.AppendInt(codec.AppendInt(b, f.generation), len(f.open))
 	for _, partition := range slices.Sorted(maps.Keys(f.open)) {
 		b = codec.AppendBytes(b, partition)
@@ -38,13 +40,14 @@ func (f *Floor) Encode() []byte {
 	}
 	b = codec.AppendInt(append(b, byte(f.spent)), len(f.keepers))
 	for _, k := range slices.SortedFunc(maps.Keys(f.keepers), op.Key.Compare) {
-		b = append(append(b, k[:]...), flagIf(f.keepers[k] != asked, byte(unasked)))
+		b = append(append(b, k[:]...), byte(f.keepers[k].saved()))
 	}
 	return b
 }
 
 func (r *row) append(b []byte) []byte {
-	b = codec.AppendInt(append(b, byte(r.fill), flagIf(r.isOld, flagOld)|flagIf(r.isSkipped, flagSkipped)), len(r.claims))
+	flags := flagIf(r.isOld, flagOld) | flagIf(r.isSkipped, flagSkipped) | flagIf(r.isStalled, flagStalled)
+	b = codec.AppendInt(append(b, byte(r.fill), flags), len(r.claims))
 	for _, c := range r.claims {
 		b = append(append(codec.AppendInt(b, int(c.kind)), flagIf(c.isOwn, 1)), c.source[:]...)
 		b = appendIDs(b, c.ids)
@@ -90,11 +93,11 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 	f, reader := New(log), codec.NewReader(encoded)
 	r := &reader
 	found := r.Byte()
-	if found != 1 && found != version {
+	if found < 1 || found > version {
 		r.Failf("its version is %d", found)
 	}
-	flags := r.AtMost(flagAllOpen|flagAccepted|flagGivenUp, "its flags")
-	f.isAllOpen, f.hasGivenUp = flags&flagAllOpen != 0, flags&flagGivenUp != 0
+	flags := r.AtMost(flagAllOpen|flagAccepted|flagGivenUp|flagLostKeepers, "its flags")
+	f.isAllOpen, f.hasGivenUp, f.hasLostKeepers = flags&flagAllOpen != 0, flags&flagGivenUp != 0, flags&flagLostKeepers != 0
 	f.generation = r.Uvarint()
 	for range r.Count(math.MaxInt32, 1, "the number of open partitions") {
 		f.open[string(r.Bytes(limit.NameBytes, "a partition's name"))] = true
@@ -129,14 +132,17 @@ func (f *Floor) readWordsAndKeepers(r *codec.Reader) {
 	for range r.Count(math.MaxInt32, len(op.Key{}), "the number of keepers") {
 		var k op.Key
 		r.Fill(k[:])
-		f.keepers[k] = inquiry(r.AtMost(uint64(unasked), "an inquiry"))
+		f.keepers[k] = inquiry(r.AtMost(uint64(met), "an inquiry"))
 	}
 }
 
 func readRow(r *codec.Reader) *row {
-	read := &row{fill: fill(r.AtMost(uint64(stalled), "a fill"))}
-	flags := r.AtMost(flagOld|flagSkipped, "a row's flags")
-	read.isOld, read.isSkipped = flags&flagOld != 0, flags&flagSkipped != 0
+	read := &row{fill: fill(r.AtMost(uint64(lapsed), "a fill"))}
+	flags := r.AtMost(flagOld|flagSkipped|flagStalled, "a row's flags")
+	read.isOld, read.isSkipped, read.isStalled = flags&flagOld != 0, flags&flagSkipped != 0, flags&flagStalled != 0
+	if read.fill == stalled {
+		read.fill, read.isStalled = unfilled, true
+	}
 	for range r.Count(math.MaxInt32, 3, "the number of claims") {
 		o := origin{kind: kind(r.AtMost(uint64(relayed), "a kind")), isOwn: r.AtMost(1, "the mark of own writes") == 1}
 		r.Fill(o.source[:])

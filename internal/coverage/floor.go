@@ -25,6 +25,10 @@ type Log interface {
 	IsMember(k op.Key) bool
 	// IsSuperior reports whether a key could alone revoke all this device's grants in a partition.
 	IsSuperior(k op.Key, partition string) bool
+	// MayHold reports whether a key may ever have been let read a partition.
+	MayHold(k op.Key, partition string) bool
+	// Readers yields the other members that may read a partition, and Unlisted if the log may not show them all.
+	Readers(partition string) iter.Seq[op.Key]
 }
 
 // A Following is what a device follows beside the root.
@@ -67,6 +71,8 @@ type Floor struct {
 	generation uint64
 	// keepers has at most limit.AwaitedPeers members, and Unlisted if there have been more.
 	keepers map[op.Key]inquiry
+	// hasLostKeepers is set from when the folder is found to have lost that list, until it answers again.
+	hasLostKeepers bool
 	// spent is the owner's words that have been acted on, and given at every start since.
 	spent Words
 
@@ -76,6 +82,10 @@ type Floor struct {
 	cancelled map[op.ID]bool
 	// givenUp has the entries that the owner has given up. The peers may have heard of those from this very replica.
 	givenUp map[op.ID]bool
+	// consulted has the members that have been asked, keepers or not, since the folder was last found to be old or damaged.
+	consulted map[op.Key]bool
+	// isOnlyCalled is what SetOnlyCalled was last told.
+	isOnlyCalled bool
 	// isAccepted is set once the owner has accepted an old disk in this run.
 	isAccepted bool
 	revision   uint64
@@ -85,7 +95,7 @@ type Floor struct {
 func New(log Log) *Floor {
 	return &Floor{
 		log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, keepers: map[op.Key]inquiry{},
-		cancelled: map[op.ID]bool{}, givenUp: map[op.ID]bool{},
+		cancelled: map[op.ID]bool{}, givenUp: map[op.ID]bool{}, consulted: map[op.Key]bool{},
 	}
 }
 
@@ -153,8 +163,12 @@ func (f *Floor) trim(r *row) {
 
 // leave notes that the device does not keep up with a partition.
 func (f *Floor) leave(r *row) {
-	f.noteChange(r.fill != unfilled)
-	r.fill = unfilled
+	left := unfilled
+	if r.wasFilled() {
+		left = lapsed
+	}
+	f.noteChange(r.fill != left || r.isStalled)
+	r.fill, r.isStalled = left, false
 }
 
 // NoteOpened takes in that this device has just opened a partition, and so has had all of it.
@@ -182,12 +196,18 @@ func (f *Floor) NoteVerdictsChanged() {
 	f.dropDoubtsOfFormerMembers()
 }
 
-// MarkCopied takes in that the folder was copied or restored, or began empty with a key that was made elsewhere.
+// MarkCopied takes in that the folder was copied or restored.
 func (f *Floor) MarkCopied() { f.markOld() }
+
+// MarkEmptied takes in that the folder began empty with a key that was made elsewhere.
+func (f *Floor) MarkEmptied() {
+	f.markOld()
+	f.hasLostKeepers = true
+}
 
 func (f *Floor) markOld() {
 	for r := range f.everyRow() {
-		r.isOld = true
+		r.isOld, r.levelWith = true, nil
 	}
 	f.close()
 }
@@ -205,7 +225,7 @@ func (f *Floor) MarkLost() {
 	for r := range f.everyRow() {
 		r.add(origin{kind: hearsay}, Unnamed)
 	}
-	f.MarkCopied()
+	f.MarkEmptied()
 }
 
 // A Had is a head or an own tip that the log once had.
@@ -286,8 +306,8 @@ func (f *Floor) GiveUp() {
 		for _, id := range f.missing(r, anyKind) {
 			f.givenUp[id] = true
 		}
-		if r.misses(lacked) || r.fill == stalled && meansStalled {
-			r.fill = filled
+		if r.misses(lacked) || r.isStalled && meansStalled {
+			r.fill, r.isStalled = filled, false
 		}
 		r.claims = nil
 	}

@@ -8,62 +8,105 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// A keeper is a member that has ever synced with this device, and so may be the only one to have a later write
-// of the device's. An old folder stays old until it has asked each keeper. No timer and no other member stands in for one.
+// A keeper is a member that has ever been linked to this device, and so may be the only one to have a later write
+// of the device's. A partition stays old until each keeper that may read it has been asked. No timer and no other member stands in for one.
+// The device leaves its list of keepers with its peers, since an old folder lacks the keepers that came later.
 
-// Unlisted stands for the keepers for which the floor has had no room. No device has this key, so only the owner ends the wait for it.
+// Unlisted stands for the keepers that the list lacks. Any member may be among those, so the folder asks every member.
 var Unlisted = op.Key{}
 
-// An inquiry says how far a folder has come with a keeper, since it was last found to be old or damaged.
+// MaxListed bounds the list that a device leaves with its peers. It is part of the protocol.
+const MaxListed = 64
+
+// An inquiry says how far a folder has come with a keeper, since it was last found to be old or damaged. The values are saved.
 type inquiry uint8
 
 const (
 	asked inquiry = iota
 	unasked
+	// met is neither, for a member that is not known to have been a keeper before.
+	met
 	// askedNarrowly is asked, by a run that leaves some groups out. It is saved as unasked.
 	askedNarrowly
 )
 
-// NoteKeeper takes in that a member has acknowledged something, or has told of its own log.
+func (i inquiry) saved() inquiry {
+	if i == askedNarrowly {
+		return unasked
+	}
+	return i
+}
+
+// NoteKeeper takes in that a member is linked.
 func (f *Floor) NoteKeeper(member op.Key) {
-	if _, isKnown := f.keepers[member]; isKnown {
+	if f.isKeeper(member) || len(f.keepers) > limit.AwaitedPeers {
 		return
 	}
-	if _, hasOverflowed := f.keepers[Unlisted]; hasOverflowed {
-		return
-	}
-	if len(f.keepers) >= limit.AwaitedPeers {
+	if len(f.keepers) == limit.AwaitedPeers && !f.isKeeper(Unlisted) {
 		maps.DeleteFunc(f.keepers, func(k op.Key, _ inquiry) bool { return f.log.IsRevoked(k) })
+		if len(f.keepers) == limit.AwaitedPeers {
+			member = Unlisted
+		}
 	}
-	if len(f.keepers) >= limit.AwaitedPeers {
-		member = Unlisted
-	}
-	f.keepers[member] = asked
+	f.keepers[member] = met
 	f.revision++
+}
+
+func (f *Floor) isKeeper(k op.Key) bool {
+	_, found := f.keepers[k]
+	return found
 }
 
 // InheritKeepers gives some keepers to a floor that has none, since it was lost or was saved by an earlier build.
 func (f *Floor) InheritKeepers(members []op.Key) {
-	if len(f.keepers) > 0 {
-		return
-	}
-	for _, member := range members {
-		f.NoteKeeper(member)
-	}
-	if !f.IsOpen() {
-		f.setInquiries(unasked)
+	if len(f.keepers) == 0 {
+		f.RecallKeepers(members)
 	}
 }
 
+// RecallKeepers takes in a list of keepers that the device has provably had.
+func (f *Floor) RecallKeepers(members []op.Key) {
+	for _, member := range members {
+		if f.NoteKeeper(member); !f.isKeeper(member) {
+			member = Unlisted
+		}
+		if f.keepers[member] == met && !f.IsOpen() {
+			f.keepers[member] = unasked
+			f.revision++
+		}
+	}
+}
+
+// Keepers is the list to leave with the peers, ascending.
+func (f *Floor) Keepers() []op.Key {
+	if len(f.keepers) > MaxListed {
+		return []op.Key{Unlisted}
+	}
+	return slices.SortedFunc(maps.Keys(f.keepers), op.Key.Compare)
+}
+
+// SetOnlyCalled says whether a key that has been used is given no address in this run. If its folder has lost the
+// list of keepers, whoever calls first may have an old list or none. So the folder asks every member.
+func (f *Floor) SetOnlyCalled(isOnlyCalled bool) { f.isOnlyCalled = isOnlyCalled }
+
+// setInquiries begins or ends the asking.
 func (f *Floor) setInquiries(to inquiry) {
 	for k := range f.keepers {
 		f.keepers[k] = to
 	}
+	clear(f.consulted)
+	f.hasLostKeepers = f.hasLostKeepers && to == unasked
 }
 
 // NoteAsked takes in that the log has saved all that a peer has of the followed partitions, and that the peer expects nothing back from others.
 func (f *Floor) NoteAsked(peer op.Key) {
-	if f.keepers[peer] != unasked {
+	if f.isAllOpen {
+		return
+	}
+	if f.log.IsMember(peer) {
+		f.consulted[peer] = true
+	}
+	if state := f.keepers[peer]; state != unasked && state != met {
 		return
 	}
 	f.keepers[peer] = asked
@@ -73,13 +116,29 @@ func (f *Floor) NoteAsked(peer op.Key) {
 	f.revision++
 }
 
-// Unasked lists the keepers that have yet to be asked and are not revoked, ascending.
-func (f *Floor) Unasked() (keys []op.Key) {
+// Unasked lists the keepers that may have a partition, have yet to be asked and are not revoked, ascending.
+// Of the members that are asked in the place of Unlisted, it lists only so many.
+func (f *Floor) Unasked(partition string) (keys []op.Key) {
 	for k, state := range f.keepers {
-		if state == unasked && (k == Unlisted || !f.log.IsRevoked(k)) {
+		if state == unasked && k != Unlisted && !f.log.IsRevoked(k) && f.log.MayHold(k, partition) {
 			keys = append(keys, k)
 		}
 	}
+	if f.keepers[Unlisted] == unasked || f.hasLostKeepers && f.isOnlyCalled {
+		for k := range f.log.Readers(partition) {
+			if len(keys) >= limit.AwaitedPeers {
+				break
+			}
+			if !f.HasAsked(k) {
+				keys = append(keys, k)
+			}
+		}
+	}
 	slices.SortFunc(keys, op.Key.Compare)
-	return keys
+	return slices.Compact(keys)
+}
+
+// HasAsked reports whether a member has been asked, since the folder was last found to be old or damaged.
+func (f *Floor) HasAsked(k op.Key) bool {
+	return f.consulted[k] || f.isKeeper(k) && f.keepers[k] == asked
 }

@@ -63,8 +63,9 @@ const (
 	unfilled fill = iota
 	_             // Version 1 has a second value for unfilled.
 	filled
-	// stalled is unfilled, though the replica has been level with a follower, who was not whole.
-	stalled
+	stalled // Version 2 has this for unfilled with isStalled.
+	// lapsed is unfilled, since the device has left the partition out after it was filled.
+	lapsed
 )
 
 // A row is what the floor knows of one partition.
@@ -73,8 +74,14 @@ type row struct {
 	isOld bool
 	// isSkipped is set if the replica began to answer while it followed this partition, and the row has been old ever since.
 	isSkipped bool
+	// isStalled is set if the row is not filled, though the replica has been level with a follower, who was not whole.
+	isStalled bool
 	claims    []claim
+	// levelWith has the followers with which this run has been level since the row was last whole or became old. It is not saved.
+	levelWith map[op.Key]bool
 }
+
+func (r *row) wasFilled() bool { return r.fill == filled || r.fill == lapsed }
 
 func (r *row) clone() *row {
 	c := &row{fill: r.fill, isOld: r.isOld}

@@ -142,58 +142,6 @@ func (f *Floor) IsClear(partition string) bool {
 	return !r.isOld && !r.misses(lacked)
 }
 
-// Settle takes in that the log has saved all that a member listed together with a part of its statement.
-//
-// A whole follower fills the partition, turns all that is not firm into doubts, and ends its being old once every keeper has been asked.
-func (f *Floor) Settle(source op.Key, p Part) {
-	if p.IsWhole {
-		f.retractDoubts(source, p)
-	}
-	was := f.rowOf(p.Partition)
-	isBlocked := f.missesFirm(p.Partition) || was.isOld && len(f.Unasked()) > 0
-	if !p.Follows || !f.following.Has(p.Partition) || isBlocked {
-		return
-	}
-	if !p.IsWhole && !f.mayGoByPart(p.Partition) {
-		f.noteOnlyPart(p.Partition)
-		return
-	}
-	r := f.editRow(p.Partition)
-	f.noteChange(r.isOld || r.fill != filled)
-	r.fill, r.isOld, r.isSkipped = filled, false, false
-	for _, c := range r.take(ofKind(told)) {
-		f.revision++
-		if c.source != source {
-			f.addDoubts(p.Partition, doubted, c.source, f.absent(c.ids))
-		}
-	}
-}
-
-// mayGoByPart reports whether a follower that is not whole may settle a partition. That follower may have had all it
-// knows from this very replica, so its word fills nothing. But restored copies that
-// were once filled, and that wait for each other, have all that either knows of if nothing is missing.
-func (f *Floor) mayGoByPart(partition string) bool {
-	r := f.rowOf(partition)
-	return !r.misses(lacked) && r.fill == filled && !f.isOpen(partition)
-}
-
-// noteOnlyPart takes in that the replica is level with a follower whose word fills nothing.
-func (f *Floor) noteOnlyPart(partition string) {
-	switch r := f.editRow(partition); {
-	case f.isYetToBeOpened(partition):
-		f.noteChange(r.isOld)
-		r.isOld, r.isSkipped = false, false
-	case r.fill != filled:
-		f.noteChange(r.fill != stalled)
-		r.fill = stalled
-	}
-}
-
-// isYetToBeOpened reports whether the device is narrowed to a group that nobody has opened, and in which nobody can be whole.
-func (f *Floor) isYetToBeOpened(group string) bool {
-	return f.IsWhole(Root) && !f.log.IsOpened(group) && !f.rowOf(group).misses(lacked)
-}
-
 // A Wanted is a missing operation, to be asked for by its id, since no list offers a cancelled one.
 type Wanted struct {
 	ID op.ID
@@ -286,7 +234,8 @@ func (im *Import) End(s Statement, isOwnFile bool, covers func(Part) bool) {
 			f.finish(p.Partition)
 		}
 		if r := f.rowOf(p.Partition); isWhole && f.following.Has(p.Partition) && r.fill != filled && !r.misses(told) {
-			f.editRow(p.Partition).fill = filled
+			r = f.editRow(p.Partition)
+			r.fill, r.isStalled = filled, false
 			f.revision++
 		}
 	}

@@ -26,8 +26,10 @@ type Part struct {
 	// Follows is set if the sender keeps up with the partition and can save. Only a follower's word settles anything.
 	Follows bool
 	IsWhole bool
-	Heads   []op.ID // those of the sender's saved operations, the latest last
-	Lacks   []op.ID // the sender's missing entries, or its doubts if it is whole
+	// WasFilled is set if the sender is not whole only because it has been restored, or has left the partition out, since it was filled.
+	WasFilled bool
+	Heads     []op.ID // those of the sender's saved operations, the latest last
+	Lacks     []op.ID // the sender's missing entries, or its doubts if it is whole
 }
 
 // Part returns what the statement says of a partition, which is the zero Part if it says nothing.
@@ -37,6 +39,15 @@ func (s Statement) Part(partition string) Part {
 		return Part{}
 	}
 	return s.Parts[at]
+}
+
+// WithoutWasFilled is the statement for a file, or for a link that lacks that flag's feature.
+func (s Statement) WithoutWasFilled() Statement {
+	parts := slices.Clone(s.Parts)
+	for i := range parts {
+		parts[i].WasFilled = false
+	}
+	return Statement{parts}
 }
 
 // Bounded cuts a statement down to MaxParts and MaxIDs. A part that loses an id says that it lacks Unnamed, and so does
@@ -67,13 +78,14 @@ func (s Statement) Bounded() Statement {
 const (
 	flagFollows = 1 << iota
 	flagWhole
+	flagWasFilled
 )
 
 // Append appends the encoding that ReadStatement reads. The statement must be within its bounds.
 func (s Statement) Append(b []byte) []byte {
 	b = codec.AppendInt(b, len(s.Parts))
 	for _, p := range s.Parts {
-		b = append(codec.AppendBytes(b, p.Partition), flagIf(p.Follows, flagFollows)|flagIf(p.IsWhole, flagWhole))
+		b = append(codec.AppendBytes(b, p.Partition), flagIf(p.Follows, flagFollows)|flagIf(p.IsWhole, flagWhole)|flagIf(p.WasFilled, flagWasFilled))
 		b = appendIDs(appendIDs(b, p.Heads), p.Lacks)
 	}
 	return b
@@ -87,8 +99,8 @@ func ReadStatement(r *codec.Reader) (s Statement) {
 		if i > 0 && p.Partition <= s.Parts[i-1].Partition {
 			r.Failf("the parts of a statement are out of order")
 		}
-		flags := r.AtMost(flagFollows|flagWhole, "a part's flags")
-		p.Follows, p.IsWhole = flags&flagFollows != 0, flags&flagWhole != 0
+		flags := r.AtMost(flagFollows|flagWhole|flagWasFilled, "a part's flags")
+		p.Follows, p.IsWhole, p.WasFilled = flags&flagFollows != 0, flags&flagWhole != 0, flags&flagWasFilled != 0
 		p.Heads = readIDs(r, room)
 		p.Lacks = readIDs(r, room-len(p.Heads))
 		room -= len(p.Heads) + len(p.Lacks)

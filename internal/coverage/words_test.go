@@ -24,10 +24,10 @@ func TestAcceptingOneRestoreExcusesNoKeeperFromTheNext(t *testing.T) {
 	f := coverage.New(aLog{})
 	f.NoteKeeper(equal)
 	f = restore(t, f)
-	if f.Accept(); len(f.Unasked()) > 0 {
+	if f.Accept(); len(f.Unasked(coverage.Root)) > 0 {
 		t.Fatal("the accepted copy still waits")
 	}
-	if unasked := restore(t, f).Unasked(); !slices.Equal(unasked, []op.Key{equal}) {
+	if unasked := restore(t, f).Unasked(coverage.Root); !slices.Equal(unasked, []op.Key{equal}) {
 		t.Errorf("the next copy waits for %v", unasked)
 	}
 }

@@ -248,7 +248,7 @@ func (w *world) lie(d *device, seed uint64) {
 	var statements [partitions]statement
 	var list set
 	for p := range w.wants(d).all() {
-		statements[p] = statement{true, coin(), coin(), ids(p), ids(p), 0}
+		statements[p] = statement{true, coin(), coin(), seed%2 == 0, ids(p), ids(p), 0}
 		list |= w.pastOf(s.log & w.in[p] & set(dice.Uint64()))
 	}
 	w.hasLied = true

@@ -113,6 +113,9 @@ func (c *catchUp) hear(peers []engine.PeerStatus) {
 		}
 		c.floor.Hear(heard.Source, heard.Parts)
 	}
+	if n.registrar.recall() {
+		c.noteRestored()
+	}
 	// Later on, what comes of the device's own key is the work of a copy that is in use beside this one.
 	for _, partition := range n.engine.TakeRegained() {
 		if !n.readiness.get().waited {
@@ -160,7 +163,7 @@ func (c *catchUp) waitsAsCopy(missesAddress bool) bool {
 }
 
 // callRoll tells the roll call whom the replica needs. It returns the number of other addresses that are not reached yet.
-func (c *catchUp) callRoll() (unreached int) {
+func (c *catchUp) callRoll(peers []engine.PeerStatus) (unreached int) {
 	n, roll := c.node, c.roll
 	var given []op.Key
 	unreachedGiven := 0
@@ -168,29 +171,41 @@ func (c *catchUp) callRoll() (unreached int) {
 		c.asked = nil
 	} else if n.mesh != nil {
 		given, unreachedGiven = n.mesh.GivenKeys()
+		c.floor.SetOnlyCalled(c.isRestored && len(given)+len(n.config.inviter) == 0)
 		given = slices.DeleteFunc(given, func(k op.Key) bool { return c.asked[k] || n.isRevoked(k) })
 	}
 	if roll.setOld(c.waitsAsCopy(unreachedGiven > 0 && len(given) > 0)); roll.isOver() {
 		return 0
 	}
-	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(), given...)
-	roll.superiors = slices.DeleteFunc(slices.Clone(roll.needed), func(k op.Key) bool { return !c.floor.IsSuperior(k, schema.Root) })
+	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(schema.Root), given...)
+	roll.hasHeardAll = len(roll.needed) > 0 && c.hasHeardEveryMember(peers)
 	if !c.floor.IsOld() && c.floor.MayOpen() { // A hub whose log was cut knows what it lacks, and in which groups.
-		roll.needed, roll.superiors = nil, nil
+		roll.needed = nil
 	} else if roll.isOld {
 		return max(n.unreached()-unreachedGiven, 0)
 	}
 	return n.unreached()
 }
 
-// noteAsked takes in the peers from which the log has saved all that they have. A superior that waits may have lost
+// hasHeardEveryMember reports whether every other member has been asked, or has brought all that it has.
+func (c *catchUp) hasHeardEveryMember(peers []engine.PeerStatus) bool {
+	for member := range c.floor.Readers(schema.Root) {
+		isHere := func(p engine.PeerStatus) bool { return p.Key == member && hasBroughtAll(p, c.floor.following.Groups) }
+		if !c.floor.HasAsked(member) && !slices.ContainsFunc(peers, isHere) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteAsked takes in the peers from which the log has saved all that they have. A peer that waits may have lost
 // something that it will get back, so it counts only once nobody within reach misses a peer.
 // A peer that will not let this device read, though a working member does, has none of its grants, and so none of its writes.
 func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 	k, isVouchedFor := c.floor, slices.ContainsFunc(peers, isCaughtUp)
 	for _, p := range peers {
 		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
-		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || !k.IsSuperior(p.Key, schema.Root))
+		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || c.roll.hasHeardAll)
 		hasGivenAll = hasGivenAll && !c.hasDropped(p)
 		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor
 		if !hasGivenAll && !hasNothing {
@@ -207,7 +222,7 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 }
 
 func (c *catchUp) noteRetraction(r engine.Retraction) {
-	if r.From != 0 || !c.floor.following.Has(r.Group) || !slices.Contains(c.floor.Unasked(), r.Peer) {
+	if r.From != 0 || !c.floor.following.Has(r.Group) || c.floor.IsOpen() || c.floor.HasAsked(r.Peer) || len(c.dropped) >= limit.AwaitedPeers {
 		return
 	}
 	if c.dropped == nil {
@@ -227,7 +242,7 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	n, k, roll := c.node, c.floor, c.roll
 	c.hear(peers)
 	c.voidTicketsIfOld()
-	unreached := c.callRoll()
+	unreached := c.callRoll(peers)
 	due := roll.review(now, peers, unreached, k.following.Groups)
 	c.noteAsked(peers)
 	c.deliveries.review(now, peers, k.following.Groups)
@@ -265,12 +280,14 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending bool) {
 	n, k := c.node, c.floor
 	for _, p := range peers {
-		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) || p.IsBusy {
+		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) {
 			continue
 		}
 		if p.StatedUpTo > n.history.Saved() {
-			n.history.Hurry(p.StatedUpTo)
-			isPending = isPending || !n.saves.failing
+			if !p.IsBusy {
+				n.history.Hurry(p.StatedUpTo)
+				isPending = isPending || !n.saves.failing
+			}
 			continue
 		}
 		for _, part := range p.Statement.Parts {
@@ -278,10 +295,14 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 			if !p.CaughtUpIn.Has(name) || k.IsWhole(name) && !k.IsDoubted(name) {
 				continue
 			}
-			if mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name)) {
+			k.NoteLevel(p.Key, part)
+			if !p.IsBusy && (mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name))) {
 				k.Settle(p.Key, part)
 			}
 		}
+	}
+	if mayExcuse {
+		k.SettleDeserted()
 	}
 	return isPending
 }
@@ -430,7 +451,7 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 		return ""
 	}
 	o, awaitsPeers := c.floor.ToOpening(), c.roll.isOld && c.roll.absence > 0
-	unasked, absent := c.floor.Unasked(), c.roll.absent(peers)
+	unasked, absent := c.floor.Unasked(schema.Root), c.roll.absent(peers)
 	named := slices.DeleteFunc(slices.Clone(absent), func(k op.Key) bool { return k == op.Key{} })
 	switch dropper := slices.IndexFunc(peers, c.hasDropped); {
 	case o.Cause == coverage.Proved:
@@ -440,8 +461,6 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 	case o.Cause == coverage.Old && dropper >= 0:
 		return fmt.Sprintf("%s has dropped the group %q, and may have this device's writes in its dropped.*.ops; "+
 			"have it follow the group again, or import those files and give --accept-old-disk", peers[dropper].Key.Short(), c.dropped[peers[dropper].Key])
-	case o.Cause == coverage.Old && slices.Contains(unasked, coverage.Unlisted):
-		return "it has had more peers than it can remember, so only its owner can end the wait"
 	case awaitsPeers && len(absent) > 0:
 		return "it has yet to reach an address that it was given; if nobody is there any more, leave the address out, or give --accept-old-disk"
 	case awaitsPeers && len(peers) > 0:

@@ -74,7 +74,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings)
 		if err != nil {
 			return nil, err
 		}
-		export.Statement = n.floor.state(export.Gives)
+		export.Statement = n.floor.state(export.Gives).WithoutWasFilled()
 		return export, nil
 	})
 	if err != nil {

@@ -33,6 +33,8 @@ type floorKeeper struct {
 	generation uint64
 	// revoked remembers the answers of IsRevoked in that generation, since one may read every cancelled grant.
 	revoked map[op.Key]bool
+	// readers is the other members by scope in that generation, or nil until Readers needs them.
+	readers map[string][]op.Key
 	// unopened is the groups to which the device is narrowed, and that nobody had opened by then.
 	unopened []string
 	// dropping is what the log has of a group that is to be dropped once the node has closed, if isDropping is set.
@@ -90,7 +92,7 @@ func (k *floorKeeper) recall(r *repair) {
 	case k.wasEmpty:
 		k.Floor = coverage.New(k)
 		if !k.saysKeyIsNew {
-			k.MarkCopied()
+			k.MarkEmptied()
 		}
 	case saved == nil && !isLost:
 		k.derive(r)
@@ -231,6 +233,7 @@ func (k *floorKeeper) refresh() {
 		k.generation, k.following.IsGranted = l.Generation(), n.history.Logged() > 0 && l.Membership(n.key).Member
 		k.following.AreGrantsInRoot = k.following.IsGranted && (k.following.AreGrantsInRoot || foundingRules(n.replica.Log) > 1)
 		clear(k.revoked)
+		k.readers = nil
 		k.NoteVerdictsChanged()
 	}
 	k.following.Groups, k.following.IsHub = f.groups, f.All

@@ -147,24 +147,25 @@ type Node struct {
 	hasDeferred atomic.Bool
 
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
-	mu       sync.Mutex
-	replica  *replica.Replica
-	history  *history.History
-	engine   *engine.Engine
-	mesh     *transport.Mesh // nil while paused
-	links    map[engine.LinkID]*transport.Link
-	events   []event       // the last step's, for reuse
-	outgoing []outgoing    // likewise
-	awaited  map[op.ID]int // how many clients wait for each of these operations
-	load     loadMeter
-	backlog  backlogWatch
-	pacer    pacer
-	peers    peerWatch
-	floor    *floorKeeper
-	catchUp  *catchUp
-	notary   *notary
-	saves    saveCounts
-	groups   groupWatch
+	mu        sync.Mutex
+	replica   *replica.Replica
+	history   *history.History
+	engine    *engine.Engine
+	mesh      *transport.Mesh // nil while paused
+	links     map[engine.LinkID]*transport.Link
+	events    []event       // the last step's, for reuse
+	outgoing  []outgoing    // likewise
+	awaited   map[op.ID]int // how many clients wait for each of these operations
+	load      loadMeter
+	backlog   backlogWatch
+	pacer     pacer
+	peers     peerWatch
+	floor     *floorKeeper
+	catchUp   *catchUp
+	notary    *notary
+	registrar *registrar
+	saves     saveCounts
+	groups    groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
 	olderPeer   olderPeer
@@ -258,8 +259,8 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		turn: make(chan struct{}, 1), due: make(chan struct{}, 1),
 	}
 	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.state(s.Has, s.Groups...) }}
-	n.notary = newNotary(n)
-	syncing.Notary = n.notary
+	n.notary, n.registrar = newNotary(n), newRegistrar(n)
+	syncing.Notary, syncing.Registrar = n.notary, n.registrar
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
@@ -313,6 +314,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.alerts.logAlerts)
 	n.busy.Go(n.floor.keepSaved)
 	n.busy.Go(n.notary.keepSaved)
+	n.busy.Go(n.registrar.keepSaved)
 	n.busy.Go(n.catchUp.seeker.run)
 	if repair != nil && repair.needs == 0 && n.config.Offline {
 		repair.awaitFirstTry() // A command asks at once, and only once.

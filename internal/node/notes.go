@@ -2,11 +2,8 @@ package node
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/codec"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -20,29 +17,12 @@ const noteSaveGap = time.Minute
 
 // A notary signs the device's progress, and keeps its peers' notes: see coverage.Progress. The step's lock guards it.
 type notary struct {
-	node *Node
-	own  wire.Note // the last that was signed
-
-	// kept has the latest note of each of at most limit.AwaitedPeers members. The member that has left one most lately is last.
-	kept      []keptNote
-	isUnsaved bool
-	isDue     chan struct{} // wakes keepSaved
-}
-
-type keptNote struct {
-	member op.Key
-	wire.Note
+	*deposits[wire.Note]
+	own wire.Note // the last that was signed
 }
 
 func newNotary(n *Node) *notary {
-	b := &notary{node: n, isDue: make(chan struct{}, 1)}
-	for r := codec.NewReader(n.replica.Log.Journal().Get(notesFact)); r.Len() > 0 && r.Err() == nil; {
-		var k keptNote
-		r.Fill(k.member[:])
-		k.Note = wire.ReadNote(&r)
-		b.kept = append(b.kept, k)
-	}
-	return b
+	return &notary{deposits: openDeposits(n, notesFact, noteSaveGap, wire.ReadNote)}
 }
 
 func (b *notary) attestation(p coverage.Progress) op.Attestation {
@@ -70,57 +50,15 @@ func (b *notary) Returned(note wire.Note) {
 	}
 }
 
-func (b *notary) index(member op.Key) int {
-	return slices.IndexFunc(b.kept, func(k keptNote) bool { return k.member == member })
-}
-
-func (b *notary) Kept(k op.Key) (wire.Note, bool) {
-	if at := b.index(k); at >= 0 {
-		return b.kept[at].Note, true
-	}
-	return wire.Note{}, false
-}
-
 // Keep does not check the signature. Only the member can have sent the note, and only the member is ever shown it.
 func (b *notary) Keep(member op.Key, note wire.Note) {
-	b.node.floor.NoteKeeper(member)                                   // A brief link may end before any review sees it.
-	if last, _ := b.Kept(member); note.Generation > last.Generation { // The member's disk was restored, or its log has got shorter.
+	last, isKept := b.Kept(member)
+	if note.Generation > last.Generation { // The member's disk was restored, or its log has got shorter.
 		b.node.peers.acks.forget(member)
 		b.node.peers.unsaid = true
 	}
-	switch at := b.index(member); {
-	case at >= 0 && !note.IsAhead(b.kept[at].Progress):
-		return
-	case at >= 0:
-		b.kept = slices.Delete(b.kept, at, at+1)
-	case len(b.kept) == limit.AwaitedPeers:
-		b.kept = slices.Delete(b.kept, 0, 1)
-	}
-	b.kept, b.isUnsaved = append(b.kept, keptNote{member, note}), true
-	nudge(b.isDue)
-}
-
-// keepSaved saves the kept notes now and then, and when the node stops.
-func (b *notary) keepSaved() {
-	n := b.node
-	for isRunning := true; isRunning; {
-		select {
-		case <-b.isDue:
-			isRunning = sleep(n.life, noteSaveGap)
-		case <-n.life.Done():
-			isRunning = false
-		}
-		var encoded []byte
-		n.mu.Lock()
-		for _, k := range b.kept {
-			encoded = k.Append(append(encoded, k.member[:]...))
-		}
-		isUnsaved := b.isUnsaved
-		b.isUnsaved = false
-		n.mu.Unlock()
-		if isUnsaved {
-			_ = n.replica.Log.Journal().Put(notesFact, encoded) // The next note brings another try.
-		}
+	if !isKept || note.IsAhead(last.Progress) {
+		b.put(member, note)
 	}
 }
 

@@ -29,8 +29,8 @@ type rollCall struct {
 	keepers []op.Key
 	// needed has the peers that an old folder has yet to ask. The zero key stands for any that cannot be named.
 	needed []op.Key
-	// superiors has those of them that could revoke the device, and so are believed when they say that they wait.
-	superiors []op.Key
+	// hasHeardAll is set if no member is left from which a needed peer that waits could get anything back.
+	hasHeardAll bool
 	// isAlone is set if the replica has no reason to think that it has any peer.
 	isAlone bool
 
@@ -185,10 +185,10 @@ func (r *rollCall) absent(peers []engine.PeerStatus) []op.Key {
 	})
 }
 
-// absenceOfNeeded is the greatest absence of the needed superiors that wait themselves. Such a peer may have lost this device's write, and have left it with another.
+// absenceOfNeeded is the greatest absence of the needed peers that wait themselves. Such a peer may have lost this device's write, and have left it with another.
 func (r *rollCall) absenceOfNeeded(peers []engine.PeerStatus) (greatest int) {
 	for _, p := range peers {
-		if r.isOld && p.Member && p.Waits && slices.Contains(r.superiors, p.Key) {
+		if r.isOld && !r.hasHeardAll && p.Member && p.Waits && slices.Contains(r.needed, p.Key) {
 			greatest = max(greatest, p.Absence)
 		}
 	}

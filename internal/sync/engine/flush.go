@@ -139,6 +139,7 @@ func (l *link) fill(now time.Time, queued int) {
 	l.list.AckDelay = 2 * l.engine.cadence.List // so that entries, which wait half as long, usually take it along
 	l.sendCredit(now)
 	if l.greeted() && !asReader {
+		l.tradeKeepers()
 		l.offerHeads(now)
 		l.leaveNote(now)
 		l.serve(now, queued)

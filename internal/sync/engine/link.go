@@ -30,6 +30,7 @@ type link struct {
 	telling
 	listening
 	noting
+	registering
 	retracting
 	handing
 
@@ -115,6 +116,7 @@ func (l *link) onHello(m *wire.Hello) error {
 		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build needs %d", ErrOlderPeer, m.Version, wire.Version))
 	}
 	l.returnNote()
+	l.returnKeepers()
 	l.judge()
 	return nil
 }

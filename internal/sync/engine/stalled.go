@@ -22,5 +22,7 @@ func (l *link) onExtension(m *wire.Extension) {
 		l.source.OnHint(hint)
 	} else if stalled, is := m.Stalled(); is {
 		l.list.OnStalled(stalled)
+	} else if keepers, is := m.Keepers(); is {
+		l.onKeepers(keepers)
 	}
 }

@@ -172,7 +172,11 @@ func (l *link) sendStatement(now time.Time) {
 	}
 	e := l.engine
 	l.spendReads(now, openingReads/4)
-	l.out.add(&wire.Statement{Statement: e.config.State(l.view().Scope().Intersect(l.listened.Scope)).Bounded()})
+	stated := e.config.State(l.view().Scope().Intersect(l.listened.Scope)).Bounded()
+	if l.hello.Features&wire.StatesWasFilled == 0 {
+		stated = stated.WithoutWasFilled()
+	}
+	l.out.add(&wire.Statement{Statement: stated})
 	l.statementsSent++
 	l.isListenNew, l.statedRevision, l.statedAt = false, e.revision, now
 }

@@ -9,6 +9,7 @@ import (
 const (
 	stalledExtension = iota
 	hintExtension
+	keepersExtension
 )
 
 // Stalled gives a new backlog for a list that has had no credit for a while, and so no Entries to say it in.

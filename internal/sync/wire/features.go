@@ -9,8 +9,11 @@ import (
 // of its ends name in their greetings, and only a feature that the link has may change a message's fields or meaning.
 type Features uint64
 
-// OwnFeatures is the features that this build has. None has been defined yet.
-const OwnFeatures Features = 0
+// StatesWasFilled lets a part of a Statement have the flag for coverage.Part.WasFilled.
+const StatesWasFilled Features = 1 << 0
+
+// OwnFeatures is the features that this build has.
+const OwnFeatures = StatesWasFilled
 
 // firstExtension is the lowest tag of an Extension.
 const firstExtension = 128

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// keepersFact is the name in the folder's journal of the lists of keepers that peers have left.
+const keepersFact = "keepers"
+
+// keepersSaveGap is how long a peer's list may go unsaved. A list changes only when its device meets a member for the first time.
+const keepersSaveGap = 5 * time.Second
+
+// A registrar signs the device's list of keepers, and keeps its peers' lists: see coverage.Floor.Keepers. The step's lock guards it.
+type registrar struct {
+	*deposits[wire.KeeperList]
+	own      wire.KeeperList // the last that was signed
+	revision uint64          // the floor's, when own was last compared with it
+}
+
+func newRegistrar(n *Node) *registrar {
+	return &registrar{deposits: openDeposits(n, keepersFact, keepersSaveGap, wire.ReadKeeperList)}
+}
+
+func (r *registrar) attestation(list wire.KeeperList) op.Attestation {
+	return op.Attestation{Purpose: "keepers", DB: r.node.replica.Ledger.DB(), Content: list.AppendKeys(nil)}
+}
+
+// Meet asks for another step if the member is new, since the links that this step has flushed already lack the longer list.
+func (r *registrar) Meet(member op.Key) {
+	floor := r.node.floor
+	before := floor.Revision()
+	if floor.NoteKeeper(member); floor.Revision() != before {
+		floor.saveSoon()
+		r.node.inbox.wake()
+	}
+}
+
+// Own gives nothing while the folder waits, since its list may be shorter than the one that it would replace.
+func (r *registrar) Own() (wire.KeeperList, bool) {
+	floor := r.node.floor
+	if !floor.IsOpen() {
+		return wire.KeeperList{}, false
+	}
+	if r.revision != floor.Revision() {
+		r.revision = floor.Revision()
+		if keys := floor.Keepers(); !slices.Equal(keys, r.own.Keys) {
+			r.own.Keys = keys
+			r.own.Sig = r.node.replica.Signer.Attest(r.attestation(r.own))
+		}
+	}
+	return r.own, len(r.own.Keys) > 0
+}
+
+// Keep does not check the signature. Only the member can have sent the list, and only the member is ever shown it.
+func (r *registrar) Keep(member op.Key, list wire.KeeperList) {
+	if last, _ := r.Kept(member); last.Sig != list.Sig {
+		r.put(member, list)
+	}
+}
+
+// recall gives the floor the lists that peers have handed back, and reports whether there was any. An empty log cannot check them yet.
+func (r *registrar) recall() (hasAny bool) {
+	n := r.node
+	if n.history.Logged() == 0 {
+		return false
+	}
+	for _, list := range n.engine.TakeKeepers() {
+		if list.Sig != r.own.Sig && r.attestation(list).IsSignedBy(n.key, list.Sig) {
+			n.floor.RecallKeepers(list.Keys)
+			hasAny = true
+		}
+	}
+	return hasAny
+}
