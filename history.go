@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/node"
 )
 
 // The values of an [OpStatus].
@@ -27,8 +28,15 @@ func (db *DB) FindKey(prefix string) (Key, error) {
 }
 
 // Op looks up an operation.
-func (db *DB) Op(ctx context.Context, id ID) (Op, error) {
-	e, err := db.Explain(ctx, id)
+func (db *DB) Op(ctx context.Context, id ID) (Op, error) { return opOf(db.Explain(ctx, id)) }
+
+// StaleOp is Op, but also answers while a restored or damaged folder waits. The status may then be out of date.
+func (db *DB) StaleOp(ctx context.Context, id ID) (Op, error) {
+	e, err := node.ExplainStale(ctx, db.node.Load(), id)
+	return opOf(db.withNames(ctx, e, err))
+}
+
+func opOf(e Explanation, err error) (Op, error) {
 	return Op{Entry: e.Entry, Parents: e.Parents, Reason: e.Reason, AckedBy: e.AckedBy}, err
 }
 
@@ -36,6 +44,10 @@ func (db *DB) Op(ctx context.Context, id ID) (Op, error) {
 // grants, and why it is cancelled if it is.
 func (db *DB) Explain(ctx context.Context, id ID) (Explanation, error) {
 	e, err := db.node.Load().Explain(ctx, id)
+	return db.withNames(ctx, e, err)
+}
+
+func (db *DB) withNames(ctx context.Context, e Explanation, err error) (Explanation, error) {
 	if err != nil {
 		return Explanation{}, db.wrap(err)
 	}

@@ -108,10 +108,20 @@ func (c *conn) runWhenReady(ctx context.Context, text string, args []any) (tidew
 	if c.session.InTransaction() {
 		return c.session.Run(ctx, text, args...)
 	}
-	return whileCatchingUp(ctx, c.ready, func() (tidewatch.StatementResult, error) { return c.session.Run(ctx, text, args...) })
+	return whileCatchingUp(ctx, c.awaitBriefly, func() (tidewatch.StatementResult, error) { return c.session.Run(ctx, text, args...) })
 }
 
-// whileCatchingUp tries again after each refusal, once it has rested and the replica is ready.
+// awaitBriefly waits only a little for the replica, since one that is not ready may come to answer for some groups.
+func (c *conn) awaitBriefly(ctx context.Context) error {
+	brief, cancel := context.WithTimeout(ctx, longestRest)
+	defer cancel()
+	if err := c.ready(brief); brief.Err() == nil || ctx.Err() != nil {
+		return err
+	}
+	return nil
+}
+
+// whileCatchingUp tries again after each refusal, once it has rested and has waited for the replica.
 func whileCatchingUp[T any](ctx context.Context, ready func(context.Context) error, try func() (T, error)) (T, error) {
 	for rest := shortestRest; ; rest = min(2*rest, longestRest) {
 		result, refusal := try()

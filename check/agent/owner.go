@@ -48,7 +48,7 @@ func (a *Agent) Lacks(ctx context.Context, op wire.ID) bool {
 	}
 	ctx, done := s.within(ctx, patience)
 	defer done()
-	_, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String(), nil)
+	_, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String()+"?stale=true", nil)
 	return replica.StatusOf(err) == http.StatusNotFound || replica.StatusOf(err) == http.StatusServiceUnavailable
 }
 

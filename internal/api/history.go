@@ -13,6 +13,13 @@ func (s *server) op(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	isStale, err := flag(r, "stale")
+	if err != nil {
+		return nil, err
+	}
+	if isStale {
+		return s.db.StaleOp(r.Context(), id)
+	}
 	return s.db.Op(r.Context(), id)
 }
 

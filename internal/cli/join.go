@@ -118,7 +118,7 @@ func stillLive(ctx context.Context, c *client.Client, grant tidewatch.ID) error 
 // awaitGrant waits until the grant is visible. The replica says so only once it has all that the inviter had.
 func awaitGrant(ctx context.Context, c *client.Client, grant tidewatch.ID, patience time.Duration) (tidewatch.Status, error) {
 	return awaitSync(ctx, c, patience, func(tidewatch.Status) bool {
-		o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+grant.String())
+		o, err := client.Get[tidewatch.Op](ctx, c, "/v1/ops/"+grant.String()+"?stale=true")
 		return err == nil && o.Status != tidewatch.Waiting
 	})
 }

@@ -151,11 +151,19 @@ func (f *Floor) IsOldElsewhere() bool { return f.other.isOld }
 // ToReadingAll says why a replica that answers may show less of some followed group than it has shown. Only an answer that names that group may rest on its rows.
 func (f *Floor) ToReadingAll() Obstacle {
 	for _, group := range f.following.Groups {
-		if o := f.obstacleIn(group, ofKind(cut|proved)); o.Cause != None && (o.Cause != Old || f.rowOf(group).isSkipped) {
+		if o := f.ToReading(group); o.Cause != None {
 			return o
 		}
 	}
 	return Obstacle{}
+}
+
+// ToReading is ToReadingAll for one group.
+func (f *Floor) ToReading(group string) Obstacle {
+	if f.rowOf(group).isSkipped {
+		return f.obstacleIn(group, ofKind(cut|proved))
+	}
+	return f.obstacleIn(group, ofKind(cut|proved), Old)
 }
 
 // IsOld reports whether some followed partition is old.

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -44,6 +45,7 @@ type catchUp struct {
 	carriersBy time.Time
 
 	// These are as of the last review.
+	fence     replica.Fence
 	revision  uint64
 	couldSave bool
 }
@@ -249,10 +251,10 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	deliveringUntil := c.deliveries.until(now)
 	isQuiet, isSure := !roll.isStarting() && deliveringUntil.IsZero(), !roll.holdsBack()
 	c.seeker.review(peers, isQuiet, isSure)
-	mayGiveWay := isQuiet && isSure && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
+	isCalm := isQuiet && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
 
-	isPending := c.settle(peers, mayGiveWay)
-	again = c.open(now, peers, mayGiveWay)
+	isPending := c.settle(peers, isCalm, isSure)
+	again = c.open(now, peers, isCalm && isSure)
 	if c.revision != k.Revision() {
 		k.refresh()
 		k.noteLackedGroups()
@@ -268,6 +270,7 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	}
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
+	next.answersInPart = c.moveFence(next)
 	if c.tellPeers(isLagging) || isPending {
 		again = now
 	}
@@ -276,8 +279,9 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 }
 
 // settle takes each member at its word of the partitions in which the log has saved all that it had. A word that would excuse
-// something, or end a first download that others may have more of, counts only if mayExcuse is set. It reports whether a save is awaited.
-func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending bool) {
+// something, or end a first download that others may have more of, counts only once nothing is arriving and no absent peer may have more.
+// It reports whether a save is awaited.
+func (c *catchUp) settle(peers []engine.PeerStatus, isCalm, isSure bool) (isPending bool) {
 	n, k := c.node, c.floor
 	for _, p := range peers {
 		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) {
@@ -296,12 +300,13 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 				continue
 			}
 			k.NoteLevel(p.Key, part)
+			mayExcuse := isCalm && (isSure || c.isSureOf(name, peers))
 			if !p.IsBusy && (mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name))) {
 				k.Settle(p.Key, part)
 			}
 		}
 	}
-	if mayExcuse {
+	if isCalm && isSure {
 		k.SettleDeserted()
 	}
 	return isPending
@@ -456,6 +461,8 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 	switch dropper := slices.IndexFunc(peers, c.hasDropped); {
 	case o.Cause == coverage.Proved:
 		return describe(o) + "; to go on without it, and so fork the key, start with --accept-old-disk"
+	case awaitsPeers && len(named) > 0 && len(peers) == 0:
+		return "it has yet to catch up with " + someOf(named) + ", and has no link; --peer names an address"
 	case awaitsPeers && len(named) > 0:
 		return "it has yet to catch up with " + someOf(named)
 	case o.Cause == coverage.Old && dropper >= 0:

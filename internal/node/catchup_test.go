@@ -336,11 +336,11 @@ func TestACutLogWaitsForItsOwnerAndThenGoesOnWhenTheRestIsBack(t *testing.T) {
 
 // The member has given all that it has, and says that it is a copy which misses a peer.
 func TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder(t *testing.T) {
-	hub, _ := hubAndPhone(t)
-	s := playStart(hub, op.Key{1}, op.Key{2})
+	hub, phone := hubAndPhone(t)
+	s := playStart(hub, op.Key{1}, phone.key)
 	s.floor.MarkCopied()
 	waiting := s.whole(2, "north")
-	waiting.Waits, waiting.Absence = true, wire.MaxAbsence
+	waiting.Key, waiting.Waits, waiting.Absence = phone.key, true, wire.MaxAbsence
 	if !s.answersDuring(0, 30, s.whole(1, "north"), waiting) {
 		t.Error("the founder does not answer")
 	}

@@ -257,12 +257,6 @@ func foundingRules(log *oplog.Log) uint32 {
 // noteLackedGroups tells the replica whether a change of rows may depend on a group that it lacks.
 func (k *floorKeeper) noteLackedGroups() {
 	k.node.replica.SetLacksGroup(slices.ContainsFunc(k.Unsettled(), func(partition string) bool { return partition != schema.Root }))
-	var refusal error
-	if o := k.ToReadingAll(); o.Cause != coverage.None {
-		refusal = fmt.Errorf("%w: the statement may depend on missing rows, since %s. Link a member of that group, or leave the group out with --follow, "+
-			"or use a query, which names the unsynced groups. If its members are gone for good, give --accept-old-disk once", ErrCatchingUp, describe(o))
-	}
-	k.node.replica.RefuseGroups(refusal)
 }
 
 // mayHaveLostGroup reports whether the device may once have had a group of which this folder has not heard.

@@ -74,8 +74,16 @@ func (n *Node) absent(notFound error) error {
 	return notFound
 }
 
-// Explain explains an operation.
+// Explain explains an operation. An old or damaged folder may have lost what changed the verdict, and so refuses.
 func (n *Node) Explain(ctx context.Context, id op.ID) (apitype.Explanation, error) {
+	if s := n.readiness.get(); s.waitsForWhatItHad() && n.life.Err() == nil {
+		return apitype.Explanation{}, s.explain(s.refusal)
+	}
+	return ExplainStale(ctx, n, id)
+}
+
+// ExplainStale is Explain by whatever the replica holds.
+func ExplainStale(ctx context.Context, n *Node, id op.ID) (apitype.Explanation, error) {
 	return call(ctx, n, func(ctx context.Context) (e apitype.Explanation, err error) {
 		var saved replica.Pos
 		var isJoining bool

@@ -63,9 +63,9 @@ func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 			first := s.outdated == nil
 			var err error
 			if first {
-				err = n.prepare(ctx, s.query.After, s.query.Stale)
+				err = n.prepareIf(ctx, s.query.After, s.query.gate(n))
 			} else if err = s.awaitChange(ctx); err == nil {
-				err = n.prepare(ctx, nil, s.query.Stale) // A peer may have shown meanwhile that the disk is old.
+				err = s.query.gate(n)() // A peer may have shown meanwhile that the disk is old.
 			}
 			if err != nil {
 				return apitype.Update{}, err
@@ -173,7 +173,7 @@ func (s *Subscription) awaitNews(ctx context.Context) error {
 		case err == nil || !s.node.coverage().equal(s.covered):
 			return nil
 		}
-		if err := s.node.prepare(ctx, nil, s.query.Stale); err != nil {
+		if err := s.query.gate(s.node)(); err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,7 @@ type querier struct {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replica.Snapshot) bool, error) {
-	wasBehind := q.Stale && r.catchingUp() != nil
+	wasBehind := r.catchingUp() != nil
 	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
 	switch {
 	case wasBehind && mayNeedLaterSchema(q.Statement, err):
@@ -78,6 +78,11 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 		return apitype.Rows{}, nil, err
 	}
 	defer snapshot.Release()
+	if !q.Stale && !q.past() {
+		if err := snapshot.CheckFence(q.Statement); err != nil {
+			return apitype.Rows{}, nil, err
+		}
+	}
 	result, reads, err := q.timedOn(ctx, snapshot)
 	if mayLackValues := err == nil && reads.HasValues && reads.Unsynced; mayLackValues && !q.isLive {
 		keeper := r.keeper.Load()

@@ -23,6 +23,17 @@ type Query struct {
 
 func (q *Query) past() bool { return len(q.At)+len(q.From) > 0 }
 
+// gate says why a node does not take the query.
+func (q *Query) gate(n *Node) func() error {
+	switch {
+	case q.Stale:
+		return n.mayReadStale
+	case q.past():
+		return n.CatchingUp
+	}
+	return n.mayRunSQL
+}
+
 func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
 	if r.Rows == nil {
 		r.Rows = [][]op.Value{}
@@ -33,11 +44,11 @@ func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
 // Query runs a SELECT.
 func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 	return call(ctx, n, func(ctx context.Context) (apitype.Rows, error) {
-		if err := n.prepare(ctx, q.After, q.Stale); err != nil {
+		if err := n.prepareIf(ctx, q.After, q.gate(n)); err != nil {
 			return apitype.Rows{}, err
 		}
-		if q.IsUnmarked && n.replica.RefusesGroups() {
-			if err := n.shown.checkGroups(ctx, q.SQL); err != nil {
+		if q.IsUnmarked {
+			if err := n.shown.checkFence(ctx, q.Statement); err != nil {
 				return apitype.Rows{}, err
 			}
 		}
@@ -46,14 +57,19 @@ func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 	})
 }
 
-// checkGroups refuses a query as a transaction would.
-func (s *shown) checkGroups(ctx context.Context, sql string) error {
+// checkFence refuses a query as a transaction would.
+func (s *shown) checkFence(ctx context.Context, st sandbox.Statement) error {
+	latest := s.current()
+	defer latest.Release()
+	if !latest.IsFenced() {
+		return nil
+	}
 	draft, err := s.newDraft(sandbox.Reader)
 	if err != nil {
 		return err
 	}
 	defer draft.Close()
-	return draft.CheckGroups(ctx, sql)
+	return draft.CheckFence(ctx, st)
 }
 
 // synced is Coverage.Synced by the links alone, so no member's unproved word changes it.

@@ -31,6 +31,8 @@ var (
 // A readyState is what the last review of the peers and the floor has found.
 type readyState struct {
 	waited bool // The replica answers.
+	// answersInPart is set while the replica answers only the statements that name whole groups.
+	answersInPart bool
 	// refusal is errBehind, errCopied or errRepairing, for as long as the replica does not answer.
 	refusal error
 	// awaited says what is missing and who has named it, or which peers are waited for. It may be set while the replica answers.
@@ -47,6 +49,11 @@ type readyState struct {
 	damaged     bool // Something that was cut from the log is still missing.
 	lacksOwn    bool // Some of the device's own operations that were cut from the log are not back.
 	strandedOwn int  // So many of those wait in the salvage file for a parent.
+}
+
+// waitsForWhatItHad reports whether the replica does not answer because its folder is old or damaged.
+func (s readyState) waitsForWhatItHad() bool {
+	return s.refusal == errCopied || s.refusal == errRepairing
 }
 
 // isCut reports whether the log lacks something that it had, and that a backup may be the only one to have.
@@ -117,10 +124,21 @@ func (n *Node) CatchingUp() error {
 
 // explain adds to a refusal whom the replica is waiting for.
 func (s readyState) explain(refusal error) error {
+	if s.answersInPart {
+		refusal = fmt.Errorf("%w. Meanwhile it runs statements of one table that name a whole group, as in WHERE org = ?", refusal)
+	}
 	if s.awaited == "" {
 		return refusal
 	}
 	return fmt.Errorf("%w (%s)", refusal, s.awaited)
+}
+
+// mayRunSQL is CatchingUp for statements, each of which the fence then judges.
+func (n *Node) mayRunSQL() error {
+	if n.readiness.get().answersInPart {
+		return nil
+	}
+	return n.CatchingUp()
 }
 
 // mayReadStale is CatchingUp for a read that takes whatever the replica holds.
@@ -133,7 +151,7 @@ func (n *Node) mayReadStale() error {
 
 // mayWriteStale is CatchingUp for a write that need not see what the peers have.
 func (n *Node) mayWriteStale() error {
-	err := n.CatchingUp()
+	err := n.mayRunSQL()
 	switch {
 	case !errors.Is(err, errBehind) && !errors.Is(err, errCopied):
 		return err

@@ -77,7 +77,10 @@ func (n *Node) Begin(ctx context.Context) (*Tx, error) { return n.BeginMode(ctx,
 
 // BeginMode is Begin for a transaction that may outlive the call: it lasts until life ends.
 func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
-	return ready(ctx, n, nil, func(ctx context.Context) (*Tx, error) {
+	return call(ctx, n, func(ctx context.Context) (*Tx, error) {
+		if err := n.mayRunSQL(); err != nil {
+			return nil, err
+		}
 		t := &Tx{node: n, ctx: life, mode: mode, covered: n.coverage(), epoch: n.writeLock.epoch()}
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -134,7 +137,7 @@ func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error
 func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Result, rows apitype.Rows, err error) {
 	result.Tally = st.Tally
 	rows, err = within(ctx, t, func(ctx context.Context) (_ apitype.Rows, err error) {
-		if err := t.node.CatchingUp(); err != nil { // A peer may have shown meanwhile that the disk is old.
+		if err := t.node.mayRunSQL(); err != nil { // A peer may have shown meanwhile that the disk is old.
 			return apitype.Rows{}, err
 		}
 		if !t.isWriting() && sandbox.IsWrite(st.SQL) {

@@ -22,12 +22,12 @@ var errNotSoleFounder = fmt.Errorf("%w: only a sole founder can change the schem
 // A sqlRunner is the sandbox, and what it may ask about this device.
 type sqlRunner struct {
 	*sandbox.Box
-	key           op.Key
-	readValue     func(value.Handle) []byte // see Replica.SetValueReader
-	soleFounder   atomic.Bool
-	lacksGroup    atomic.Bool           // see Replica.SetLacksGroup
-	groupsRefusal atomic.Pointer[error] // see Replica.RefuseGroups
-	noted         *schema.Catalog       // the last that noteFounders has taken in; only the Replica uses this
+	key         op.Key
+	readValue   func(value.Handle) []byte // see Replica.SetValueReader
+	soleFounder atomic.Bool
+	lacksGroup  atomic.Bool           // see Replica.SetLacksGroup
+	fence       atomic.Pointer[Fence] // see Replica.SetFence
+	noted       *schema.Catalog       // the last that noteFounders has taken in; only the Replica uses this
 }
 
 // A sqlDevice answers for one query or one draft.
@@ -75,34 +75,6 @@ func (d *sqlDevice) FollowsAll() bool {
 // SetLacksGroup says whether the device follows a group that it has left out or dropped, or has yet to fetch.
 // While it does, it counts as following only some groups wherever a change of rows depends on all of them.
 func (r *Replica) SetLacksGroup(lacks bool) { r.box.lacksGroup.Store(lacks) }
-
-// RefuseGroups has each statement of a draft that reads a partitioned table fail with an error, until it is called with nil.
-func (r *Replica) RefuseGroups(refusal error) { r.box.groupsRefusal.Store(&refusal) }
-
-// RefusesGroups reports whether that is in force.
-func (r *Replica) RefusesGroups() bool { return r.box.refusalOfGroups() != nil }
-
-func (s *sqlRunner) refusalOfGroups() error {
-	if refusal := s.groupsRefusal.Load(); refusal != nil {
-		return *refusal
-	}
-	return nil
-}
-
-// CheckGroups fails if Run would refuse a statement because of Replica.RefuseGroups.
-func (d *Draft) CheckGroups(ctx context.Context, sql string) error {
-	refusal := d.base.box.refusalOfGroups()
-	if refusal == nil {
-		return nil
-	}
-	if err := d.begin(); err != nil {
-		return err
-	}
-	if reads, err := d.scratch.ReadsGroups(ctx, sql); err != nil || !reads {
-		return err
-	}
-	return refusal
-}
 
 func (d *sqlDevice) HoldsElsewhere(fits func(schema.Held) bool) bool {
 	following := d.snapshot.view.Following

@@ -279,12 +279,12 @@ func (d *Draft) Run(ctx context.Context, st sandbox.Statement) (sandbox.Result, 
 	if err := d.begin(); err != nil {
 		return sandbox.Result{Tally: st.Tally}, err
 	}
-	if err := d.CheckGroups(ctx, st.SQL); err != nil {
+	if err := d.CheckFence(ctx, st); err != nil {
 		return sandbox.Result{Tally: st.Tally}, err
 	}
 	result, err := d.scratch.Run(ctx, st)
 	d.rowsAffected += result.RowsAffected
-	return result, err
+	return result, d.putOffIfEarly(err)
 }
 
 // RunAll runs statements until one fails, and keeps their results for Stage.

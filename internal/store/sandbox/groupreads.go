@@ -28,3 +28,6 @@ func (s *Scratch) ReadsGroups(ctx context.Context, sql string) (reads bool, err 
 	}
 	return reads, err
 }
+
+// HasChangedSchema reports whether the transaction has a schema of its own.
+func (s *Scratch) HasChangedSchema() bool { return s.catalog != s.version.Catalog }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -13,14 +14,8 @@ import (
 // "SELECT ... FROM table WHERE key = value AND ...", with a test for each column of the primary key.
 func SoleRow(c *schema.Catalog, st Statement) (_ merge.RowKey, found bool) {
 	all := slices.Collect(tokens(st.SQL))
-	_, rest := cut(all, 0, "FROM")
-	from, rest := cut(rest, 0, "WHERE")
-	if len(rest) == 0 || len(from) < 2 || !all[0].is("SELECT") || mayReadMore(all) {
-		return merge.RowKey{}, false
-	}
-	t := c.Table(from[1].name())
-	hasOnlyAlias := len(from) == 2 || len(from) == 3 || len(from) == 4 && from[2].is("AS")
-	if t == nil || !hasOnlyAlias {
+	t := soleTable(c, all)
+	if t == nil || !all[0].is("SELECT") || mayReadMore(all) {
 		return merge.RowKey{}, false
 	}
 	// Such a rowid depends on the view's other rows.
@@ -28,16 +23,9 @@ func SoleRow(c *schema.Catalog, st Statement) (_ merge.RowKey, found bool) {
 		return merge.RowKey{}, false
 	}
 	key := make([]op.Value, len(t.Key))
-	for where, _ := cut(rest, 0, "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", ";"); len(where) > 0; {
-		var test []token
-		if test, where = cut(where[1:], 0, "AND"); len(test) == 5 && test[1].is(".") {
-			test = test[2:]
-		}
-		if len(test) != 3 || !test[0].isName() || !test[1].is("=") || test[0].is("NULL", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP") {
-			continue
-		}
-		if i := slices.Index(t.Key, t.Column(test[0].name())); i >= 0 {
-			key[i] = st.valueOf(test[2], all)
+	for column, test := range columnTests(t, all) {
+		if i := slices.Index(t.Key, column); i >= 0 && len(test) == 2 && test[0].is("=") {
+			key[i] = st.valueOf(test[1], all)
 		}
 	}
 	for i, n := range t.Key {
@@ -49,11 +37,42 @@ func SoleRow(c *schema.Catalog, st Statement) (_ merge.RowKey, found bool) {
 	return merge.KeyOf(t.ID, key), true
 }
 
-// mayReadMore reports whether a SELECT may read something besides its FROM, or has an AND that need not hold for each row.
+// soleTable is the table of a query that has the form "... FROM table WHERE", or nil.
+func soleTable(c *schema.Catalog, all []token) *schema.Table {
+	_, rest := cut(all, 0, "FROM")
+	from, rest := cut(rest, 0, "WHERE")
+	hasOnlyAlias := len(from) == 2 || len(from) == 3 || len(from) == 4 && from[2].is("AS")
+	if len(rest) == 0 || !hasOnlyAlias {
+		return nil
+	}
+	return c.Table(from[1].name())
+}
+
+// columnTests yields the terms of a statement's WHERE that are joined by AND and begin with a column: the column's number, and the rest of the term.
+func columnTests(t *schema.Table, all []token) iter.Seq2[int, []token] {
+	return func(yield func(int, []token) bool) {
+		_, rest := cut(all, 0, "WHERE")
+		for where, _ := cut(rest, 0, "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "RETURNING", ";"); len(where) > 0; {
+			var test []token
+			if test, where = cut(where[1:], 0, "AND"); len(test) > 2 && test[0].isName() && test[1].is(".") {
+				test = test[2:]
+			}
+			if len(test) < 3 || !test[0].isName() || test[0].is("NULL", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP") {
+				continue
+			}
+			if column := t.Column(test[0].name()); column >= 0 && !yield(column, test[1:]) {
+				return
+			}
+		}
+	}
+}
+
+// mayReadMore reports whether a statement may read something besides its FROM, or has an AND that need not hold for each row.
 func mayReadMore(all []token) bool {
 	for i, t := range all[1:] {
 		isOwnFunction := t.is("(") && (containsFold(all[i].text, "tidewatch_") || containsFold(all[i].text, "has_role"))
-		if isOwnFunction || t.is("SELECT") || all[i].is("IN") && !t.is("(") || t.depth == 0 && t.is("OR", "BETWEEN", "CASE") {
+		isOperator := i > 0 || all[0].is("SELECT") // The second word of a write may begin its conflict clause.
+		if isOwnFunction || t.is("SELECT") || all[i].is("IN") && !t.is("(") || isOperator && t.depth == 0 && t.is("OR", "BETWEEN", "CASE") {
 			return true
 		}
 	}

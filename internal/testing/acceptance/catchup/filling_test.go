@@ -476,3 +476,14 @@ func TestARevokedDeviceThatIsRestoredSaysWhyItWaits(t *testing.T) {
 	must(c.Hub.Do(t.Context(), tidewatch.Action{Withdraw: &revocation}))
 	wantAnswer(t, phone)
 }
+
+func TestFollowersThatHaveAllLeftAGroupOnceSyncItAgain(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	newClerk(c, "north", "south")
+	other, otherDir := c.Enrol("clerk", "*")
+	must(0, errors.Join(OnlyNorth(c, c.Hub, c.Dir).Close(), OnlyNorth(c, other, otherDir).Close()))
+	hub := c.Open(c.Dir, tidewatch.Options{})
+	Link(c.Open(otherDir, tidewatch.Options{}), hub)
+	Eventually(t, "the root is synced", func() bool { return must(hub.Status()).Synced })
+	Within(t, 10*time.Second, "the south is synced", func() bool { return len(TasksOf(t, hub).UnsyncedGroups) == 0 })
+}

@@ -157,3 +157,84 @@ func TestACopyDoesNotGoByAPeerThatHasDroppedItsGroup(t *testing.T) {
 	wantAnswer(t, phone)
 	WantRows(t, `[["south" 2]]`, TasksOf(t, phone))
 }
+
+// The hub comes back with only its key. A phone that is out of date links first, and the one with the hub's write is away.
+func TestARestoredHubDoesNotGoByItsFirstCaller(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	keeper, _ := c.Enrol("clerk", "*")
+	stale, _ := c.Enrol("clerk", "*")
+	must(0, stale.Pause())
+	awaitOp(t, keeper, addNote(t, c.Hub, 1, "saved"))
+	must(0, errors.Join(keeper.Close(), c.Hub.Close()))
+	hub := c.Open(keyOnly(t, c.Dir), tidewatch.Options{})
+	Link(stale, hub)
+	wantNoAnswer(t, hub, time.Minute)
+}
+
+// The phone's write went through the relay to the hub, which is away. The phone and the relay are both restored, and a stale member links.
+func TestACopyDoesNotGoByARelayThatWaitsItself(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	dir := newClerk(c, "*")
+	relay, relayDir := c.Enrol("clerk", "*")
+	stale, _ := c.Enrol("clerk", "*")
+	other, _ := c.Enrol("clerk", "*")
+	throughRelay := func(dir string, isCopied bool) *tidewatch.DB {
+		return c.Open(dir, tidewatch.Options{Peers: must(relay.Status()).Addrs, Copied: isCopied})
+	}
+	phone := throughRelay(dir, false)
+	wantAnswer(t, phone)
+	awaitOp(t, stale, addNote(t, phone, 1, "earlier"))
+	must(0, errors.Join(phone.Close(), relay.Close(), stale.Pause(), other.Pause()))
+	oldPhone, oldRelay := BackUp(t, dir), BackUp(t, relayDir)
+	relay = c.Open(relayDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	phone = throughRelay(dir, false)
+	wantAnswer(t, phone)
+	awaitOp(t, c.Hub, addNote(t, phone, 2, "saved"))
+	must(0, errors.Join(phone.Close(), relay.Close(), c.Hub.Close()))
+
+	relay = c.Open(oldRelay, tidewatch.Options{Copied: true})
+	phone = throughRelay(oldPhone, true)
+	Link(stale, phone)
+	Link(other, phone)
+	wantNoAnswer(t, phone, time.Minute)
+}
+
+// The copy is from before either phone was enrolled, and is given the address of the one that is out of date.
+func TestACopyWaitsForAKeeperOfWhichOnlyAPeerHasItsWord(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	must(0, c.Hub.Close())
+	backup := BackUp(t, c.Dir)
+	c.Hub = c.Open(c.Dir, tidewatch.Options{})
+	newClerk(c, "*") // Nobody waits for a key that was never used.
+	stale, staleDir := c.Enrol("clerk", "*")
+	keeper, _ := c.Enrol("clerk", "*")
+	awaitOp(t, stale, addNote(t, c.Hub, 1, "earlier"))
+	must(0, stale.Close())
+	awaitOp(t, keeper, addNote(t, c.Hub, 2, "later"))
+	must(0, errors.Join(keeper.Pause(), c.Hub.Close()))
+
+	stale = c.Open(staleDir, tidewatch.Options{})
+	hub := c.Open(backup, tidewatch.Options{Copied: true, Peers: must(stale.Status()).Addrs})
+	wantWaiting(t, hub, limit.StartPatience+2*time.Second, keeper.Key().Short())
+	Link(keeper, hub)
+	wantAnswer(t, hub)
+	WantRows(t, `[[2]]`, must(hub.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}
+
+// The first caller left before the hub had ever been linked to the phone that has its write.
+func TestAnEmptiedHubThatIsGivenNoAddressAsksEveryMember(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	keeperDir := newClerk(c, "*")
+	stale, _ := c.Enrol("clerk", "*")
+	must(0, stale.Pause())
+	keeper := c.Open(keeperDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	awaitOp(t, keeper, addNote(t, c.Hub, 1, "saved"))
+	must(0, errors.Join(keeper.Pause(), c.Hub.Close()))
+
+	hub := c.Open(keyOnly(t, c.Dir), tidewatch.Options{})
+	Link(stale, hub)
+	wantWaiting(t, hub, limit.StartPatience+2*time.Second, keeper.Key().Short())
+	Link(keeper, hub)
+	wantAnswer(t, hub)
+	WantRows(t, `[[1]]`, must(hub.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}

@@ -15,14 +15,15 @@ const sheltersAndTasks = `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk
 	CREATE POLICY work ON tasks USING (has_role('clerk', org));
 	CREATE VIEW busy AS SELECT shelter FROM tasks;`
 
-// The hub comes back with only its key, while the south's only member is away. Only a query can say that the south is unsynced.
+// The hub comes back with only its key, while the south's only member, who trades by files, is away. Only a query can say that the south is unsynced.
 func TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
 	c, ctx := newHub(t, sheltersAndTasks), t.Context()
 	north, _ := c.Enrol("clerk", "north")
-	south, _ := c.Enrol("clerk", "south")
+	south := OpenOffline(t, newClerk(c, "south"))
 	Await(t, north, must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('hall')`)))
-	Await(t, south, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('south', 'insulin', 'hall')`)))
-	must(0, errors.Join(south.Pause(), c.Hub.Close()))
+	must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('south', 'insulin', 'hall')`))
+	Carry(t, c.Hub, south)
+	must(0, c.Hub.Close())
 	hub := c.Open(keyOnly(t, c.Dir), tidewatch.Options{Peers: must(north.Status()).Addrs})
 	wantAnswer(t, hub)
 
@@ -38,6 +39,7 @@ func TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
 	}
 	must(hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'boats', 'hall')`))
 	must(session.Run(ctx, `SELECT * FROM shelters`))
+	must(session.Run(ctx, `UPDATE tasks SET shelter = NULL WHERE org = 'north'`))
 	if rows := must(hub.Query(ctx, `SELECT * FROM tasks`)); len(rows.Rows) != 1 || !slices.Contains(rows.UnsyncedGroups, "south") {
 		t.Errorf("a query gives %+v", rows)
 	}
@@ -108,4 +110,81 @@ func TestADeviceIsSyncedInAGroupThatNobodyHasOpenedAndInOneThatItOpens(t *testin
 	lead, _ := c.Enrol("lead", "*", "east")
 	Await(t, c.Hub, must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "clerk", Scope: "east"})))
 	Eventually(t, "both are synced in the east", func() bool { return TasksOf(t, lead).Synced && len(TasksOf(t, c.Hub).UnsyncedGroups) == 0 })
+}
+
+func TestAWaitingCopyDoesNotCallLiveWhatItHasCancelled(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	thief, _ := c.Enrol("clerk", "*")
+	stolen := addNote(t, thief, 1, "stolen")
+	awaitOp(t, c.Hub, stolen)
+	must(0, errors.Join(thief.Close(), c.Hub.Close()))
+	backup := BackUp(t, c.Dir)
+	must(OpenOffline(t, c.Dir).Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	restored := c.Open(backup, tidewatch.Options{Offline: true, Copied: true})
+	WantCode(t, tidewatch.ErrCatchingUp, second(restored.Op(t.Context(), stolen)))
+}
+
+func TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites(t *testing.T) {
+	c := newHub(t, clerksTasks)
+	south, _ := c.Enrol("clerk", "south")
+	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key(), KeepNone: true}))
+	north, _ := c.Enrol("clerk", "north")
+	must(0, errors.Join(south.Close(), c.Hub.Close()))
+	hub := c.Open(c.Dir, tidewatch.Options{Copied: true, Peers: must(north.Status()).Addrs})
+	wantAnswer(t, hub)
+	if _, err := hub.Exec(t.Context(), `DELETE FROM tasks WHERE org = 'north'`); err != nil {
+		t.Error(err)
+	}
+	must(hub.Exec(t.Context(), `DELETE FROM tasks`))
+}
+
+// The south's member is away, and alone has the hub's last writes in the south and the root.
+func TestAnOldHubAnswersForItsWholeGroupsWhileAPeerIsAway(t *testing.T) {
+	for name, restore := range map[string]func(*testing.T, string) string{"a copy": BackUp, "the key alone": keyOnly} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newHub(t, sheltersAndTasks), t.Context()
+			must(0, c.Hub.Close())
+			restored := restore(t, c.Dir)
+			c.Hub = c.Open(c.Dir, tidewatch.Options{})
+			south, _ := c.Enrol("clerk", "south")
+			north, _ := c.Enrol("clerk", "north")
+			Await(t, north, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'boats', NULL)`)))
+			must(0, north.Pause())
+			must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('hall')`))
+			Await(t, south, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('south', 'insulin', 'hall')`)))
+			must(0, errors.Join(south.Pause(), c.Hub.Close(), north.Resume()))
+
+			hub := c.Open(restored, tidewatch.Options{Copied: true, Peers: must(north.Status()).Addrs})
+			const ofGroup = `SELECT id FROM tasks WHERE org = ?`
+			Eventually(t, "it answers for the north", func() bool { return second(hub.Query(ctx, ofGroup, "north")) == nil })
+			if rows := must(hub.Query(ctx, ofGroup, "north")); len(rows.Rows) != 1 || rows.Synced || hub.CatchingUp() == nil {
+				t.Errorf("it answers %+v, and is catching up: %v", rows, hub.CatchingUp())
+			}
+			session := hub.Session()
+			defer session.Close()
+			for _, sql := range []string{`BEGIN`, `INSERT INTO tasks VALUES ('north', 'cots', NULL)`, `DELETE FROM tasks WHERE org = 'north' AND id = 'boats'`, `COMMIT`} {
+				must(session.Run(ctx, sql))
+			}
+			Await(t, north, session.Saved())
+			refused := []string{
+				`SELECT 1`, `SELECT * FROM shelters`, `SELECT * FROM tasks`, `SELECT * FROM tasks WHERE org = 'south'`,
+				`INSERT INTO tasks VALUES ('south', 'a fork', NULL)`, `INSERT INTO tasks VALUES ('north', 'water', 'hall')`, `INSERT INTO shelters VALUES ('gym')`,
+			}
+			for _, sql := range refused {
+				WantCode(t, tidewatch.ErrCatchingUp, second(hub.Query(ctx, sql)))
+				WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, sql)))
+				WantCode(t, tidewatch.ErrCatchingUp, second(session.Run(ctx, sql)))
+			}
+
+			Link(south, hub)
+			wantAnswer(t, hub)
+			for _, sql := range refused {
+				must(session.Run(ctx, sql))
+			}
+			WantRows(t, `[["north" 2] ["south" 2]]`, TasksOf(t, hub))
+			if forked := must(hub.Status()).Forked; len(forked) > 0 {
+				t.Errorf("%v have forked", forked)
+			}
+		})
+	}
 }
