@@ -98,6 +98,8 @@ func (k *floorKeeper) recall(r *repair) {
 		k.derive(r)
 	case saved == nil:
 		k.Floor = coverage.New(k)
+	case owner != n.key && !k.saysKeyIsNew: // The log was filled under another key, and says nothing of what this one has had.
+		k.MarkEmptied()
 	}
 	if isLost {
 		n.logger.Error("the folder has lost its record of what the log had; waiting for a complete member", "error", err)

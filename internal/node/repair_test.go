@@ -238,7 +238,7 @@ func TestTheRetryOfAnActionHasItsOperationsAfterARepair(t *testing.T) {
 
 	hub = startHost(t, hub.fs, hub.config)
 	hub.eventually("the name in the south is back", func() bool {
-		_, err := hub.Explain(t.Context(), *first.Op)
+		_, err := ExplainStale(t.Context(), hub.Node, *first.Op)
 		return err == nil
 	})
 	must(0, carryAll(phone, hub))

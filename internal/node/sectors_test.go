@@ -75,7 +75,7 @@ func TestABadSectorInTheSalvageFileLosesOnlyItsOperation(t *testing.T) {
 			}
 			defer n.Close()
 			a.eventually("the write reaches the peer", func() bool {
-				_, err := a.Explain(a.ctx(), unsent)
+				_, err := ExplainStale(a.ctx(), a.Node, unsent)
 				return err == nil
 			})
 			keepsSector := slices.ContainsFunc(must(fs.List()), func(name string) bool {

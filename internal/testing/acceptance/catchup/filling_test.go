@@ -106,7 +106,7 @@ func TestARepeatedJoinEndsOnlyWithAllThatTheInviterHas(t *testing.T) {
 	phone = c.Open(dir, tidewatch.Options{})
 	ticket.Addrs = []string{stallingProxy(t, hub, 1<<20)} // It passes the enrolment, and no link after that.
 	grant := must(phone.Join(t.Context(), ticket)).Op
-	isVisible := func() bool { return must(phone.Op(t.Context(), grant)).Status != tidewatch.Waiting }
+	isVisible := func() bool { return must(phone.StaleOp(t.Context(), grant)).Status != tidewatch.Waiting }
 	wantNoAnswer(t, phone, limit.CatchUpPatience+2*time.Second)
 	if isVisible() {
 		t.Fatalf("the join is over with %d operations", must(phone.Status()).Position)

@@ -238,3 +238,18 @@ func TestAnEmptiedHubThatIsGivenNoAddressAsksEveryMember(t *testing.T) {
 	wantAnswer(t, hub)
 	WantRows(t, `[[1]]`, must(hub.Query(t.Context(), `SELECT count(*) FROM notes`)))
 }
+
+func TestAKeyThatIsPutInAfterTheImportCountsAsRestored(t *testing.T) {
+	c, restored := newHub(t, clerksNotes), t.TempDir()
+	phone, dir := c.Enrol("clerk", "*")
+	backup := exportOf(t, phone)
+	awaitOp(t, c.Hub, addNote(t, phone, 1, "later"))
+	must(0, errors.Join(phone.Close(), c.Hub.Pause(), importInto(c, restored, backup)))
+	must(0, os.WriteFile(filepath.Join(restored, "key"), must(os.ReadFile(filepath.Join(dir, "key"))), 0o600))
+
+	phone = c.Open(restored, tidewatch.Options{})
+	wantNoAnswer(t, phone, limit.StartPatience+2*time.Second)
+	Link(phone, c.Hub)
+	wantAnswer(t, phone)
+	WantRows(t, `[[1]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+}

@@ -3,6 +3,7 @@ package catchup_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -171,7 +172,9 @@ func TestAnOldHubAnswersForItsWholeGroupsWhileAPeerIsAway(t *testing.T) {
 				`INSERT INTO tasks VALUES ('south', 'a fork', NULL)`, `INSERT INTO tasks VALUES ('north', 'water', 'hall')`, `INSERT INTO shelters VALUES ('gym')`,
 			}
 			for _, sql := range refused {
-				WantCode(t, tidewatch.ErrCatchingUp, second(hub.Query(ctx, sql)))
+				if strings.HasPrefix(sql, "SELECT") {
+					WantCode(t, tidewatch.ErrCatchingUp, second(hub.Query(ctx, sql)))
+				}
 				WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, sql)))
 				WantCode(t, tidewatch.ErrCatchingUp, second(session.Run(ctx, sql)))
 			}

@@ -38,7 +38,7 @@ func TestABackupRestoresAllOfADevicesGroups(t *testing.T) {
 		if got := must(restored.Status()); report.Refused > 0 || got.StateHash != want.StateHash {
 			t.Fatalf("following %q, it restored %d of %d operations: %v", follow, got.Position, want.Position, report.Refusals)
 		}
-		must(restored.Op(t.Context(), unsent))
+		must(restored.StaleOp(t.Context(), unsent))
 	}
 }
 

@@ -238,7 +238,7 @@ func (r *randomRun) read(d *randomDevice, sql string, args ...any) tidewatch.Row
 }
 
 func (r *randomRun) holds(d *randomDevice, id tidewatch.ID) bool {
-	return second(d.Op(r.t.Context(), id)) == nil
+	return second(d.StaleOp(r.t.Context(), id)) == nil
 }
 
 func (r *randomRun) isLiveAtHub(id tidewatch.ID) bool {
@@ -310,7 +310,7 @@ func (r *randomRun) hubHasSeenEveryState(d *randomDevice, inFlight []tidewatch.I
 
 func (r *randomRun) checkAcknowledgements() {
 	for _, w := range r.writes {
-		o, _ := w.author.Op(r.t.Context(), w.op)
+		o, _ := w.author.StaleOp(r.t.Context(), w.op)
 		for _, d := range append([]*randomDevice{r.hub}, r.devices...) {
 			if d.restored || !slices.Contains(o.AckedBy, d.Key()) {
 				continue
