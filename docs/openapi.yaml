@@ -296,6 +296,7 @@ paths:
       summary: Say where an operation stands here.
       parameters:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+        - {name: stale, in: query, schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Op"}
         default: {$ref: "#/components/responses/Failure"}

@@ -1,6 +1,6 @@
 # copy-goes-by-waiting-relay: a restored phone goes by a relay that was restored too, and still waits
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of restores, on real processes.
 
@@ -10,6 +10,9 @@
 
 **What was tried.** The first form of [the one rule](../one-rule-for-old-disks.md) believed every keeper in that. One member's bare word could then stop a restored founder: [waiting-member-holds-restored-founder](waiting-member-holds-restored-founder.md).
 
-**What is left to try.** Make such a keeper's waiting a doubt, which ends when the keeper is whole. The phone would still answer, but would not say that it is synced.
+**Fix.** A keeper that waits, and misses a peer, has not been asked. That ends when it misses nobody, or when every member has been heard, since it can then get nothing back. The second clause keeps the older bug's story fixed.
 
-**Test.** `TestBugACopyGoesByARelayThatWaitsItself` in internal/testing/acceptance/catchup/bugs_test.go.
+**Test.** `TestACopyDoesNotGoByARelayThatWaitsItself` in internal/testing/acceptance/catchup.
+
+**Cost.** While some member is away, a lying keeper can prolong a restore until the owner's word. It could do that already by staying away, and it can still stop no replica that answers.
+To make its word a doubt was rejected: the phone would have answered without its write, and forked its key.

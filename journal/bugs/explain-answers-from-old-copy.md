@@ -1,6 +1,6 @@
 # explain-answers-from-old-copy: a restored folder that waits calls an operation live that it has cancelled
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking [the one rule](../one-rule-for-old-disks.md), on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Those calls are refused only for an operation that the folder lacks.
 
-**What is left to try.** Refuse them while the folder is old or cut, with a `stale` form for those who watch a replica catch up, as `join` and the outside check do. It has not been tried.
+**Fix.** They are refused while the folder waits as old or damaged. `GET /v1/ops/OP?stale=true` and `DB.StaleOp` serve those who watch a replica catch up, as `join` and the outside check do.
 
-**Test.** `TestBugAWaitingCopyCallsLiveWhatItHasCancelled` in internal/testing/acceptance/catchup/bugs_test.go.
+**Test.** `TestAWaitingCopyDoesNotCallLiveWhatItHasCancelled` in internal/testing/acceptance/catchup.
+
+`verify` and `tickets` still answer. They speak of the folder's own files, and not of the database.

@@ -1,6 +1,6 @@
 # narrowed-followers-never-refill: a group stays unsynced if every follower has once left it out
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking [the one rule](../one-rule-for-old-disks.md), on real processes.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The fix of [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md), which is kept because that bug cancelled saved work. Only a whole follower fills a group, and none is left.
 
-**What is left to try.** Have a statement say that its sender was once filled, and let two such followers fill each other. That needs a feature on the wire. Going by the replica's own past alone would let a newcomer vouch again.
+**Fix.** A row remembers that it was filled before it was left out. A statement says so, on a link that has the feature, and two such followers fill each other if neither knows of anything missing.
+A follower is also filled once it has been level with every other member who may read the group.
 
-**Test.** `TestBugFollowersThatHaveAllLeftAGroupOnceNeverSyncItAgain` in internal/testing/acceptance/catchup/bugs_test.go.
+**Test.** `TestFollowersThatHaveAllLeftAGroupOnceSyncItAgain` in internal/testing/acceptance/catchup.
+
+**Cost.** The floor is version 3, and the wire has its first feature. A group that an earlier build has left out has no such record.

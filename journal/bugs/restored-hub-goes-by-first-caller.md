@@ -1,6 +1,6 @@
 # restored-hub-goes-by-first-caller: a restored device does not wait for a peer of which its folder has no trace
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking [the one rule](../one-rule-for-old-disks.md), on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** An old folder asks the peers that it remembers and the addresses that it is given. An empty one remembers none.
 
-**What is left to try.** None of these has been built. Put the keepers in exports, which covers all but the peers met since. Or ask every live member, which is exact, but has nearly every restore wait for its owner, since some key is always unused or switched off. Or ask the members whom the device has itself enrolled, which covers a hub, but ends its answers for the groups that are whole.
+**Fix.** A device signs its list of keepers and leaves it with every peer, who hands it back when a link opens. A folder that has lost its own list, and is given no address, asks every member. [Keepers at the peers](../keepers-at-the-peers.md) has the options.
 
-**Test.** `TestBugARestoredHubGoesByItsFirstCaller` in internal/testing/acceptance/catchup/bugs_test.go.
+**Test.** `TestARestoredHubDoesNotGoByItsFirstCaller`, `TestACopyWaitsForAKeeperOfWhichOnlyAPeerHasItsWord` and `TestAnEmptiedHubThatIsGivenNoAddressAsksEveryMember` in internal/testing/acceptance/catchup.
+
+**Cost.** A device that is restored from its key now waits for its past peers, as a copy does. With no address it also waits for keys that were never used.
+
+**What remains.** A peer of which nobody within reach has a trace: [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md).

@@ -8,10 +8,10 @@
 
 **Cause.** A keeper that said that it waits did not count as asked.
 
-**Fix.** Only a superior is believed in that. A keeper can still hold a restore by staying away, until the owner's word.
+**Fix.** At first only a superior was believed in that. Since [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md), any keeper is, but only while some member has not been heard. A keeper can still hold a restore by staying away, until the owner's word.
 
 **Test.** `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` in internal/node.
 
-**Cost.** If a device and an ordinary keeper are both restored, the device does not wait for that keeper's own peers beyond the roll call's delay.
+**Cost of the first form.** If a device and an ordinary keeper were both restored, the device did not wait for that keeper's own peers beyond the roll call's delay.
 
 **An independent try at breaking it.** A phone and its ordinary hub both restored; it waits unless a stale member links, which showed copy-goes-by-waiting-relay.

@@ -22,3 +22,17 @@ func TestBugASnapshotAnswersWithoutItsOwnWrite(t *testing.T) {
 	must(0, errors.Join(phone.Close(), c.Hub.Close()))
 	wantNoAnswer(t, c.Open(snapshot, tidewatch.Options{}), time.Minute)
 }
+
+// The first caller left before the hub enrolled the phone that has its write.
+func TestBugARestoredHubDoesNotWaitForAPeerOfWhichNobodyHasATrace(t *testing.T) {
+	knownbug.Expect(t, "untraced-keeper-goes-unasked")
+	c := newHub(t, clerksNotes)
+	stale, _ := c.Enrol("clerk", "*")
+	must(0, stale.Pause())
+	keeper, _ := c.Enrol("clerk", "*")
+	awaitOp(t, keeper, addNote(t, c.Hub, 1, "saved"))
+	must(0, errors.Join(keeper.Close(), c.Hub.Close()))
+	hub := c.Open(keyOnly(t, c.Dir), tidewatch.Options{})
+	Link(stale, hub)
+	wantNoAnswer(t, hub, time.Minute)
+}

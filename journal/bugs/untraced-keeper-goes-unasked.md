@@ -1,0 +1,16 @@
+# untraced-keeper-goes-unasked: a restored device does not wait for a peer of which nobody within reach has a trace
+
+**Status:** open.
+
+**Found by.** Reasoning about the fix of [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md).
+
+**How it showed.** A phone went away. The hub then enrolled a second phone, gave it a write, and lost its disk. With only the first phone back, the hub answered without the write.
+
+**Cause.** The folder, the lists that are handed back and the log all date from before the second phone.
+
+**Why no rule can tell.** Take a second history, in which the hub loses its disk just after the first phone has left. The hub then gets the same bytes, every member is back, and its wait has to end.
+Only a rule under which every restore needs its owner's word tells the two apart.
+
+**What is left to try.** Nothing for that history. If the absent peer's grant is within reach, asking every member would find it, at the cost that [keepers at the peers](../keepers-at-the-peers.md) gives. An owner who knows of the peer can name it with `--peer`, and the device then waits.
+
+**Test.** `TestBugARestoredHubDoesNotWaitForAPeerOfWhichNobodyHasATrace` in internal/testing/acceptance/catchup/bugs_test.go.
