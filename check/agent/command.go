@@ -168,7 +168,7 @@ func (a *Agent) Shows(ctx context.Context, op wire.ID) bool {
 	}
 	ctx, done := s.within(ctx, time.Second)
 	defer done()
-	answer, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String()+"?stale=true", nil)
+	answer, err := s.lookUp(ctx, op)
 	return err == nil && answer.Status != "waiting"
 }
 

@@ -48,8 +48,22 @@ func (a *Agent) Lacks(ctx context.Context, op wire.ID) bool {
 	}
 	ctx, done := s.within(ctx, patience)
 	defer done()
-	_, err := replica.Call[replica.Op](ctx, s.API, "GET /v1/ops/"+op.String()+"?stale=true", nil)
+	_, err := s.lookUp(ctx, op)
 	return replica.StatusOf(err) == http.StatusNotFound || replica.StatusOf(err) == http.StatusServiceUnavailable
+}
+
+// lookUp asks for an operation, even of a replica that is catching up.
+func (s *session) lookUp(ctx context.Context, op wire.ID) (replica.Op, error) {
+	call := "GET /v1/ops/" + op.String()
+	answer, err := replica.Call[replica.Op](ctx, s.API, call, nil)
+	if replica.StatusOf(err) != http.StatusServiceUnavailable {
+		return answer, err
+	}
+	stale, staleErr := replica.Call[replica.Op](ctx, s.API, call+"?stale=true", nil)
+	if replica.StatusOf(staleErr) == http.StatusBadRequest { // An earlier build has no such form, and refuses only what it lacks.
+		return answer, err
+	}
+	return stale, staleErr
 }
 
 // GoOn gives the running replica its owner's word that what it waits for is gone for good.

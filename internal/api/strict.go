@@ -16,6 +16,7 @@ var queryParameters = map[string][]string{
 	"GET /v1/history":             {"table", "row"},
 	"DELETE /v1/revocations/{op}": {"dry_run", "request_id", "after"},
 	"POST /v1/values":             {"group"},
+	"GET /v1/ops/{op}":            {"stale"},
 	"POST /v1/import/csv":         {"table", "update", "dry_run"},
 }
 

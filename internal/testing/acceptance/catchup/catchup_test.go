@@ -277,12 +277,17 @@ func TestAPeerThatHasGivenUpDoesNotVouchForACopy(t *testing.T) {
 // wantWaiting fails unless a replica refuses to answer for some time, for a reason that has some words.
 func wantWaiting(t *testing.T, db *tidewatch.DB, wait time.Duration, reason string) {
 	t.Helper()
+	wantWaitingIn(t, db, "north", wait, reason)
+}
+
+func wantWaitingIn(t *testing.T, db *tidewatch.DB, group string, wait time.Duration, reason string) {
+	t.Helper()
 	brief, cancel := context.WithTimeout(t.Context(), wait)
 	defer cancel()
 	if db.Ready(brief) == nil {
 		t.Fatalf("the copy takes writes without its own acknowledged one, and synced is %t", must(db.Status()).Synced)
 	}
-	write := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: `UPDATE tasks SET priority = 2 WHERE org = 'north'`}}, Stale: true}
+	write := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: `UPDATE tasks SET priority = 2 WHERE org = ?`, Args: []any{group}}}, Stale: true}
 	if _, err := db.Write(t.Context(), write); !errors.Is(err, tidewatch.ErrCatchingUp) {
 		t.Fatalf("a stale write gave %v", err)
 	}
@@ -369,7 +374,7 @@ func TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers(t *testing.T) {
 	run(old, tidewatch.Options{Follow: []string{"north"}}) // It need not wait for that group again.
 	must(0, phone.Close())
 	phone = c.Open(old, tidewatch.Options{Peers: hub})
-	wantWaiting(t, phone, limit.CatchUpPatience+2*time.Second, "is a copy")
+	wantWaitingIn(t, phone, "south", limit.CatchUpPatience+2*time.Second, "is a copy")
 
 	must(0, errors.Join(c.Hub.Resume(), phone.Ready(t.Context())))
 	must(phone.Op(t.Context(), *own.Op))
