@@ -31,9 +31,12 @@ func (db *DB) FindKey(prefix string) (Key, error) {
 func (db *DB) Op(ctx context.Context, id ID) (Op, error) { return opOf(db.Explain(ctx, id)) }
 
 // StaleOp is Op, but also answers while a restored or damaged folder waits. The status may then be out of date.
-func (db *DB) StaleOp(ctx context.Context, id ID) (Op, error) {
+func (db *DB) StaleOp(ctx context.Context, id ID) (Op, error) { return opOf(db.StaleExplain(ctx, id)) }
+
+// StaleExplain is the same for Explain.
+func (db *DB) StaleExplain(ctx context.Context, id ID) (Explanation, error) {
 	e, err := node.ExplainStale(ctx, db.node.Load(), id)
-	return opOf(db.withNames(ctx, e, err))
+	return db.withNames(ctx, e, err)
 }
 
 func opOf(e Explanation, err error) (Op, error) {

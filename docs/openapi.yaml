@@ -307,6 +307,7 @@ paths:
       summary: Say what an operation did, and by whose authority.
       parameters:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+        - {name: stale, in: query, schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Explanation"}
         default: {$ref: "#/components/responses/Failure"}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -8,27 +9,25 @@ import (
 	"tidewatch.example/tidewatch"
 )
 
-func (s *server) op(r *http.Request) (any, error) {
-	id, err := s.db.FindOp(r.PathValue("op"))
-	if err != nil {
-		return nil, err
-	}
+func (s *server) op(r *http.Request) (any, error) { return lookUp(s, r, s.db.Op, s.db.StaleOp) }
+
+func (s *server) explain(r *http.Request) (any, error) {
+	return lookUp(s, r, s.db.Explain, s.db.StaleExplain)
+}
+
+func lookUp[T any](s *server, r *http.Request, plain, stale func(context.Context, tidewatch.ID) (T, error)) (any, error) {
 	isStale, err := flag(r, "stale")
 	if err != nil {
 		return nil, err
 	}
-	if isStale {
-		return s.db.StaleOp(r.Context(), id)
-	}
-	return s.db.Op(r.Context(), id)
-}
-
-func (s *server) explain(r *http.Request) (any, error) {
 	id, err := s.db.FindOp(r.PathValue("op"))
 	if err != nil {
 		return nil, err
 	}
-	return s.db.Explain(r.Context(), id)
+	if isStale {
+		return stale(r.Context(), id)
+	}
+	return plain(r.Context(), id)
 }
 
 // rowKey reads a primary key from the URL's query, as a JSON list.

@@ -17,6 +17,7 @@ var queryParameters = map[string][]string{
 	"DELETE /v1/revocations/{op}": {"dry_run", "request_id", "after"},
 	"POST /v1/values":             {"group"},
 	"GET /v1/ops/{op}":            {"stale"},
+	"GET /v1/ops/{op}/explain":    {"stale"},
 	"POST /v1/import/csv":         {"table", "update", "dry_run"},
 }
 

@@ -5,6 +5,8 @@ package released_test
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -30,7 +32,13 @@ func TestAFolderAnswersAsItDid(t *testing.T) {
 func checkAlone(t *testing.T, d released.Device, dir string) *replica {
 	t.Helper()
 	r := open(t, d.Name, dir, tidewatch.Options{Follow: d.Follow, Offline: true})
-	r.checkAnswers(d.Alone)
+	calls := slices.Clone(d.Alone)
+	for i, c := range calls {
+		if d.IsIncomplete && strings.HasPrefix(c.Path, "/v1/ops/") {
+			calls[i].Path += "?stale=true"
+		}
+	}
+	r.checkAnswers(calls)
 	if _, err := r.Query(t.Context(), "SELECT 1"); errors.Is(err, tidewatch.ErrCatchingUp) != d.IsIncomplete {
 		t.Errorf("a query gave %v in a folder whose incompleteness is %v", err, d.IsIncomplete)
 	}
