@@ -123,6 +123,9 @@ func (k *floorKeeper) Has(id op.ID) bool {
 	if id == coverage.Unnamed {
 		return false
 	}
+	if k.node.replica.WasExpelled(id) {
+		return true // A peer on an earlier build may still tell of it.
+	}
 	p := k.node.replica.Log.Find(id)
 	return p != 0 && p <= k.node.history.Logged()
 }
