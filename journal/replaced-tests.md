@@ -294,6 +294,17 @@ An independent reader judged the first form of these changes. The tightenings th
 | The random runs in acceptance/groups | Paused devices come back while a restored one waits, and it must then answer | Weaker, since it changes the faults. It is not yet as strict |
 | `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Not judged |
 
+## Tests that changed with the lists of keepers
+
+These have had no second reader.
+
+| test | change |
+| --- | --- |
+| `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` | The member that waits is now the log's real one, so every member is linked, as in the bug's story. With a member away, the old form demanded [a wrong answer](bugs/copy-goes-by-waiting-relay.md) |
+| `TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup` | The south's member trades by files. The old form demanded answers from the root while a past peer was away. `TestAnOldHubAnswersForItsWholeGroupsWhileAPeerIsAway` has that story, with a write in the root that only that peer has |
+| `TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers` | The write that must be refused is in the south, which lacks the device's write. It was in the north, which is whole |
+| Helpers that ask whether a replica holds an operation, in internal/node, acceptance, released and check/agent | They use the stale form of the call, which answers as the plain form did |
+
 ## A story that the refusal of transactions in parts changed
 
 The story "they do so under rules 1" sent a new column and its trigger as one transaction, which [is now refused](bugs/schema-transaction-arrives-in-parts.md). It sends them as two, which makes the same two operations. Its assertions are unchanged.

@@ -11,11 +11,9 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up or a renewal that had not heard of a revocation keeps the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
-- [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
-- [explain-answers-from-old-copy](explain-answers-from-old-copy.md): a restored folder that waits calls an operation live that it has cancelled
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
@@ -37,7 +35,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
 - [merge-drops-last-column](merge-drops-last-column.md): a column vanishes when a concurrent change takes its table's 1,024th place
 - [merged-foreign-keys-refuse-inserts](merged-foreign-keys-refuse-inserts.md): after two founders each add a table's 64th foreign key, no device can give the 65th a value
-- [narrowed-followers-never-refill](narrowed-followers-never-refill.md): a group stays unsynced if every follower has once left it out
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
@@ -46,9 +43,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
 - [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
 - [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
-- [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md): a restored device does not wait for a peer of which its folder has no trace
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
-- [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
@@ -64,6 +59,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
+- [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 - [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 - [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 
@@ -859,6 +855,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [contents-null-until-it-comes](contents-null-until-it-comes.md): `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`
 - [copy-forgets-absent-keeper](copy-forgets-absent-keeper.md): a copy did not wait for a peer that had been away for ten minutes when the copy was made
+- [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [copy-waits-for-cancelled-member](copy-waits-for-cancelled-member.md): a restored folder waited for a key whose grant had been cancelled
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [crowded-row-moves-in-part](crowded-row-moves-in-part.md): a row that over 128 devices had entered moved only in part
@@ -893,6 +890,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [encrypt-passes-over-subfolders](encrypt-passes-over-subfolders.md): `encrypt` reports success, and leaves a subfolder with a readable backup and key
 - [encrypt-scrambles-users-files](encrypt-scrambles-users-files.md): `encrypt` turns the owner's `key.txt` or `ops.backup` into ciphertext
 - [except-never-brings-photos](except-never-brings-photos.md): once a row had come by file without its photo, no `export --except` brought the photo
+- [explain-answers-from-old-copy](explain-answers-from-old-copy.md): a restored folder that waits calls an operation live that it has cancelled
 - [export-takes-replicas-name](export-takes-replicas-name.md): `export` could take a name in the folder that the replica had yet to use
 - [extra-live-query-restarts-all](extra-live-query-restarts-all.md): a 4,097th live query made the client restart all the others without end
 - [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
@@ -925,6 +923,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [keep-all-recuts-old-group](keep-all-recuts-old-group.md): retiring a member cancelled the work that an earlier revocation had kept in its old group
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
 - [keeper-that-dropped-counts-as-asked](keeper-that-dropped-counts-as-asked.md): a restored phone went by a peer that had dropped its group
+- [key-after-import-is-no-restore](key-after-import-is-no-restore.md): a key that was copied in after the import answered without its writes
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
 - [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
@@ -948,6 +947,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
 - [moved-first-count-wipes-note](moved-first-count-wipes-note.md): moving a stranded count cleared the other shelter's note
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
+- [narrowed-followers-never-refill](narrowed-followers-never-refill.md): a group stays unsynced if every follower has once left it out
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
 - [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md): a hub took a group for complete on the word of a phone that had fetched it from that hub
@@ -992,7 +992,9 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
 - [restore-resets-erase-after](restore-resets-erase-after.md): a restore from an export puts the wait for erasure back to 14 days
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
+- [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md): a restored device does not wait for a peer of which its folder has no trace
 - [restored-note-beats-newer-note](restored-note-beats-newer-note.md): the app entered an old note again, and that beat a person's newer one
+- [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes
