@@ -54,6 +54,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [safety-is-opt-in](safety-is-opt-in.md): a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
+- [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
@@ -838,6 +839,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [ack-outlasts-empty-disk](ack-outlasts-empty-disk.md): a phone with the only copy of a write counted it as acknowledged
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [app-folder-serves-values](app-folder-serves-values.md): an app's folder could be the replica's own `values/`
+- [applied-count-wipes-later-addition](applied-count-wipes-later-addition.md): applying a conflict about a count erased later additions
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [brief-sync-makes-no-keeper](brief-sync-makes-no-keeper.md): a phone that only ran `sync` was not waited for
 - [browser-erases-others-value-early](browser-erases-others-value-early.md): a wrong clock and a liar make a browser erase another author's value early
@@ -877,6 +879,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [deleted-row-history-differs](deleted-row-history-differs.md): replicas with one hash mark different winners in the history of a deleted row
 - [dismissal-listed-as-change](dismissal-listed-as-change.md): a change that had been let go was listed as made again
 - [dismissal-silences-later-writes](dismissal-silences-later-writes.md): after a hidden conflict was dismissed, later writes to its row were never listed
+- [dismissal-undoes-applied-write](dismissal-undoes-applied-write.md): a dismissal on an offline device took an applied delivery out of its row
 - [done-task-hides-answers](done-task-hides-answers.md): no screen showed a done task's answers or photos
 - [draft-lost-on-tap](draft-lost-on-tap.md): a tap outside a sheet, or Back, discarded what had been typed
 - [draft-lost-with-shelter](draft-lost-with-shelter.md): a typed note vanished when its shelter was deleted elsewhere
@@ -990,6 +993,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [restore-adopts-others-values](restore-adopts-others-values.md): a device that was restored after a drop took others' values for its own, and never erased them
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
+- [restore-hides-row-by-trigger](restore-hides-row-by-trigger.md): a restore took another row's UNIQUE value, if a trigger would have freed that
 - [restore-resets-erase-after](restore-resets-erase-after.md): a restore from an export puts the wait for erasure back to 14 days
 - [restore-skips-values-over-quota](restore-skips-values-over-quota.md): a restore left out the values beyond the default quota, and gave exit 0
 - [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md): a restored device does not wait for a peer of which its folder has no trace

@@ -108,10 +108,18 @@ func (r *Row) lastConstrainedWrite() *Write {
 }
 
 // isSettled reports whether the last settlement of a write dismisses it, or applies it and is not stranded in turn.
+// A dismissal of rules 2 that has undone an application without seeing it settles nothing.
 func (f *finder) isSettled(w *Write) bool {
-	s := f.row.settlementOf(f.source, w)
-	if s == nil || s.Application == nil {
-		return s != nil
+	last := f.row.settlementOf(f.source, w)
+	if last == nil {
+		return false
+	}
+	s := f.row.applicationOf(f.source, w)
+	if last.Application == nil {
+		isUnseen := func(other *Settlement) bool {
+			return other.Application != nil && other.settles(f.source, w) && !f.source.HasSeen(last.Marker.Pos, other.Marker.Pos)
+		}
+		return s != nil || !slices.ContainsFunc(f.row.Settlements, isUnseen)
 	}
 	target := finder{Scan: f.Scan, row: f.wholeRow(f.trail(f.catalog, f.row.Table.ID, s.Application.Key))}
 	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {

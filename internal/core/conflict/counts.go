@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"slices"
+	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 )
@@ -52,6 +53,7 @@ func (c *counter) totalOf(few int) int64 {
 type doubt struct {
 	earlier []*Write // the counter's writes that the recount would have replaced. Doubts share them
 	recount op.Set   // what the counter would be now
+	atWrite op.Set   // and what it would be at the end of the write's own millisecond
 }
 
 // doubtAt compares a counter with what the write at a place took it to be just before.
@@ -66,11 +68,21 @@ func (f *finder) doubtAt(place int, set op.Set, assumed int64) (_ doubt, differs
 	if c.recounted >= place || excess == 0 {
 		return doubt{}, false
 	}
-	return doubt{c.writes[:before:before], op.Set{Column: column, Value: op.Int(c.totalOf(len(c.places)) - excess)}}, true
+	notLater := sort.Search(len(c.writes), func(i int) bool { return c.writes[i].OrderMs > f.row.Writes[place].OrderMs })
+	after := func(few int) op.Set { return op.Set{Column: column, Value: op.Int(c.totalOf(few) - excess)} }
+	return doubt{c.writes[:before:before], after(len(c.places)), after(notLater)}, true
 }
 
 func (c *Conflict) add(d doubt) {
 	c.Recounts, c.doubts = append(c.Recounts, d.recount), append(c.doubts, d)
+}
+
+// RecountsAtWrite is Recounts for a recount that has the time of the conflict's write.
+func (c *Conflict) RecountsAtWrite() (sets []op.Set) {
+	for _, d := range c.doubts {
+		sets = append(sets, d.atWrite)
+	}
+	return sets
 }
 
 // earlierCounts lists the earlier writes of all the conflict's doubts, each once.

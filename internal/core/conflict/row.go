@@ -5,6 +5,7 @@
 package conflict
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -139,13 +140,46 @@ func (r *Row) settlementOf(source Source, w *Write) (last *Settlement) {
 	return last
 }
 
+// applicationOf is the one settlement of a write whose application may count, or nil.
+//
+// Under rules 3 a dismissal undoes no application. And a write that several devices have applied to one row, unaware of each other,
+// stays where the first of them put it in the order of writes, since people may have counted or edited the row after that.
+func (r *Row) applicationOf(source Source, w *Write) *Settlement {
+	rivals := slices.DeleteFunc(slices.Clone(r.Settlements), func(s *Settlement) bool {
+		return s.Application == nil && s.isOfRules3() || !s.settles(source, w)
+	})
+	if len(rivals) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(rivals, func(a, b *Settlement) int { return a.Marker.compareDepths(&b.Marker) })
+	if last.Application == nil {
+		return nil
+	}
+	first := last
+	for _, s := range rivals {
+		isTwin := last.isOfRules3() && s.isOfRules3() && slices.Equal(s.Application.Key, last.Application.Key)
+		if isTwin && s.precedes(first) && !source.HasSeen(last.Marker.Pos, s.Marker.Pos) {
+			first = s
+		}
+	}
+	return first
+}
+
+func (s *Settlement) isOfRules3() bool { return s.Marker.Catalog.Rules() >= 3 }
+
+// precedes compares two applications by their signed times, and then by depth and id.
+func (s *Settlement) precedes(other *Settlement) bool {
+	signedMs := func(s *Settlement) int64 { return s.Marker.TimeMs + s.Application.Lift }
+	return cmp.Or(cmp.Compare(signedMs(s), signedMs(other)), s.Marker.compareDepths(&other.Marker)) < 0
+}
+
 // Counting lists the operations of the row's settlements whose applications count.
 func (r *Row) Counting(source Source) (counting []bitmap.Pos) {
 	for _, w := range r.Writes {
 		if w.Fate != InNoRow {
 			continue
 		}
-		if s := r.settlementOf(source, w); s != nil && s.Application != nil && !r.canHide(s) {
+		if s := r.applicationOf(source, w); s != nil && !r.canHide(s) {
 			counting = append(counting, s.Marker.Pos)
 		}
 	}

@@ -87,8 +87,25 @@ func (s *settler) stage(ctx context.Context) error {
 	case isHidden:
 		return s.restore(ctx, given)
 	}
-	recount := op.Change{Table: s.table.Number, Verb: op.Update, Key: s.found.Row.Key, Sets: byColumn(s.found.Recounts)}
-	return s.stageEdits(nil, &recount)
+	return s.recount()
+}
+
+// recount makes a count of the conflict's write, at that write's own place in the order. So later additions stay
+// their authors', whether or not this device has them yet.
+func (s *settler) recount() error {
+	r := s.replica
+	adjuster := r.tables.NewAdjuster(r.permits)
+	recount, signedMs, hasPlace := adjuster.RecountAt(s.found.Conflict)
+	if err := adjuster.Err(); err != nil {
+		return err
+	}
+	if !hasPlace {
+		return fmt.Errorf("%w: the write followed a clock that was ahead, so a recount could also replace later additions that are still on their way; "+
+			"set the counter with UPDATE if that is acceptable, or dismiss the conflict", schema.ErrConstraint)
+	}
+	recount.Sets = byColumn(recount.Sets)
+	_, err := r.Author.WriteAnswer(r.Signer, min(signedMs, millis(s.now)), op.Rows{recount}, r.receiptFor(s.RequestID, 0))
+	return err
 }
 
 func byColumn(sets []op.Set) []op.Set {
@@ -273,7 +290,7 @@ func (s *settler) restore(ctx context.Context, given map[int]op.Value) error {
 		}
 	}
 	maps.Copy(values, given)
-	result, err := s.try(ctx, sandbox.InsertRow(s.table, s.found.Row.Key, values))
+	result, err := s.try(ctx, sandbox.InsertRow(s.table, s.found.Row.Key, values).WithoutTriggers())
 	if err != nil {
 		return fmt.Errorf("the row cannot be restored as it is; give it other values, or change the row that is in its way: %w", err)
 	}

@@ -10,6 +10,15 @@ import (
 // silencedFunction takes a trigger's name, and says whether the trigger writes a table in the running statement's MovesWith, other than its own.
 const silencedFunction = "tidewatch_silenced"
 
+// everyTrigger, which is no table's name, silences all the triggers if it is in MovesWith.
+const everyTrigger = "\x00"
+
+// WithoutTriggers is the statement, but fires none of the schema's triggers.
+func (st Statement) WithoutTriggers() Statement {
+	st.MovesWith = []string{everyTrigger}
+	return st
+}
+
 func (c *conn) isSilenced(args []op.Value) (op.Value, error) {
 	if c.scratch == nil || len(c.scratch.movesWith) == 0 {
 		return op.Int(0), nil
@@ -22,7 +31,7 @@ func (c *conn) isSilenced(args []op.Value) (op.Value, error) {
 		table := parseWrite(sql).table
 		return hasName(c.scratch.movesWith, table) && !hasName([]string{c.scratch.catalog.Target(t)}, table)
 	}
-	if t != nil && slices.ContainsFunc(t.Body, writesMoved) {
+	if t != nil && (slices.Contains(c.scratch.movesWith, everyTrigger) || slices.ContainsFunc(t.Body, writesMoved)) {
 		return op.Int(1), nil
 	}
 	return op.Int(0), nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -145,4 +146,13 @@ func (a *Adjuster) Clear(own *schema.Table, key []op.Value, sets []op.Set) (clea
 		}
 	}
 	return cleared
+}
+
+// RecountAt gives the change that recounts just behind the write of a conflict about counts, and that write's signed time.
+// It reports false if there is no such place.
+func (a *Adjuster) RecountAt(c conflict.Conflict) (recount op.Change, signedMs int64, hasPlace bool) {
+	t, w := a.fold.tableOf(c.Row.Table), c.Write
+	write := merge.Stamp{Time: w.OrderMs, Depth: w.Depth, Pos: w.Pos, Place: w.ID.Place}
+	recount = a.update(t, c.Row.Key, a.row(t, c.Row.Key), c.RecountsAtWrite(), a.behind(write)...)
+	return recount, w.TimeMs + w.Lift, !a.sharesItsTime(write)
 }

@@ -56,10 +56,13 @@ func (db *database) isSettled(w write) bool {
 	if settlement == nil {
 		return false
 	}
-	rows := op.RowsOf(settlement.Body)
-	if len(rows) == 1 {
-		return true
+	if len(op.RowsOf(settlement.Body)) == 1 {
+		return db.applicationOf(w) != nil || !slices.ContainsFunc(db.markers, func(marker write) bool {
+			return marker.settles(w) && len(op.RowsOf(marker.by.Body)) > 1 && !closure(settlement.parents)[marker.by.ID]
+		})
 	}
+	settlement = db.applicationOf(w)
+	rows := op.RowsOf(settlement.Body)
 	target := db.rows[w.table().ID][spell(rows[1].Key)]
 	return target != nil && slices.ContainsFunc(target.writes, func(applied write) bool {
 		return applied.by == settlement && !db.isStranded(target, applied)

@@ -54,8 +54,30 @@ func (db *database) settlementOf(w write) *node {
 	return slices.MaxFunc(markers, compareDepths).by
 }
 
-// counts holds for an application that can hide nothing in the view's catalog, and whose marker
-// is the last to settle a live write that is in no row.
+// applicationOf is the settlement of a write whose application may count, or nil.
+func (db *database) applicationOf(w write) *node {
+	isOfRules3 := func(marker write) bool { return marker.by.catalog.Rules() >= 3 }
+	dismisses := func(marker write) bool { return len(op.RowsOf(marker.by.Body)) == 1 }
+	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool { return !marker.settles(w) || dismisses(marker) && isOfRules3(marker) })
+	if len(markers) == 0 || dismisses(slices.MaxFunc(markers, compareDepths)) {
+		return nil
+	}
+	applied := func(marker write) write {
+		c := &op.RowsOf(marker.by.Body)[1]
+		return write{c, marker.by, 1, marker.by.Time + c.Lift}
+	}
+	last := slices.MaxFunc(markers, compareDepths)
+	twins := []write{applied(last)}
+	for _, marker := range markers {
+		if isOfRules3(last) && isOfRules3(marker) && !last.hasSeen(marker) && slices.Equal(applied(marker).Key, applied(last).Key) {
+			twins = append(twins, applied(marker))
+		}
+	}
+	return slices.MinFunc(twins, compareWrites).by
+}
+
+// counts holds for an application that can hide nothing in the view's catalog, and that is
+// the one chosen for a live write that is in no row.
 func (db *database) counts(application write) bool {
 	source := db.rows[application.table().ID][spell(op.RowsOf(application.by.Body)[0].Key)]
 	if source == nil {
@@ -65,7 +87,7 @@ func (db *database) counts(application write) bool {
 		column := source.columnOf(application, set)
 		return column >= 0 && isConstrained(source.table, column)
 	}
-	isSettled := func(w write) bool { return db.settlementOf(w) == application.by && !source.isInRow(w) }
+	isSettled := func(w write) bool { return db.applicationOf(w) == application.by && !source.isInRow(w) }
 	return !slices.ContainsFunc(application.Sets, canHide) && slices.ContainsFunc(source.writes, isSettled)
 }
 

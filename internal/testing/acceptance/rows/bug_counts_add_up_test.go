@@ -36,3 +36,8 @@ func TestBugATotalThatIsTypedInAgainIsNotAddedToTheOldCount(t *testing.T) {
 	must(p.founder.Revoke(t.Context(), tidewatch.Revocation{Key: p.member.Key(), KeepNone: true}))
 	Play(t, p.founder, `SELECT n FROM t => [[400]]`)
 }
+
+func TestBugUnderRulesTwoASecondSettlementCountsTwice(t *testing.T) {
+	knownbug.Expect(t, "second-settlement-counts-twice")
+	TestASecondSettlementMovesNoWriteBehindThoseThatHadSeenIt(t)
+}

@@ -1,0 +1,18 @@
+# second-settlement-counts-twice: a second settlement moved a delivery behind the recount that included it
+
+**Status:** open under rules 2, and fixed under rules 3.
+
+**Found by.** An independent check of settlements, on real processes.
+
+**How it showed.** A coordinator applied a stranded 5, and someone counted the shelf and corrected its note. An offline device applied the same write. The row showed 10, and the old note (P149, P65).
+
+**Cause.** Only the deepest settlement's application counted, at that settlement's own time.
+
+**Fix.** Under rules 3, of the concurrent applications to the row that the last settlement names, the earliest counts. One that the last has seen does not compete, since that is how a write is applied again after its new row has gone.
+
+**Test.** `TestASecondSettlementMovesNoWriteBehindThoseThatHadSeenIt`.
+
+**Cost.** A new rule of the fold.
+
+**What is still open.** Rules 2 are frozen: `TestBugUnderRulesTwoASecondSettlementCountsTwice`. The second device has not heard of the first, so it could only refuse every settlement.
+Both could give the application the original's time, but that is usually before the new row's insert, where it does not count.
