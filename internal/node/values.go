@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,7 +141,8 @@ func (v *valueHost) saveSettings() error {
 	return err
 }
 
-// noteMissing tells the preview of a key's revocation of the values that the key's live rows name, and that are not here. The caller holds no lock.
+// noteMissing tells the preview of a key's revocation of the values that the key's live rows name, and that are not here.
+// It also tells of those that only that key may keep. The caller holds no lock.
 func (v *valueHost) noteMissing(ctx context.Context, key op.Key, effect *apitype.Effect) error {
 	return v.use(func(keeper *values.Keeper) error {
 		count, err := keeper.MissingOf(ctx, key)
@@ -148,13 +150,27 @@ func (v *valueHost) noteMissing(ctx context.Context, key op.Key, effect *apitype
 			effect.Cut.Linked = false
 			warnOfLack(&effect.Warning, count, "the device has written, and a revoked device hands them over only while it stays linked, or by export")
 		}
-		return err
+		v.node.mu.Lock()
+		access := v.node.history.Access(key, limit.Rules, nil)
+		v.node.mu.Unlock()
+		orphans, pollErr := keeper.CountOrphansOf(ctx, key, func(group string) bool {
+			return access.Member && (access.All || group == schema.Root || slices.Contains(access.Groups, group))
+		})
+		if orphans > 0 {
+			addWarning(&effect.Warning, fmt.Sprintf("the device may have the last copies of %d of former members' values; "+
+				"before it is wiped, import its export on a device with no --value-cache", orphans))
+		}
+		return cmp.Or(err, pollErr)
 	})
 }
 
-// warnOfLack adds to a warning, which may be empty.
+// addWarning adds to a warning, which may be empty.
+func addWarning(warning *string, more string) {
+	*warning = strings.TrimPrefix(*warning+"; "+more, "; ")
+}
+
 func warnOfLack(warning *string, count int, which string) {
-	*warning = strings.TrimPrefix(fmt.Sprintf("%s; this replica still lacks %d of the values that %s", *warning, count, which), "; ")
+	addWarning(warning, fmt.Sprintf("this replica still lacks %d of the values that %s", count, which))
 }
 
 // use calls f with the keeper, unless the node keeps no values.
@@ -259,44 +275,47 @@ func (v *valueHost) findNamings(ctx context.Context, s *replica.Snapshot, handle
 		return nil, err
 	}
 	named := make(map[value.Handle]values.Naming, len(found))
-	byWrite := map[replica.Naming]values.Naming{} // One write may name thousands.
+	byWrites := map[[2]replica.Pos]values.Naming{} // One write may name thousands.
 	for h, at := range found {
-		naming, isRead := byWrite[at]
+		first := cmp.Or(v.mentions.First(s, h), at.Written)
+		naming, isRead := byWrites[[2]replica.Pos{first, at.Written}]
 		if !isRead {
 			naming, _ = known(h)
 		}
 		if naming.Written != uint32(at.Written) {
-			if naming, err = v.describe(s, at); err != nil {
+			if naming, err = v.describe(s, first, at); err != nil {
 				return nil, err
 			}
 		}
 		naming.IsPlain = at.IsPlain
-		named[h], byWrite[at] = naming, naming
+		named[h], byWrites[[2]replica.Pos{first, at.Written}] = naming, naming
 	}
-	return named, nil
+	return named, s.Log().Err()
 }
 
-// describe finds who made a write.
-func (v *valueHost) describe(s *replica.Snapshot, at replica.Naming) (values.Naming, error) {
-	o, err := s.Log().Op(at.Written)
+// describe finds who made the first write of a handle.
+func (v *valueHost) describe(s *replica.Snapshot, first replica.Pos, at replica.Naming) (values.Naming, error) {
+	o, err := s.Log().Op(first)
 	if err != nil {
 		return values.Naming{}, err
 	}
+	isCopied := s.Log().KeyOf(s.Log().Entry(at.Written).Author) != o.Author
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
 	sponsor := v.node.replica.Ledger.Roster().SponsorOf(o)
-	return values.Naming{Group: at.Group, Author: o.Author, Sponsor: sponsor.Key, Written: uint32(at.Written)}, nil
+	return values.Naming{Group: at.Group, Author: o.Author, Sponsor: sponsor.Key, Written: uint32(at.Written), IsCopied: isCopied}, s.Log().Err()
 }
 
 // Origin implements values.Host.
 func (v *valueHost) Origin(ctx context.Context, h value.Handle) (values.Naming, error) {
 	return call(ctx, v.node, func(context.Context) (values.Naming, error) {
-		first := replica.Naming{Written: v.mentions.First(h)}
+		s := v.node.shown.last()
+		first := replica.Naming{Written: v.mentions.First(s, h)}
 		first.Group, _ = v.GroupOf(h)
 		if first.Written == 0 {
-			return values.Naming{Group: first.Group}, nil
+			return values.Naming{Group: first.Group}, s.Log().Err()
 		}
-		return v.describe(v.node.shown.last(), first)
+		return v.describe(s, first.Written, first)
 	})
 }
 

@@ -105,12 +105,14 @@ type Census struct {
 	IsRejudged bool
 }
 
-// A Naming says whose write has put a value's handle in a row.
+// A Naming says which write has put a value's handle in a row.
 type Naming struct {
-	Group           string
+	Group string
+	// Author and Sponsor are those of the first write of the handle in the value's group.
 	Author, Sponsor op.Key
 	Written         uint32 // the write's position in the log
 	IsPlain         bool   // The cell's column is not erasable.
+	IsCopied        bool   // The write is not the author's.
 }
 
 // A Standing is how well a replica knows the rows of a group. Each implies those before it, but for Left.

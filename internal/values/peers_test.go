@@ -142,7 +142,7 @@ func (n *network) start(key op.Key, folder *disktest.FS) *device {
 func (d *device) name(h value.Handle, group string) value.Handle {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
-	d.net.named[h] = Naming{group, d.self, d.self, uint32(len(d.net.named) + 1), false}
+	d.net.named[h] = Naming{Group: group, Author: d.self, Sponsor: d.self, Written: uint32(len(d.net.named) + 1)}
 	d.net.origins.LoadOrStore(h, d.net.named[h])
 	return h
 }

@@ -89,6 +89,9 @@ type session struct {
 	audit  audit
 	// The peer's audits pass from answer to inspect through uninspected, and back through inspected.
 	uninspected, inspected chan inspection
+	// polls has a channel for the answer to each unanswered question of a poll, by number. pollCount counts all such questions.
+	polls     sync.Map
+	pollCount atomic.Uint64
 	// refused has the whole values that the peer has asked for and not got. Only answer uses it.
 	refused map[value.Handle]bool
 

@@ -284,17 +284,25 @@ func (s *session) continueAudit() {
 	a.done.Store(a.begun)
 }
 
-func (s *session) sendAudit() {
-	a := &s.audit
-	data := []byte(a.group)
-	for _, h := range a.asked {
+func auditMessage(number uint64, group string, handles []value.Handle) message {
+	data := []byte(group)
+	for _, h := range handles {
 		data = h.Append(data)
 	}
-	s.send(message{kind: kindAudit, number: a.number, offset: len(a.group), data: data})
+	return message{kind: kindAudit, number: number, offset: len(group), data: data}
+}
+
+func (s *session) sendAudit() {
+	a := &s.audit
+	s.send(auditMessage(a.number, a.group, a.asked))
 	a.overdue = time.After(auditPatience)
 }
 
 func (s *session) hearAudit(m message) {
+	if answer, isPoll := s.polls.LoadAndDelete(m.number); isPoll {
+		answer.(chan []byte) <- m.data
+		return
+	}
 	a := &s.audit
 	if len(a.asked) == 0 || m.number != a.number || len(m.data) != len(a.asked) {
 		return

@@ -918,6 +918,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
+- [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
@@ -949,6 +950,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
 - [moved-first-count-wipes-note](moved-first-count-wipes-note.md): moving a stranded count cleared the other shelter's note
+- [moved-values-spend-movers-quota](moved-values-spend-movers-quota.md): values counted against whoever had moved their rows
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [narrowed-followers-never-refill](narrowed-followers-never-refill.md): a group stays unsynced if every follower has once left it out
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
@@ -999,6 +1001,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md): a restored device does not wait for a peer of which its folder has no trace
 - [restored-note-beats-newer-note](restored-note-beats-newer-note.md): the app entered an old note again, and that beat a person's newer one
 - [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
+- [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes

@@ -20,7 +20,9 @@ type Scan struct {
 	lastRemover *remover
 	// restored is the present, had every hidden conflict been applied. It is nil until it is needed.
 	restored *view
-	size     int
+	// listed is the same, but leaves out the conflicts that have been settled.
+	listed *view
+	size   int
 }
 
 type trailName struct {

@@ -128,12 +128,14 @@ func (s *Snapshot) erasableDefaults() (cells []op.Value) {
 // Has reports whether some change has written a handle.
 func (m *Mentions) Has(h value.Handle) bool { return m.changes[h] != nil }
 
-// First is the position of the first change that has written a handle, or zero.
-func (m *Mentions) First(h value.Handle) Pos {
-	if !m.Has(h) {
-		return 0
+// First is the position of the first change that has written a handle in the value's own group, or zero. The snapshot may have been released.
+func (m *Mentions) First(s *Snapshot, h value.Handle) Pos {
+	for _, at := range m.changes[h] {
+		if at.pos != 0 && h.IsOf(s.log.PartitionOf(s.log.Entry(at.pos).Author)) {
+			return at.pos
+		}
 	}
-	return m.changes[h][0].pos
+	return 0
 }
 
 // Written has those of some handles that a change has written. Each is true unless all such changes are cancelled.

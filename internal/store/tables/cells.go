@@ -47,7 +47,16 @@ func (c Cells) Find(p Pos, place int, isWanted func(*schema.Column, op.Value) bo
 	if !s.isSuspect(key, s.rowAt(key)) {
 		return "", 0
 	}
-	for _, listed := range s.conflictsAt(t, key, anyWrite) {
+	whole := s.rowWith(t, key)
+	if own := slices.IndexFunc(whole.Writes, func(w *conflict.Write) bool { return w.Pos == p && w.ID.Place == place }); own >= 0 {
+		for _, set := range whole.Writes[own].Sets { // The change may be in a hidden life, which gives the row no value.
+			n := whole.ColumnOf(&whole.Writes[own].Change, set)
+			if n >= 0 && isWanted(t.Columns[n], set.Value) && s.scan.MayReturn(whole, own, set) {
+				return group, p
+			}
+		}
+	}
+	for _, listed := range s.scan.In(whole, anyWrite) {
 		for _, set := range listed.Write.Sets {
 			if n := listed.Row.ColumnOf(&listed.Write.Change, set); n >= 0 && isWanted(t.Columns[n], set.Value) {
 				return group, listed.Write.Pos

@@ -48,10 +48,12 @@ type device struct {
 	dir  string
 }
 
-func newCamp(t *testing.T, options tidewatch.ValueOptions) *camp {
+func newCamp(t *testing.T, options tidewatch.ValueOptions) *camp { return newCampWith(t, options, "") }
+
+func newCampWith(t *testing.T, options tidewatch.ValueOptions, moreSchema string) *camp {
 	t.Parallel()
 	dir := t.TempDir()
-	c := &camp{County: &acceptance.County{T: t, Id: must(tidewatch.Init(dir, schema))}, options: options}
+	c := &camp{County: &acceptance.County{T: t, Id: must(tidewatch.Init(dir, schema+moreSchema))}, options: options}
 	c.Hub = c.Open(dir, tidewatch.Options{Values: options})
 	c.hub = &device{c.Hub, c, dir}
 	for _, group := range []string{"north", "south"} {

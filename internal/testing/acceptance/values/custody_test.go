@@ -1,0 +1,85 @@
+package values_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+func TestTheChildOfAHiddenRowKeepsItsValueThoughItsKeyShows(t *testing.T) {
+	c := newCampWith(t, tidewatch.ValueOptions{}, `
+		CREATE TABLE pets (
+		  org TEXT NOT NULL, id TEXT NOT NULL, owner TEXT, photo ERASABLE TEXT,
+		  PRIMARY KEY (org, id), FOREIGN KEY (org, owner) REFERENCES people (org, id) ON DELETE CASCADE
+		) PARTITION BY (org);
+		CREATE POLICY own ON pets USING (has_role('volunteer', org));`)
+	hub, away := c.hub, c.enrol("north", 0)
+	must(0, away.Pause())
+	hub.exec(`INSERT INTO pets VALUES ('north', 'rex', 'first', NULL)`)
+	for i := range 9 { // The deeper claim keeps the bed.
+		hub.exec(`UPDATE people SET bed = ? WHERE org = 'north'`, fmt.Sprint(i))
+	}
+	time.Sleep(2 * time.Millisecond)
+	replaced, photo := away.put("north", []byte("blurred")), away.put("north", []byte("Rex"))
+	away.exec(`INSERT INTO people (org, id, bed) VALUES ('north', 'ana', '8')`)
+	away.exec(`INSERT INTO pets VALUES ('north', 'rex', 'ana', ?)`, replaced)
+	away.exec(`UPDATE pets SET photo = ?`, photo)
+	acceptance.Carry(t, hub.DB, away.DB)
+	away.hurry()
+	if away.outwait(); !away.has(photo) || away.has(replaced) {
+		t.Fatalf("whether the photo is here is %v, and whether the one that it replaced is, %v", away.has(photo), away.has(replaced))
+	}
+	for _, row := range must(hub.conflictsAfter(away)).Rows {
+		must(hub.Settle(t.Context(), tidewatch.Settlement{Conflict: row[0].Text(), Decision: "dismiss"}))
+	}
+	acceptance.Carry(t, hub.DB, away.DB)
+	c.eventually("the dismissed conflict's value is erased", func() bool { return !away.has(photo) })
+}
+
+func (d *device) conflictsAfter(other *device) (tidewatch.Rows, error) {
+	acceptance.Carry(d.camp.T, other.DB, d.DB)
+	return d.Read(d.camp.T.Context(), tidewatch.Query{SQL: `SELECT id FROM tidewatch_conflicts`})
+}
+
+func TestAValueCountsAgainstItsFirstWriterAfterAnotherHasMovedItsRow(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{QuotaBytes: 150_000})
+	photo := photoOf("roof", 99_000)
+	handles := []string{c.enrol("north", 0).admit("north", "ana", photo), c.enrol("north", 0).admit("north", "ben", photo)}
+	for _, handle := range handles {
+		c.hub.awaitValue(handle)
+	}
+	c.hub.exec(`UPDATE people SET id = id || ' moved' WHERE org = 'north'`)
+	late := c.enrol("north", 0)
+	if s := late.values(); s.OverQuota > 0 {
+		t.Fatalf("a new device has %+v", s)
+	}
+	for _, handle := range handles {
+		late.awaitValue(handle)
+	}
+}
+
+func TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20})
+	keeper, author, phone := c.enrol("*", -1), c.enrol("north", -1), c.enrol("north", 1<<20)
+	acceptance.Link(keeper.DB, author.DB)
+	handle := author.admit("north", "ana", photoOf("roof", 99_000))
+	keeper.awaitValue(handle)
+	c.eventually("the hub has the row", func() bool { return second(c.hub.ValueInfo(t.Context(), handle)) == nil })
+	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: author.Key(), KeepAll: true}))
+	must(0, author.Close())
+	isWarnedOf := func(d *device) bool {
+		effect := must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: d.Key(), KeepAll: true}}))
+		return strings.Contains(effect.Warning, "last copies of 1 ")
+	}
+	if !isWarnedOf(keeper) {
+		t.Error("the last keeper may go with no warning")
+	}
+	c.eventually("a phone may go", func() bool { return !isWarnedOf(phone) })
+	heir := c.enrol("north", -1)
+	acceptance.Link(heir.DB, keeper.DB)
+	c.eventually("the keeper may go once another has the value", func() bool { return !isWarnedOf(keeper) })
+}
