@@ -186,7 +186,7 @@ func (w *eventfulPast) calls() map[string]sabotagedCall {
 		"fetch from a peer": {w.lead, false, w.syncWith(w.source, query(allRows))},
 	}
 	for name, run := range map[string]run{
-		"revoke":      act(revoke(apitype.Revocation{Key: w.lead.key, KeepNone: true})),
+		"revoke":      act(revoke(apitype.Revocation{Key: w.lead.key, KeepNone: true, CancelBystanders: true})),
 		"keep some":   act(revoke(apitype.Revocation{Key: w.forker, KeepThrough: []op.ID{w.early}})),
 		"cut by time": act(revoke(apitype.Revocation{Key: w.forker, Since: time.Now()})),
 		"move a cut":  act(revoke(apitype.Revocation{Key: w.revoked.key, KeepAll: true, Move: true})),
