@@ -32,7 +32,8 @@ type overwriteWatch struct {
 
 	anchors *anchorFinder
 	inserts insertFinder
-	err     error // the first failure of inserts
+	clashes clashes
+	err     error // the first failure of inserts, or of the finder of clashes
 
 	// taken is the position up to which the watch knows the log.
 	taken oplog.Pos
@@ -49,7 +50,7 @@ type overwriteWatch struct {
 	unread    bool                 // the watch was resumed, and has not read the inserts that came before
 	isStale   bool                 // the last scan may have brought an operation that a cause awaits
 	isNews    func(oplog.Pos) bool // set while the log is read again
-	recaused  map[overwrite]bool   // the overwrites found then, by inserts whose causes mention news
+	recaused  map[overwrite]bool   // the overwrites found then, by writes whose causes or lives rest on news
 
 	awareness awarenessIndex  // it spares nearly every search
 	changes   [4]op.RawChange // scratch space
@@ -80,7 +81,7 @@ func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []opl
 		}
 	}
 	w.isStale, w.taken, w.recalled = false, upto, upto
-	return log.Err()
+	return cmp.Or(w.recallClashes(), log.Err())
 }
 
 // isTentative reports whether a write only seems to beat one of this device's changes, and so must leave it watched.
@@ -164,6 +165,7 @@ func (w *overwriteWatch) stampOf(table *schema.Table, raw *op.RawChange, write m
 // scan takes in the next operations of the log, and returns what they overwrite, in order.
 func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to oplog.Pos) (found []overwrite, err error) {
 	w.log, w.view = log, view
+	defer w.clashes.closeFinder()
 	for from <= to && len(w.queue) == 0 && !w.isOwn(from) {
 		from++ // a device that only reads need not decode anything
 	}
@@ -177,6 +179,10 @@ func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to opl
 		}
 		for _, own := range beaten {
 			found = append(found, overwrite{own, p})
+		}
+		returned, err := w.takeReturned(p, &record)
+		if found = append(found, returned...); err != nil {
+			return nil, err
 		}
 	}
 	return found, cmp.Or(w.err, log.Err())

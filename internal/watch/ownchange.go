@@ -9,7 +9,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
-	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
 // This file says what an overwriteWatch remembers of this device's changes, and what a later change takes from them.
@@ -71,7 +70,6 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 		return beaten
 	}
 	change := w.decodeChange(table, raw, stamp)
-	var facts *tables.KeyLives
 	cascade := w.cascadeBefore(raw.Cause, stamp.Pos)
 	for _, watched := range owns {
 		own := watched
@@ -79,8 +77,9 @@ func (w *overwriteWatch) appendOverwritten(beaten []oplog.Pos, table *schema.Tab
 			own = new(*watched)
 			own.columns = slices.Clone(watched.columns)
 		}
-		switch w.meet(&change, table, own, &facts) {
+		switch met, lives := w.meet(&change, own); met {
 		case onlyOwnShows:
+			w.noteDormant(dormantWrite{change, own, lives.RestsOn})
 			continue
 		case ownIsHidden:
 			beaten, own.done = append(beaten, own.stamp.Pos), true

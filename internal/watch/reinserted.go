@@ -26,15 +26,6 @@ func (f insertFinder) list(table schema.TableID, key string) ([]oplog.Pos, error
 	return latest.Inserts(f.source.Life(), table, []byte(key))
 }
 
-func (f insertFinder) livesAt(c tables.Clash) (tables.KeyLives, error) {
-	latest, err := f.source.Flushed()
-	if err != nil {
-		return tables.KeyLives{}, err
-	}
-	defer latest.Release()
-	return latest.LivesAt(f.source.Life(), c)
-}
-
 // isInsertedAfter reports whether a live insert of own's row, among the operations that
 // have been taken, follows a delete in the order of writes. A failure is kept in w.err.
 func (w *overwriteWatch) isInsertedAfter(deleted merge.Stamp, own *ownChange) bool {
@@ -95,41 +86,4 @@ func (w *overwriteWatch) noteInserts(p oplog.Pos, own *ownChange) error {
 			note(watched)
 		}
 	})
-}
-
-// A meeting says what becomes of two writes to one key.
-type meeting uint8
-
-const (
-	inOneRow     meeting = iota // The later write wins, as far as the lives are concerned.
-	onlyOwnShows                // The other write is in a hidden life.
-	ownIsHidden                 // This device's write is in a hidden life, and the other in one that shows.
-)
-
-// meet finds out from the tables whether another device's change and one of this device's were in one row when they met.
-// Facts keeps the answer for the next call about the same change.
-func (w *overwriteWatch) meet(c *rowChange, table *schema.Table, own *ownChange, facts **tables.KeyLives) meeting {
-	mayBeApart := c.table == own.table && c.lives != "" && own.lives != "" && !c.lives.Meets(own.lives)
-	if !mayBeApart || !table.MayHideRows() || w.isOwn(c.stamp.Pos) {
-		return inOneRow
-	}
-	if *facts == nil {
-		found, err := w.inserts.livesAt(tables.Clash{Row: merge.RowKey{Table: own.table, Key: own.key}, At: w.taken, Earlier: own.lives, Later: c.lives})
-		if *facts = &found; !errors.Is(err, tables.ErrNoTable) {
-			w.err = cmp.Or(w.err, err)
-		}
-	}
-	shows, isHidden := (*facts).Shown.Meets, (*facts).Hidden.Meets
-	switch {
-	case shows(own.lives) && !shows(c.lives) && isHidden(c.lives):
-		return onlyOwnShows
-	case shows(c.lives) && !shows(own.lives) && isHidden(own.lives):
-		return ownIsHidden
-	}
-	return inOneRow
-}
-
-// livesOf is the lives that a change begins or names.
-func (w *overwriteWatch) livesOf(table *schema.Table, raw *op.RawChange, stamp merge.Stamp) op.Lives {
-	return merge.LivesOf(raw, stamp.Place, table.HasLives(), func() op.ID { return w.log.ID(stamp.Pos) })
 }

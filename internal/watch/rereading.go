@@ -44,7 +44,7 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 
 // reconsider is for when the verdicts have changed on some of the operations up to a position,
 // which the watch has taken. A revived write can beat one of this device's, and so can
-// one that a cancelled write had hidden. If any of them concerns a watched row, or a cause can leave a watched count out, the log is
+// one that a cancelled write had hidden. If any of them concerns a watched row, a watched key has several lives, or a cause can leave a watched count out, the log is
 // read again from the oldest watched write, by the watch that is returned.
 //
 // What a revived write beats from earlier in the log stays watched, since another may have beaten it before
@@ -52,7 +52,7 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 func (w *overwriteWatch) reconsider(log *oplog.Reader, view *ledger.View, rejudged []oplog.Pos, tips func() []oplog.Pos, upto oplog.Pos) (*overwriteWatch, []overwrite, error) {
 	w.log, w.view = log, view
 	concerned, err := w.concernedBy(rejudged)
-	if err != nil || len(concerned) == 0 && !w.mayBeCauses(rejudged) {
+	if err != nil || len(concerned) == 0 && !w.mayBeCauses(rejudged) && (!w.clashes.mayExist || len(rejudged) == 0) {
 		return w, nil, cmp.Or(err, log.Err())
 	}
 	isRejudged := make(map[oplog.Pos]bool, len(rejudged))
@@ -143,6 +143,7 @@ func (w *overwriteWatch) concernedBy(ops []oplog.Pos) (concerned map[oplog.Pos]b
 // takeEarlier returns this device's writes that are overwritten by a live operation among ops which is earlier in the log. A write
 // does not follow an operation that was cancelled when the write was made.
 func (w *overwriteWatch) takeEarlier(ops []oplog.Pos) (found []overwrite, err error) {
+	defer w.clashes.closeFinder()
 	for i := 0; i < len(ops) && err == nil; i++ {
 		p := ops[i]
 		if w.view.Cancelled.Has(p) || w.isOwn(p) {

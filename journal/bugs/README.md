@@ -41,7 +41,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut leaves the thief's values in the rows that were handed over
-- [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
 - [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
@@ -992,6 +991,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [replace-beside-dropped-key-keeps-children](replace-beside-dropped-key-keeps-children.md): a `REPLACE` in the transaction that dropped a foreign key did not cascade
 - [replace-buries-revived-work](replace-buries-revived-work.md): work that a mended cut brought back was in no row and in no conflict
 - [replace-hides-left-out-row](replace-hides-left-out-row.md): after `REPLACE` removes one left-out row, a search in that transaction misses the others
+- [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
 - [restore-adopts-others-values](restore-adopts-others-values.md): a device that was restored after a drop took others' values for its own, and never erased them
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup
@@ -1002,6 +1002,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [restored-note-beats-newer-note](restored-note-beats-newer-note.md): the app entered an old note again, and that beat a person's newer one
 - [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
 - [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
+- [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes

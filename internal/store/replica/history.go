@@ -118,9 +118,9 @@ func keyIn(t *schema.Table, key []op.Value) ([]op.Value, error) {
 	return key, nil
 }
 
-// LivesAt says which lives of a key showed just after a clash. S must come from Flush.
-func (s *Snapshot) LivesAt(ctx context.Context, c tables.Clash) (tables.KeyLives, error) {
-	return tables.LivesAt(ctx, s.state, s.log, c)
+// NewWriteFinder opens a finder, which the caller must Close before it releases s. S must come from Flush.
+func (s *Snapshot) NewWriteFinder() (*tables.WriteFinder, error) {
+	return tables.NewWriteFinder(s.state, s.log)
 }
 
 // Inserts lists the operations that insert a row, given its encoded primary key. S must come from Flush.

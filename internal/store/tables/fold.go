@@ -107,8 +107,6 @@ type rowsOp struct {
 	catalog *schema.Catalog
 	bytes   int
 	found   map[op.ID]Pos // see watchCause
-	// onlyPlaces, unless it is nil, has the places of the changes that are to be folded.
-	onlyPlaces map[int]bool
 }
 
 // read is safe on several goroutines.

@@ -11,10 +11,11 @@ import (
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// A WriteFinder finds the last writes to rows of one state. It is for one goroutine at a time.
+// A WriteFinder answers questions about the writes to single rows of one state. It is for one goroutine at a time.
 type WriteFinder struct {
-	conn *pages.Conn
-	fold *fold
+	conn   *pages.Conn
+	fold   *fold
+	source *conflictSource // nil until it is needed
 }
 
 // NewWriteFinder opens a finder, which the caller must Close. S must come from Flush.
@@ -26,7 +27,7 @@ func NewWriteFinder(s *State, log *oplog.Reader) (*WriteFinder, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &WriteFinder{conn, newFold(conn, Options{}.withDefaults())}
+	w := &WriteFinder{conn: conn, fold: newFold(conn, Options{}.withDefaults())}
 	if err = conn.Attach(s.Snapshot); err == nil {
 		err = w.fold.resume(s, log)
 	}

@@ -1,17 +1,13 @@
 package tables
 
 import (
-	"context"
-	"maps"
+	"cmp"
+	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
-
-// KeyLives divides the present lives of a key, if the key has had several and some of them show.
-type KeyLives struct{ Shown, Hidden op.Lives }
 
 // A Clash is the arrival of a write to some lives of a key, which has an earlier write to other lives.
 type Clash struct {
@@ -20,69 +16,68 @@ type Clash struct {
 	Earlier, Later op.Lives
 }
 
-// clashBudget is about how many writes LivesAt may fold. Any member can make clashes, and long histories.
-const clashBudget = 10_000
-
-// LivesAt says which lives showed just after a clash, under the present verdicts and schema. S must be flushed.
-// It gives the present lives if both sides show now, if the row's past exceeds clashBudget, or if a cause bears on the row.
-func LivesAt(ctx context.Context, s *State, log *oplog.Reader, c Clash) (lives KeyLives, err error) {
-	var bearing []merge.Stamp
-	hasLater := false
-	isLeftOut := func(p Pos) bool {
-		hasLater = hasLater || p > c.At
-		return p > c.At || s.view.Cancelled.Has(p)
-	}
-	err = onRow(ctx, s, log, c.Row.Table, []byte(c.Row.Key), func(f *fold, row *merge.Row) {
-		lives = f.livesOf(row)
-		if bothShow := lives.Shown.Meets(c.Earlier) && lives.Shown.Meets(c.Later); !bothShow && c.At < s.Position {
-			bearing, _ = f.writesBearingOn(f.layoutFor(c.Row.Table).keyOf(c.Row), isLeftOut, new(clashBudget))
-		}
-	})
-	if err != nil || !hasLater || len(bearing) == 0 {
-		return lives, err
-	}
-	past, err := buildFromBlank(ctx, s, log, s.view, func(f *fold) {
-		f.appendWrites(bearing)
-		f.settle()
-		lives = f.livesOf(f.own.decode(f.stateOf(c.Row)))
-	})
-	if err == nil {
-		past.Release()
-	}
-	return lives, err
+// KeyLives divides those of a clash's lives that were present.
+type KeyLives struct {
+	Shown, Hidden op.Lives
+	// RestsOn has the encoded primary keys of the rows that the answer was read from.
+	RestsOn map[string]bool
+	// RestsOnNews says that the verdict on an operation that is news was asked for.
+	RestsOnNews bool
 }
 
-// appendWrites is appendEach for only some changes of the operations.
-func (f *fold) appendWrites(writes []merge.Stamp) {
-	places := map[Pos]map[int]bool{}
-	for _, w := range writes {
-		if places[w.Pos] == nil {
-			places[w.Pos] = map[int]bool{}
+// LivesAt says which lives showed just after a clash, under the present verdicts and the schema of that time.
+// The finder keeps what it has read, so the clashes of one key or one operation cost little more than the first.
+// IsNews, which may be nil, picks out the operations whose verdicts have changed.
+func (w *WriteFinder) LivesAt(c Clash, isNews func(Pos) bool) (lives KeyLives, _ error) {
+	f := w.fold
+	f.db.guard(func() {
+		if w.source == nil {
+			w.source = newConflictSource(f)
 		}
-		places[w.Pos][w.Place] = true
-	}
-	f.readEach(slices.Sorted(maps.Keys(places)), func(o *rowsOp) bool {
-		o.onlyPlaces = places[o.pos]
-		f.append(o)
-		return true
+		defer w.source.trim()
+		held := &logPrefix{source: w.source, end: c.At, isNews: isNews}
+		names := slices.AppendSeq(slices.Collect(c.Earlier.All()), c.Later.All())
+		lives.Shown, lives.Hidden, lives.RestsOn = w.source.scan.Divide(f.view.CatalogUpTo(c.At), held, c.Row.Table, op.ReadValues(nil, []byte(c.Row.Key)), names)
+		lives.RestsOnNews = held.hasMetNews
 	})
+	return lives, w.failure("judge a key's lives")
 }
 
-func (f *fold) livesOf(row *merge.Row) KeyLives {
-	if !row.IsDivided() || !row.Shown {
-		return KeyLives{}
+// A logPrefix is the live operations up to a clash.
+type logPrefix struct {
+	source     *conflictSource
+	end        Pos
+	isNews     func(Pos) bool
+	hasMetNews bool
+}
+
+func (l *logPrefix) Has(p Pos) bool {
+	if p > l.end {
+		return false
 	}
-	census, err := row.Census(&f.own.archive, f.own)
-	if !f.db.ok(asDamage(err)) {
-		return KeyLives{}
-	}
-	var members, others []op.Life
-	for _, life := range census.Present {
-		if row.IsMember(life.Name) {
-			members = append(members, life.Name)
-		} else {
-			others = append(others, life.Name)
+	l.hasMetNews = l.hasMetNews || l.isNews != nil && l.isNews(p)
+	return l.source.Has(p)
+}
+
+func (l *logPrefix) Horizon(string) Pos { return l.end }
+
+// Rivals reports whether a key has had several lives. If one of some lives shows, it also gives merge.Row.Rivals.
+func (w *WriteFinder) Rivals(k merge.RowKey, lives op.Lives, timeMs int64) (isDivided bool, rivals []merge.Stamp, _ error) {
+	f := w.fold
+	f.db.guard(func() {
+		row := f.own.decode(f.stateOf(k))
+		if isDivided = row.IsDivided(); row.Shown && slices.ContainsFunc(slices.Collect(lives.All()), row.IsMember) {
+			var err error
+			rivals, err = row.Rivals(lives, timeMs, &f.own.archive, f.own)
+			f.db.ok(asDamage(err))
 		}
+	})
+	return isDivided, rivals, w.failure("read a key's lives")
+}
+
+func (w *WriteFinder) failure(step string) error {
+	if err := cmp.Or(w.fold.log.Err(), w.conn.Cause(w.fold.db.err)); err != nil {
+		return fmt.Errorf("%s: %w", step, err)
 	}
-	return KeyLives{op.MakeLives(members...), op.MakeLives(others...)}
+	return nil
 }

@@ -89,9 +89,6 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	f.edits = withRoom(f.edits, len(o.rows))
 	id := func() op.ID { return o.id }
 	for place := range o.rows {
-		if o.onlyPlaces != nil && !o.onlyPlaces[place] {
-			continue
-		}
 		c := &o.rows[place]
 		if a&record != 0 {
 			f.settlements.record(f, o, c)
