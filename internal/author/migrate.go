@@ -31,6 +31,8 @@ func (a *Author) draftSchema(change op.Schema) (schemaDraft, error) {
 	v, err := schema.Compile(a.desk.Catalog(), op.ID{}, math.MaxUint32, change.Text)
 	if err == nil && v.Raise != 0 {
 		err = a.desk.Catalog().CheckRaise(v)
+	} else if err == nil {
+		err = v.CheckShare()
 	}
 	switch {
 	case err != nil:

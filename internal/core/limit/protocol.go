@@ -46,6 +46,7 @@ const (
 	CauseAlternatives = 16      // alternatives in an insert's cause
 	CauseTerms        = 256     // terms in one of those
 	BodyTerms         = 1 << 17 // terms in all the causes of one operation
+	References        = 1024    // foreign keys in one change's list of references. Rules 1 and 2 allow TableParts
 	ReferenceDots     = 128     // dots in what a change names for one foreign key
 	EndsDots          = 4096    // dots in what an insert ends
 )

@@ -238,7 +238,7 @@ func (d *decoder) changeOpening(time int64, place int) RawChange {
 		c.Cause = d.cause()
 	}
 	isNeedless := extras == 0
-	for range d.Count(limit.TableParts, 1, "the number of references") {
+	for range d.Count(limit.References, 1, "the number of references") {
 		seen := d.seen(limit.ReferenceDots)
 		c.References, isNeedless = append(c.References, seen), seen == ""
 	}

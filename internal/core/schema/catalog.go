@@ -66,7 +66,7 @@ type Catalog struct {
 	roleNames  map[string]*Role
 	roleIDs    map[RoleID]*Role
 
-	addedTables  int             // dropped ones included
+	tableRoom    room
 	hasDropped   bool            // some version drops a table or a column
 	keepsDropped bool            // it is the catalog that withDropped gives
 	withDropped  func() *Catalog // see Permits
@@ -102,7 +102,7 @@ type Table struct {
 	catalog    *Catalog
 	all        []*Column // generated ones included, in the order in which they were declared
 	fields     []int     // see Fields
-	added      int       // how many columns it has ever had
+	columnRoom room
 	checks     []check
 	pending    []pendingKey
 	scopings   []scoping // of every policy that it has ever had

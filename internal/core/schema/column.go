@@ -133,10 +133,9 @@ func (t *Table) hidesKey() bool { return t.hasImplicitKey() && len(t.Columns) > 
 
 // addColumn does nothing once concurrent versions have added as many as an operation can number.
 func (t *Table) addColumn(c Column) {
-	if t.added == limit.Columns {
+	if !t.columnRoom.take(t.catalog, len(t.all), limit.Columns, c.late) {
 		return
 	}
-	t.added++
 	c.Name = t.freeColumnName(c.Name, c.ID)
 	t.all = append(t.all, &c)
 	if c.generated == nil {
@@ -300,7 +299,7 @@ func (c *compiler) column(d columnDecl) {
 	t := lookUpTable(c.catalog, d.table)
 	col := columnOf(d, t.options.strict)
 	col.ID = c.declare(d.name, "column", t.HasColumn(col.Name), len(t.all), limit.TableColumns)
-	requireRoom(d.name.at, "column in the table's history", t.added, limit.Columns)
+	requireRoom(d.name.at, "column in the table's history", t.columnRoom.ever, limit.Columns)
 	refuseReserved(t, col.ID, d.name)
 	col.late = !c.isNew(t.ID)
 	switch at := d.name.at; {
@@ -316,7 +315,10 @@ func (c *compiler) column(d columnDecl) {
 	case col.Counter && col.Default.Int() != 0:
 		refuse(at, "use DEFAULT 0", "a counter that is added to a table starts at 0")
 	}
-	c.version.changesColumns = c.version.changesColumns || col.late
+	if col.late {
+		c.version.changesColumns = true
+		c.noteShare(col.Name, "columns", t.columnRoom, len(t.all), limit.Columns)
+	}
 	c.editTable(t, func(t *Table) { t.addColumn(col) })
 }
 

@@ -3,6 +3,7 @@ package schema
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -35,6 +36,8 @@ func (c *Catalog) misfitRules(ch *op.Change) string {
 		return "ties and partings need rules 3"
 	case needsRules1 && c.HasLives():
 		return "only rules 1 have causes and sources"
+	case len(ch.References) > limit.TableParts && c.rules < 3:
+		return "a foreign key beyond a table's 64th can be given a value only under rules 3; have the founders raise the rules"
 	}
 	return ""
 }

@@ -32,6 +32,7 @@ type Version struct {
 	changesColumns bool
 	// hasErasable says that it declares an erasable column.
 	hasErasable bool
+	overShare   error // see CheckShare
 	// pastTrials gives the trials that were open in the catalog of past. It is nil if there were none.
 	pastTrials func() []Trial
 }
@@ -149,7 +150,7 @@ func (t *Table) ids(numbers []int) []ColumnID {
 
 // lay works out what follows from the table's declarations.
 func (t *Table) lay() {
-	if t.catalog.hasDropped || t.added == limit.Columns {
+	if t.catalog.hasDropped || t.columnRoom.ever >= limit.Columns {
 		t.removeDependents()
 	}
 	t.fields = nil

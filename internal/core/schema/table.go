@@ -106,19 +106,19 @@ func (p *parser) primaryKey(table token, name string) keyDecl {
 
 func (c *compiler) table(d tableDecl) {
 	id := c.declareObject(d.name, "table", len(c.catalog.Tables), limit.SchemaTables)
-	requireRoom(d.name.at, "table in the schema's history", c.catalog.addedTables, mostTables)
-	c.edit(func(c *Catalog) { c.addTable(id, d.name.text, d.tableOptions) })
+	requireRoom(d.name.at, "table in the schema's history", c.catalog.tableRoom.ever, mostTables)
+	isLate := len(c.version.past) > 0
+	if isLate {
+		c.noteShare(d.name.text, "tables", c.catalog.tableRoom, len(c.catalog.Tables), mostTables)
+	}
+	c.edit(func(c *Catalog) { c.addTable(id, d.name.text, d.tableOptions, isLate) })
 }
 
-// mostTables leaves the last number to the built-in table of names.
-const mostTables = limit.Tables - 1
-
 // addTable does nothing once concurrent versions have added as many as an operation can number.
-func (c *Catalog) addTable(id TableID, name string, options tableOptions) {
-	if c.addedTables == mostTables {
+func (c *Catalog) addTable(id TableID, name string, options tableOptions, isLate bool) {
+	if !c.tableRoom.take(c, len(c.Tables), mostTables, isLate) {
 		return
 	}
-	c.addedTables++
 	t := &Table{ID: id, Number: len(c.Tables), Name: c.takeName(name, id), catalog: c, options: options}
 	c.Tables = append(c.Tables, t)
 	c.tableNames[fold(t.Name)], c.tableIDs[id] = t, t

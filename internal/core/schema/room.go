@@ -1,0 +1,58 @@
+package schema
+
+import (
+	"fmt"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// An operation can number only so many tables, and columns of a table, so a merge has to leave out any that come beyond.
+// Honest founders never get there: each stops adding at its share of the room, as if every other founder were adding as many.
+
+// mostTables leaves the last number to the built-in table of names.
+const mostTables = limit.Tables - 1
+
+// A room is the numbers for a catalog's tables, or for a table's columns.
+type room struct {
+	ever  int // how many have been added, dropped ones included
+	first int // those of the genesis, or of the version that made the table, which every founder has
+}
+
+// taken counts the numbers that are in use. From rules 3 on, a drop frees its number.
+func (r room) taken(c *Catalog, present int) int {
+	if c.rules >= 3 {
+		return present
+	}
+	return r.ever
+}
+
+// take claims a number, if a merge has one left.
+func (r *room) take(c *Catalog, present, size int, isLate bool) bool {
+	numbersNothing := c.keepsDropped && c.rules >= 3
+	if r.taken(c, present) >= size && !numbersNothing {
+		return false
+	}
+	r.ever++
+	if !isLate {
+		r.first++
+	}
+	return true
+}
+
+// noteShare records it in the version if one more would be beyond a founder's share of a room.
+func (c *compiler) noteShare(name, kind string, r room, present, size int) {
+	founders := max(1, len(c.catalog.founders.Keys))
+	share := (size - r.first) / founders
+	if c.version.overShare != nil || r.taken(c.catalog, present)-r.first < share {
+		return
+	}
+	remedy := "drop some first"
+	if c.catalog.rules < 3 {
+		remedy = "dropped ones count until the database is raised to rules 3"
+	}
+	c.version.overShare = fmt.Errorf("%w: there is no room for %s: with %d founders, only %d %s may be added, so that all fit if each adds as many while apart; %s",
+		ErrConstraint, name, founders, share, kind, remedy)
+}
+
+// CheckShare refuses a version that adds so many tables or columns that a merge might have to leave some out. It binds only the writer.
+func (v *Version) CheckShare() error { return v.overShare }

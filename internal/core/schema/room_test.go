@@ -1,0 +1,48 @@
+package schema
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
+
+// Each founder adds in batches until it is refused.
+func TestAMergeHasRoomForAllThatEachFounderMayAdd(t *testing.T) {
+	kinds := []struct {
+		statement string
+		batch     int
+		count     func(*Catalog) int
+	}{
+		{"ALTER TABLE t ADD c%d_%d;", 10, func(c *Catalog) int { return len(c.Table("t").Columns) }},
+		{"CREATE TABLE t%d_%d (id INTEGER PRIMARY KEY);", 100, func(c *Catalog) int { return len(c.Tables) }},
+	}
+	for _, rules := range []uint32{1, 2, 3} {
+		for _, kind := range kinds {
+			founders := []op.Key{{1}, {2}, {3}, {4}, {5}}
+			first, err := CompileGenesis(op.ID{}, 1, op.Genesis{Rules: rules, Founders: founders, Threshold: 1, Schema: "CREATE TABLE t (id INTEGER PRIMARY KEY)"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			want, all := 1, Merge([]*Version{first})
+			for founder := range founders {
+				for c := Merge([]*Version{first}); ; want += kind.batch {
+					var text strings.Builder
+					for i := range kind.batch {
+						fmt.Fprintf(&text, kind.statement, founder, want+i)
+					}
+					v, err := tryExtend(c, text.String())
+					if err != nil || v.CheckShare() != nil {
+						all = join(all, c)
+						break
+					}
+					c = Merge(append(c.Versions(), v))
+				}
+			}
+			if got := kind.count(all); got != want || want < 1000 {
+				t.Errorf("under rules %d, the founders had %d by %q, and the merge has %d", rules, want, kind.statement, got)
+			}
+		}
+	}
+}
