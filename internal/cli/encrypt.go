@@ -74,7 +74,7 @@ func passphraseCommand(g *globals) *cobra.Command {
 }
 
 // unlock runs before each command, and gets the passphrase if the command's folder is encrypted.
-func (g *globals) unlock(cmd *cobra.Command, _ []string) (err error) {
+func (g *globals) unlock(cmd *cobra.Command, _ []string) error {
 	for cmd.HasParent() && cmd.Parent().HasParent() {
 		cmd = cmd.Parent()
 	}
@@ -84,7 +84,11 @@ func (g *globals) unlock(cmd *cobra.Command, _ []string) (err error) {
 	if !tidewatch.IsEncrypted(g.dir) {
 		return g.checkUnusedPassphrase(cmd)
 	}
-	if g.secret, err = passphrase(g.passphraseFile, "--passphrase-file", "Passphrase:"); err != nil {
+	return g.unlockFolder("Passphrase:")
+}
+
+func (g *globals) unlockFolder(question string) (err error) {
+	if g.secret, err = passphrase(g.passphraseFile, "--passphrase-file", question); err != nil {
 		return err
 	}
 	return tidewatch.Unlock(g.dir, g.secret)

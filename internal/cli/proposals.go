@@ -134,6 +134,11 @@ func (g *globals) vetProposal(ctx context.Context, p tidewatch.Proposal, dir str
 func (g *globals) showReview(ctx context.Context, dir string, file []byte) (warning string, err error) {
 	there := *g
 	there.dir = dir
+	if dir != g.dir && tidewatch.IsEncrypted(dir) {
+		if err := there.unlockFolder("Passphrase of " + dir + ":"); err != nil {
+			return "", err
+		}
+	}
 	c, err := there.attach(ctx)
 	if err != nil {
 		return "", err

@@ -86,7 +86,7 @@ func (n *Node) rootSynced() bool {
 
 // Schema is the schema's text.
 func (n *Node) Schema(ctx context.Context) (string, error) {
-	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (string, error) { return s.View().Catalog.SQL(), nil })
+	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (string, error) { return s.View().Catalog.Editable(), nil })
 }
 
 // Catalog outlines the schema.

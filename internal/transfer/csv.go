@@ -207,6 +207,10 @@ func (job *csvImport) saveBatch(ctx context.Context, rows []row) error {
 	} else if err != nil {
 		return fmt.Errorf("the %d rows before line %d are saved, and the rest are not: %w", job.report.Saved, rows[0].line, err)
 	}
+	isNoted := func(n apitype.LineProblem) bool { return n.Message == saved.Warning }
+	if saved.Warning != "" && !slices.ContainsFunc(job.report.Notes, isNoted) {
+		job.report.Notes = append(job.report.Notes, apitype.LineProblem{Line: 1, Message: saved.Warning})
+	}
 	results := saved.Results
 	for _, n := range counts {
 		if slices.ContainsFunc(results[:n], func(r sandbox.Result) bool { return r.RowsAffected > 0 }) {

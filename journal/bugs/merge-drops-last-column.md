@@ -1,6 +1,6 @@
 # merge-drops-last-column: a column vanishes when a concurrent change takes its table's 1,024th place
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the stated limits, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** `addColumn` in internal/core/schema/column.go leaves out a column beyond `limit.Columns`, and counts the dropped ones too.
 
-**Fix.** None has been built. Left to try: bound a merge by the columns that are present, which needs a new rules number. Without one, founders could be refused well short of the limit, and alerted to a column that was left out.
+**Fix.** A founder's device refuses a column or a table beyond one founder's share of the room, so the merge of as many lines of change as there are founders always fits. That needs no rules number. Under rules 3 a drop also frees its place, so the share binds only from five founders on.
 
-**Test.** `TestBugAMergeDropsATablesLastColumn` in internal/testing/acceptance/schemas/bug_merged_limits_test.go is expected to fail.
+**What failed.** Counting only present columns left the case of five founders who each add 240. A share for each author could not be counted, since a proposal's author is a one-time key. So the share counts all later additions in the writer's own past.
+
+**Cost.** With 16 founders, a table can have 48 to 63 columns beyond its first definition. A column that an earlier merge left out stays out. Founders who sign more concurrent changes than there are founders can still overflow.
+
+**Test.** `TestAMergeKeepsATablesLastColumns` in acceptance/schemas, and `TestAMergeHasRoomForAllThatEachFounderMayAdd` in core/schema.

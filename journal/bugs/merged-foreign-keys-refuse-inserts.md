@@ -1,6 +1,6 @@
 # merged-foreign-keys-refuse-inserts: after two founders each add a table's 64th foreign key, no device can give the 65th a value
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the stated limits, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A merge may exceed `limit.TableParts`, but a change lists its references by position, and their number has that limit.
 
-**Fix.** None has been built. Left to try: allow `limit.Columns` references, under a new rules number.
+**Fix.** Under rules 3 a change may have 1,024 references, which is 64 for each of 16 founders. Under earlier rules the refusal says to raise them.
 
-**Test.** `TestBugMergedForeignKeysRefuseInserts` in internal/testing/acceptance/schemas/bug_merged_limits_test.go is expected to fail.
+**Cost.** None.
+
+**Test.** `TestForeignKeysBeyondTheLimitOfOneFounderWork` in acceptance/schemas.

@@ -1,17 +1,20 @@
-# safety-is-opt-in: a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
+# safety-is-opt-in: a stream that is resumed by a bare position can miss changes
 
-**Status:** open.
+**Status:** open. The half about schemas is fixed.
 
 **Found by.** An independent reading of the documents, for promises that had gained exceptions.
 
-**How it showed.** A whole schema that was edited from an old text undoes a change that came meanwhile. A bare position skips changes once the log has been cut, dropped from or restored, and has grown past the position again.
+**How it showed.** A whole schema that was edited from an old text undid a change that came meanwhile. A bare position skips changes once the log has been cut, dropped from or restored, and has grown past the position again.
 
-**Cause.** Neither a number nor a schema's text says what the caller had seen.
+**Cause.** Neither a number nor a schema's text said what the caller had seen.
 
-**What was tried.** The TypeScript client now sends what `schema()` last gave as `based_on`, which "a migration undoes no change that came after the schema was read" tests. The console and the command line check already. Every client that resumes by itself, which now includes the phones' binding, uses bookmarks. Plain HTTP and the Go package have no session in which to remember what a caller read.
+**Fix.** A printed schema ends with a comment that names its versions. A migration is refused if it has a step that the edit did not ask for, or one that changes what has changed since. So one text can still be edited and sent again and again.
 
-**Test.** `TestBugAnEditedSchemaUndoesALaterChange` in acceptance/calls is expected to fail.
+**What failed.** The TypeScript client first remembered what `schema()` had given. An independent check showed that two tasks which share a client defeat that. A mere hash in the comment would have refused the second edit of a kept file.
 
-**What is left.** The replica could demand `based_on` for any migration that drops something, and refuse a bare position other than 0 and the present one. Both break programs that follow the released documents. Or `GET /v1/schema` could end its text with a comment that names the version, which would survive an edit.
+**What is left.** The documents also tell a program to start from the `position` of a status, and a replica cannot tell that number from an old one. Refusing bare positions in a folder that has ever been restored would refuse that use for good.
+Left to try: number each log from a new offset, in every interface, so that no position is used twice.
 
-**Attempts to break it.** An independent check showed that the TypeScript guard covers only one editor for each client. The client remembers one text, which another task's `schema()` replaces and its `migrate()` clears. The first task's edit then undoes the change between. That needs a `basedOn` option, or the version in the text.
+**Cost.** The schema's text has one more line.
+
+**Test.** `TestAnEditedSchemaUndoesNoLaterChange` in acceptance/calls. `TestBugABarePositionMissesChanges` there is expected to fail.

@@ -1,6 +1,6 @@
 # upsert-quotes-json: an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent comparison with SQLite.
 
@@ -8,10 +8,12 @@
 
 **Cause.** To generate keys, an insert's source was put in a subquery, and a value that leaves a subquery loses its JSON subtype.
 
-**Fix.** The rows of a `VALUES` are now rewritten where they stand. A `SELECT` still goes through the subquery. Left to try: rewrite its result columns in place, where it has no `*`, `DISTINCT` or `UNION` that a generated key would disturb. `json(excluded.needs)` works in both.
+**Fix.** The rows of a `VALUES` are rewritten where they stand. A `SELECT` that mentions JSON is refused if its upsert puts a bare `excluded` column into JSON, and the refusal says what to write.
 
-**Cost.** None.
+**What failed.** Rewriting a `SELECT`'s columns in place would put a random key under `DISTINCT`, `UNION` and `GROUP BY 1`. SQLite's own answer also depends on its plan: after an `ORDER BY` it quotes too.
 
-**Test.** `TestAnInsertsJSONStaysJSON`, and `TestBugJSONFromASelectReachesAnUpsertAsText`, which is expected to fail, in internal/testing/acceptance/schemas.
+**Cost.** Some statements are refused whose answer was SQLite's.
+
+**Test.** `TestAnInsertsJSONStaysJSON` and `TestAnUpsertMustSayThatWhatASelectGaveIsJSON` in acceptance/schemas.
 
 **An independent try at breaking it.** 27 forms of INSERT beside d1b82ab3, and an upsert of two rows beside plain SQLite; nothing had broken.

@@ -24,7 +24,7 @@ async function* acrossLogs<A, From>(from: From, follow: (from: From | 0) => Asyn
   }
 }
 
-function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string; based_on?: string }, after?: T.Id | T.Id[]): Request {
+function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
   return { method: "POST", path, body: { ...body, ...extra, after } };
@@ -38,8 +38,6 @@ function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: s
 export class Tidewatch {
   readonly #transport: Transport;
   readonly #stream: SharedStream;
-  /** What `schema` last gave, unless this client has migrated since. */
-  #schemaRead?: string;
 
   constructor(connection: Connection) {
     this.#transport = new Transport(connection);
@@ -185,13 +183,11 @@ export class Tidewatch {
   }
 
   /**
-   * Changes the schema to this whole new text, if that is safe. The text is taken for an edit of what `schema` last gave,
-   * so the call fails with `constraint` if the schema has changed since then. It would undo that change.
+   * Changes the schema to this whole new text, if that is safe. A text from `schema` ends with a line that names its versions,
+   * so the call fails with `constraint` if it would undo a change that has come since.
    */
-  async migrate(schema: string, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
-    const written = await this.#write<T.Written>(options, (request_id) => actionRequest({ schema }, { request_id, based_on: this.#schemaRead }, after));
-    this.#schemaRead = undefined;
-    return written;
+  migrate(schema: string, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
+    return this.#write<T.Written>(options, (request_id) => actionRequest({ schema }, { request_id }, after));
   }
 
   /** Says what an action would do now, and writes nothing. */
@@ -275,8 +271,7 @@ export class Tidewatch {
   }
 
   async schema(options?: T.CallOptions): Promise<string> {
-    this.#schemaRead = (await this.#get<{ schema: string }>("/v1/schema", options)).schema;
-    return this.#schemaRead;
+    return (await this.#get<{ schema: string }>("/v1/schema", options)).schema;
   }
 
   /** Lists the tables, with their columns and keys, and the roles. */

@@ -119,8 +119,12 @@ func (s *Shell) printResult(r tidewatch.Result) (err error) {
 	default:
 		_, err = fmt.Fprintf(s.Out, "saved %s as operation %s\n", terminal.Count(r.RowsAffected, "row"), r.Op.Short())
 	}
-	if err == nil && r.Warning != "" && s.Format != JSON && s.Format != CSV {
-		_, err = fmt.Fprintf(s.Out, "Warning: %s.\n", r.Warning)
+	if err == nil && r.Warning != "" && s.Format != JSON {
+		out := s.Out
+		if s.Format == CSV {
+			out = s.Notes
+		}
+		_, err = fmt.Fprintf(out, "Warning: %s.\n", r.Warning)
 	}
 	return err
 }

@@ -141,13 +141,15 @@ func (s *Shell) transact(ctx context.Context, verb string) error {
 	}
 	writes := s.writes
 	s.begun, s.writes = verb == "BEGIN", nil
-	if verb == "ROLLBACK" || len(writes) == 0 {
-		return nil
-	}
 	if s.keysOff {
-		if transactions, isDump := transfer.PlanDump(writes); isDump {
+		if transactions, isDump := transfer.PlanDump(writes); isDump && verb == "ROLLBACK" {
+			return errors.New("the dump ends in ROLLBACK, as one of a damaged database does, so nothing was saved; to load what it has, change that to COMMIT")
+		} else if isDump {
 			return s.loadDump(ctx, transactions)
 		}
+	}
+	if verb == "ROLLBACK" || len(writes) == 0 {
+		return nil
 	}
 	return s.execute(ctx, writes...)
 }

@@ -50,6 +50,9 @@ func (c *compiler) renameTable(t *Table) {
 	if c.catalog.hasObject(name.text) && c.catalog.Table(name.text) != t {
 		refuse(name.at, "choose another", "the name %s is taken", name.text)
 	}
+	if !sameName(t.Name, name.text) {
+		c.vacate(t, "", name.at)
+	}
 	c.editTable(t, func(t *Table) {
 		delete(t.catalog.tableNames, fold(t.Name))
 		t.Name = t.catalog.takeName(name.text, t.ID)
@@ -76,6 +79,9 @@ func (c *compiler) renameColumn(t *Table) {
 		refuse(name.at, "choose another", "the name %s is taken", name.text)
 	}
 	refuseReserved(t, old.ID, name)
+	if !sameName(old.Name, name.text) {
+		c.vacate(t, old.Name, name.at)
+	}
 	c.editColumn(t, old, func(t *Table, col *Column) {
 		col.Name = ""
 		col.Name = t.freeColumnName(name.text, col.ID)
@@ -374,6 +380,7 @@ func (c *compiler) dropColumn(t *Table, name token) {
 	}
 	id := col.ID
 	c.version.changesColumns = true
+	c.vacate(t, name.text, name.at)
 	c.removeFrom(t, func(t *Table) { t.removeColumn(id) })
 }
 
@@ -503,6 +510,7 @@ func (c *compiler) dropTable(name token) bool {
 	if index := find(c.catalog.FullTexts, func(f *FullText) bool { return f.Table == t.ID }); index != nil {
 		refuse(name.at, "drop that first", "%s cannot be dropped while it has the full-text index %s", t.Name, index.Name)
 	}
+	c.vacate(t, "", name.at)
 	c.removeFrom(t, func(t *Table) { t.catalog.removeTable(t) })
 	return true
 }

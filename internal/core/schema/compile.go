@@ -61,7 +61,8 @@ type compiler struct {
 	// stale is what the catalog's Stale gave then.
 	stale map[[16]byte]bool
 	// defined has the policies that this text has given a definition.
-	defined map[policyID]bool
+	defined   map[policyID]bool
+	vacancies []vacancy
 }
 
 func compile(past *Catalog, id op.ID, depth uint32, text string) *compiler {

@@ -26,7 +26,7 @@ const (
 func affinityOf(typeName string) affinity {
 	has := func(parts ...string) bool {
 		for _, part := range parts {
-			if strings.Contains(upper(typeName), part) {
+			if strings.Contains(Upper(typeName), part) {
 				return true
 			}
 		}

@@ -33,3 +33,6 @@ func (c *Catalog) markReferenced() {
 		}
 	}
 }
+
+// IsReferenced reports whether a foreign key points at the table.
+func (t *Table) IsReferenced() bool { return t.referenced }

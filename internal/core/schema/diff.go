@@ -18,7 +18,7 @@ type Migration struct {
 }
 
 // Diff finds the schema change that takes current to the whole schema in text. Things are
-// matched by name, and their order does not matter. What cannot be changed safely is
+// matched by name, and only the order of columns matters. What cannot be changed safely is
 // refused with an *Error that points into text.
 //
 // A text that begins with ALTER or DROP is no whole schema, but the change itself. That is
@@ -26,6 +26,7 @@ type Migration struct {
 func Diff(current *Catalog, text string) (_ Migration, err error) {
 	defer catch(text, &err)
 	if p := (parser{text: text, tokens: lex(text)}); p.seesAny("ALTER", "DROP") {
+		refuseWholeSchema(current, text)
 		change := compile(current, op.ID(current.hash), 0, text)
 		change.refuseNearTypes(current)
 		change.requireParents()
@@ -40,6 +41,7 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 		d.requireNoNewPendingKey()
 	}
 	d.wanted.refuseNearTypes(current)
+	d.refuseReusedNames()
 	d.roles()
 	d.derived()
 	d.tables()
@@ -217,6 +219,7 @@ func (d *differ) tables() {
 		} else {
 			td.key()
 			td.columns()
+			td.layout()
 			td.checks()
 			td.foreignKeys()
 			td.indexes(true)

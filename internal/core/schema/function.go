@@ -59,7 +59,7 @@ var functions = map[string]*function{
 	"octet_length": unary(sortAny, sortNumber, func(v op.Value) op.Value { return op.Int(int64(len(toText(v)))) }),
 	"unicode":      unary(sortText, sortNumber, firstCodePoint),
 	"lower":        unary(sortText, sortText, func(v op.Value) op.Value { return op.Text(fold(toText(v))) }),
-	"upper":        unary(sortText, sortText, func(v op.Value) op.Value { return op.Text(upper(toText(v))) }),
+	"upper":        unary(sortText, sortText, func(v op.Value) op.Value { return op.Text(Upper(toText(v))) }),
 	"trim":         trimFunction(strings.TrimFunc),
 	"ltrim":        trimFunction(strings.TrimLeftFunc),
 	"rtrim":        trimFunction(strings.TrimRightFunc),

@@ -162,6 +162,11 @@ func (t *Table) splitCell(ch *op.Change) string {
 	return ""
 }
 
+// AdmitsKey reports whether a primary key passes the CHECKs that read nothing else.
+func (t *Table) AdmitsKey(key ...op.Value) bool {
+	return t.brokenCheck(&op.Change{Verb: op.Update, Key: key}) == ""
+}
+
 func (t *Table) brokenCheck(ch *op.Change) string {
 	for i := range t.checks {
 		if check := &t.checks[i]; !check.tolerates(ch) {
@@ -324,7 +329,7 @@ func (c *Catalog) objections(t *Table, e *evaluator) string {
 		var reason string
 		switch why, d := p.judge(e); why {
 		case wrongVerb:
-			reason = "is not for " + upper(e.change.Verb.String())
+			reason = "is not for " + Upper(e.change.Verb.String())
 		case readsDropped:
 			reason = "reads a column that has been dropped"
 		case wrongColumn:

@@ -23,7 +23,8 @@ var reserved = strings.Fields("AND BETWEEN CASE CHECK CONSTRAINT ELSE FALSE FORE
 // enginePrefixes begin the names of the engine's own tables and columns.
 var enginePrefixes = []string{"_tw_", "tidewatch_", "sqlite_"}
 
-func upper(s string) string { return shiftCase(s, 'a', 'A') }
+// Upper puts ASCII letters in capitals, and no others, as SQLite does to compare names.
+func Upper(s string) string { return shiftCase(s, 'a', 'A') }
 
 func (p *parser) peek() token { return p.tokens[p.next] }
 
@@ -84,7 +85,7 @@ func (p *parser) refuseAny(refusals []refusal) {
 // name reads the name of something.
 func (p *parser) name(what string) token {
 	t := p.peek()
-	if t.kind == tokenWord && slices.Contains(reserved, upper(t.text)) {
+	if t.kind == tokenWord && slices.Contains(reserved, Upper(t.text)) {
 		p.unexpected(fmt.Sprintf(`write a %s's name here; to call it %s, put that in double quotes`, what, t.text))
 	}
 	if t.kind != tokenWord && t.kind != tokenQuoted && t.kind != tokenString {
@@ -104,7 +105,7 @@ func (p *parser) newName(what string) token {
 func (p *parser) newColumnName() token {
 	t := p.newName("column")
 	if sameName(t.text, "true") || sameName(t.text, "false") {
-		refuse(t.at, "choose another", "SQLite would take every %s in the table's expressions for this column", upper(t.text))
+		refuse(t.at, "choose another", "SQLite would take every %s in the table's expressions for this column", Upper(t.text))
 	}
 	return t
 }

@@ -173,7 +173,7 @@ func TestFloodPolicies(t *testing.T) {
 		{"volunteer@north", op.Update, "assignments", with(assignment, row{"status": "done"}), ""},
 		{"volunteer@north", op.Update, "assignments", with(assignment, row{"status": "assigned"}), "respond needs status <> 'assigned'"},
 		{"volunteer@north", op.Update, "assignments", with(assignment, row{"volunteer": other.String(), "note": ""}), "respond needs volunteer = author()"},
-		{"volunteer@north", op.Update, "assignments", with(assignment, row{"volunteer": upper(me.String()), "note": ""}), "respond needs"},
+		{"volunteer@north", op.Update, "assignments", with(assignment, row{"volunteer": Upper(me.String()), "note": ""}), "respond needs"},
 	} {
 		ch := change(c, test.verb, test.table, test.values)
 		if err := c.Validate(ch); err != nil {

@@ -79,7 +79,7 @@ func (s speller) name(name string) string {
 		name = fold(name)
 	}
 	bare := s.isOwn() && !isDigit(byteAt(name, 0)) && name != "" && skipWhile(name, 0, isWordByte) == len(name)
-	if word := upper(name); bare && !slices.Contains(reserved, word) && !slices.Contains(misleading, word) {
+	if word := Upper(name); bare && !slices.Contains(reserved, word) && !slices.Contains(misleading, word) {
 		return name
 	}
 	return quote(name, `"`)
@@ -181,7 +181,7 @@ func (s speller) isStrict() bool {
 	t := s.table
 	isLax := func(c *Column) bool {
 		mayMisfit := s.dialect == exportDialect && c.generated != nil // Nothing has held it to its type.
-		return mayMisfit || !slices.Contains(strictTypes, upper(c.TypeName()))
+		return mayMisfit || !slices.Contains(strictTypes, Upper(c.TypeName()))
 	}
 	return t.options.strict && (s.isOwn() || s.isPlain() && !slices.ContainsFunc(t.all, isLax))
 }
@@ -276,9 +276,9 @@ func (s speller) typeName(c *Column) string {
 		return " INTEGER"
 	case name == "" || s.isStored() && c.Type == op.TypeNull && c.affinity == blobAffinity:
 		return ""
-	case s.isPlain() && s.table.options.strict && upper(name) == "ANY" && !s.isStrict():
+	case s.isPlain() && s.table.options.strict && Upper(name) == "ANY" && !s.isStrict():
 		return "" // Outside a STRICT table, ANY would turn text into numbers.
-	case s.isStored() || !plainType.MatchString(fold(name)) || strings.Contains(upper(name), "CONSTRAINT"):
+	case s.isStored() || !plainType.MatchString(fold(name)) || strings.Contains(Upper(name), "CONSTRAINT"):
 		return " " + quote(name, `"`)
 	}
 	return " " + name
@@ -430,7 +430,7 @@ func (s speller) verbs(definitions []definition) string {
 		switch {
 		case !verbs.has(verb):
 		case verb != op.Update || !limited:
-			words = append(words, upper(verb.String()))
+			words = append(words, Upper(verb.String()))
 		case len(of) > 0:
 			words = append(words, "UPDATE OF "+s.columns(of))
 		}
@@ -476,7 +476,7 @@ func (s speller) tokens(e *expr, tokens []token) string {
 }
 
 func isCall(tokens []token) bool {
-	return len(tokens) > 1 && tokens[1].kind == tokenSymbol && tokens[1].text == "(" && !slices.Contains(reserved, upper(tokens[0].text))
+	return len(tokens) > 1 && tokens[1].kind == tokenSymbol && tokens[1].text == "(" && !slices.Contains(reserved, Upper(tokens[0].text))
 }
 
 func (s speller) token(t token, m mention, call bool) string {
@@ -496,5 +496,5 @@ func (s speller) token(t token, m mention, call bool) string {
 	case t.kind == tokenBlob:
 		return op.Blob([]byte(t.text)).String()
 	}
-	return upper(t.text)
+	return Upper(t.text)
 }

@@ -76,7 +76,7 @@ func (c *compiler) statement() {
 		c.alterTable()
 	case c.seesAny("DROP TABLE", "DROP INDEX", "DROP VIEW", "DROP TRIGGER"):
 		c.take()
-		c.drop(upper(c.take().text))
+		c.drop(Upper(c.take().text))
 	default:
 		c.create()
 	}

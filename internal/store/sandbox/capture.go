@@ -39,13 +39,18 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 			return err
 		}
 	}
+	if d.Op != sqlite3.AUTH_DELETE {
+		if values, err = readRow(t, d.New, d.NewRowID); err != nil {
+			return err
+		}
+	}
+	if err := s.frames.checkAwaited(t, d.Depth(), old, values); err != nil {
+		return err
+	}
 	if d.Op == sqlite3.AUTH_DELETE {
 		s.noteDeleted(t, d.OldRowID)
 		frame := s.frames.top()
 		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, frame.removalOf(t, d.Depth()), frame.began))
-	}
-	if values, err = readRow(t, d.New, d.NewRowID); err != nil {
-		return err
 	}
 	if err = checkTypes(t, values); err != nil {
 		return err
@@ -57,20 +62,12 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		frame := s.frames.top()
 		return errors.Join(frame.checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, nil, frame.began))
 	}
-	return s.captureUpdate(t, old, values, named, direct)
+	return s.captureUpdate(t, old, values, named)
 }
 
 // captureUpdate records an update. Named is what its SET clause does, or nil if it is a foreign key's action.
-func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named []setKind, direct bool) error {
-	// SQLite lists the rows to update by their rowids. Ours are listed by key, so a row that
-	// has replaced another would be updated again in its place.
-	if direct && len(s.moved) > 0 && s.moved[idOf(t, old, t.Key)] {
-		return fmt.Errorf("%w: this UPDATE would give several rows of %s one key; update one row at a time", schema.ErrConstraint, t.Name)
-	}
+func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named []setKind) error {
 	if slices.ContainsFunc(t.Key, func(n int) bool { return old[n] != values[n] }) {
-		if direct && !s.running.inserts && !t.GeneratesKey {
-			s.moved[idOf(t, values, t.Key)] = true
-		}
 		return s.changes.move(t, old, values, s.frames.top().began, s.movesCounts)
 	}
 	sets := make([]setKind, len(values))

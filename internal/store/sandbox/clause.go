@@ -55,6 +55,8 @@ type frame struct {
 	replaced [][]op.Value
 	// followsWrite says that an earlier statement of its trigger is a write, even one that changed nothing.
 	followsWrite bool
+	// awaited has the keys that it has listed, and has yet to visit.
+	awaited map[rowID]bool
 }
 
 // sets is what the clause that is running does, by column, or nil.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,7 +31,7 @@ func (c *conn) planUpdate(w *write, t *schema.Table) (update, error) {
 	if t == nil {
 		return update{}, nil
 	}
-	if err := w.checkLocalRowID(t); err != nil {
+	if err := cmp.Or(w.checkLocalRowID(t), w.checkRewritable(t)); err != nil {
 		return update{}, err
 	}
 	u := update{table: t, deletes: !w.inserts && len(w.clauses) == 0}

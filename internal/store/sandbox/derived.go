@@ -160,7 +160,7 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 			}
 			if table := catalog.Table(w.table); table != nil {
 				w.trigger = t
-				w = w.announcing(table)
+				w = w.announcing(table).announcingRows(table)
 				w.mayIgnore = true // if the statement that fires the trigger says so
 				sql = w.withKeys(table)
 			}

@@ -62,7 +62,8 @@ func (c *conn) defineFunctions() (err error) {
 			}
 		}))
 	}
-	define(keyFunction, 0, func(arguments) (op.Value, error) { return op.Int(NewKey()), nil })
+	define(keyFunction, 0, c.newKey)
+	define(awaitedFunction, -1, c.noteAwaited)
 	define("changes", 0, func(arguments) (op.Value, error) { return c.changes() })
 	define("total_changes", 0, func(arguments) (op.Value, error) { return c.totalChanges() })
 	define("last_insert_rowid", 0, func(arguments) (op.Value, error) { return c.lastInsertID() })

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ncruces/go-sqlite3"
+
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
@@ -25,6 +28,19 @@ const (
 // NewKey picks a generated key: a random positive integer that JavaScript can hold exactly.
 // Only a test may replace it.
 var NewKey = func() int64 { return 1 + rand.Int64N(1<<53-1) }
+
+// newKey fails for a key that a CHECK forbids, since OR IGNORE would skip a row that SQLite saves.
+func (c *conn) newKey([]op.Value) (op.Value, error) {
+	key := op.Int(NewKey())
+	if c.scratch == nil {
+		return key, nil
+	}
+	if t := c.scratch.frames.top().update.table; t != nil && t.GeneratesKey && !t.AdmitsKey(key) {
+		message := fmt.Sprintf("CHECK constraint failed: generated keys are random, and %s does not allow this one; give the row its key", t.Name)
+		return key, fmt.Errorf("%w: %w", schema.ErrConstraint, &Refusal{sqlite3.CONSTRAINT_CHECK, message})
+	}
+	return key, nil
+}
 
 // withKeys rewrites a write to t, if it needs that. Its parameters stay in the same order.
 func (w *write) withKeys(t *schema.Table) string {

@@ -22,6 +22,9 @@ func withLiteralsBound(st Statement) Statement {
 	if len(row) < 4 || !row[0].is("VALUES") || len(head) == 0 || len(unwrap(row[1:])) != len(row)-3 {
 		return st
 	}
+	if slices.ContainsFunc(head, func(t token) bool { return t.is("rank") }) { // See checkFullTextCommand.
+		return st
+	}
 	bound, sql, copied := st, make([]byte, 0, 256), 0
 	for i, t := range row[2 : len(row)-1] {
 		before, after := row[i+1], row[i+3]

@@ -153,7 +153,7 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	case p.catalog.FullText(w.table) != nil:
 		_ = p.stmt.Close()
 		p.stmt = nil
-		return nil
+		return w.checkFullTextCommand()
 	case t == nil:
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
 	}
@@ -163,6 +163,9 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 	}
 	original := w.sql
 	w = w.announcing(t)
+	if len(p.inTriggers) > 0 || w.mayMoveRows(t) {
+		w = w.announcingRows(t)
+	}
 	w.mayIgnore = w.mayIgnore || t.HasKeyConflictClause()
 	if rewritten := w.withKeys(t); rewritten != original {
 		_ = p.stmt.Close()

@@ -26,7 +26,11 @@ func Diff(current *schema.Catalog, text string) (schema.Migration, error) {
 	if err := refusePasted(current, text); err != nil {
 		return schema.Migration{}, err
 	}
-	return schema.Diff(current, text)
+	m, err := schema.Diff(current, text)
+	if err != nil {
+		return m, err
+	}
+	return m, current.CheckBase(text, m.Steps)
 }
 
 // refusePasted refuses the characters that word processors and web pages put in the place of SQL's own. Current may be nil.

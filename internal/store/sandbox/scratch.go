@@ -50,7 +50,6 @@ type Scratch struct {
 	movesCounts bool               // its MovesCounts
 	movesWith   []string           // and its MovesWith
 	frames      callStack          // it, and the statements of its triggers that are running
-	moved       map[rowID]bool     // the keys to which it has moved rows
 	deleted     map[string][]int64 // the rows that it has deleted, by each full-text index that may still have them
 	spoiled     bool               // it has made a change that could not be captured
 }
@@ -79,7 +78,7 @@ func (b *Box) ScratchFor(user User, v Version) (*Scratch, error) {
 		b.forks[user].Add(-1)
 		return nil, err
 	}
-	c.scratch = &Scratch{box: b, user: user, conn: c, version: v, moved: map[rowID]bool{}, deleted: map[string][]int64{}}
+	c.scratch = &Scratch{box: b, user: user, conn: c, version: v, deleted: map[string][]int64{}}
 	return c.scratch, nil
 }
 
@@ -231,7 +230,6 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	// SQLite may be unable to take back a cascade that RAISE(FAIL) has stopped halfway.
 	s.spoiled = s.spoiled || isWrite && IsForeignKeyRefusal(err) && s.changes.mark() != before
 	s.running, s.frames = nil, s.frames[:0]
-	clear(s.moved)
 	clear(s.deleted)
 	if err != nil {
 		return s.failed(err)

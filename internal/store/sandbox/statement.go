@@ -55,7 +55,7 @@ func IsWrite(sql string) bool {
 func Words(sql string) (words []string) {
 	for t := range tokens(sql) {
 		if !t.is(";") {
-			words = append(words, strings.ToUpper(t.text))
+			words = append(words, schema.Upper(t.text))
 		}
 	}
 	return words

@@ -119,6 +119,9 @@ func differenceOf(got, want any) string {
 		}
 		return ""
 	default:
+		if text, isText := got.(string); isText { // A schema now ends with a comment that names its versions.
+			got, _, _ = strings.Cut(text, "\n-- Keep this line")
+		}
 		if got == want {
 			return ""
 		}

@@ -1,7 +1,7 @@
 package calls_test
 
 import (
-	"strings"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -9,13 +9,16 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugAnEditedSchemaUndoesALaterChange(t *testing.T) {
+// Two replicas have the same operations in different orders, as one has before and after a restore.
+func TestBugABarePositionMissesChanges(t *testing.T) {
 	knownbug.Expect(t, "safety-is-opt-in")
-	db := Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT)`)
-	read := must(db.Schema(t.Context()))
-	must(db.Exec(t.Context(), `CREATE INDEX by_name ON t (name)`))
-	_, err := db.Do(t.Context(), tidewatch.Action{Schema: read + `CREATE TABLE notes (id INTEGER PRIMARY KEY);`})
-	if !strings.Contains(must(db.Schema(t.Context())), "by_name") {
-		t.Errorf("the migration gave %v, and has dropped the index", err)
+	before, after := TwoFounded(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`, `INSERT INTO t VALUES (0)`)
+	must(before.Exec(t.Context(), `INSERT INTO t VALUES (1)`))
+	seen := must(before.Status()).Position
+	unseen := *must(after.Exec(t.Context(), `INSERT INTO t VALUES (2)`)).Op
+	Carry(t, before, after)
+	lines, err := firstBatch(after.Changes(t.Context(), seen))
+	if err == nil && !slices.ContainsFunc(lines, func(c tidewatch.Change) bool { return c.Op == unseen }) {
+		t.Error("the stream resumed, and left out a write")
 	}
 }

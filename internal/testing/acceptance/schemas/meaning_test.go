@@ -10,7 +10,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 func TestAWriteThatARewordedCheckWouldHideIsRefused(t *testing.T) {
@@ -73,12 +72,19 @@ func checkJSONOfInsert(t *testing.T, sources ...string) {
 
 func TestAnInsertsJSONStaysJSON(t *testing.T) {
 	t.Parallel()
-	checkJSONOfInsert(t, `VALUES (1, json_object('a', 1))`, `VALUES (1, json_object('a', 1)), (2, json_array())`, `SELECT n, json_array(n) FROM one ORDER BY n`)
+	checkJSONOfInsert(t, `VALUES (1, json_object('a', 1))`, `VALUES (1, json_object('a', 1)), (2, json_array())`)
 }
 
-func TestBugJSONFromASelectReachesAnUpsertAsText(t *testing.T) {
-	knownbug.Expect(t, "upsert-quotes-json")
-	checkJSONOfInsert(t, `SELECT n, json_object('a', n) FROM one WHERE 1`, `SELECT 1, json_array() UNION ALL SELECT 2, json_array()`)
+func TestAnUpsertMustSayThatWhatASelectGaveIsJSON(t *testing.T) {
+	t.Parallel()
+	Play(t, Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, needs); CREATE TABLE one (n INT)`), `
+		INSERT INTO one VALUES (1)
+		INSERT INTO t VALUES (1, '[]')
+		INSERT INTO t SELECT n, json_object('a', n) FROM one WHERE 1 ON CONFLICT DO UPDATE SET needs = json_type(json_array(excluded.needs), '$[0]') => !write json(excluded.needs)
+		INSERT INTO t SELECT n, json_array(n) FROM one ORDER BY n ON CONFLICT DO UPDATE SET needs = json_array(excluded.needs) => !write json(excluded.needs)
+		INSERT INTO t SELECT 1, json_array() UNION ALL SELECT 2, json_array() ON CONFLICT DO UPDATE SET needs = json_insert(needs, '$[#]', coalesce(excluded.needs, 0)) => !write json(excluded.needs)
+		INSERT INTO t SELECT n, json_object('a', n) FROM one WHERE 1 ON CONFLICT DO UPDATE SET needs = json_insert(needs, '$[#]', json(excluded.needs)) RETURNING needs ->> '$[0].a' => [[1]]
+		INSERT INTO t SELECT n, json_object('a', n) FROM one WHERE 1 ON CONFLICT DO UPDATE SET needs = json_set(excluded.needs, '$.b', excluded.id + 0) RETURNING needs ->> 'b' => [[1]]`)
 }
 
 func TestAnExportListsWhatAPlainSQLiteCannotUse(t *testing.T) {
