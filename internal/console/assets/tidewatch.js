@@ -579,8 +579,6 @@ function actionRequest(action, extra, after) {
 var Tidewatch = class {
   #transport;
   #stream;
-  /** What `schema` last gave, unless this client has migrated since. */
-  #schemaRead;
   constructor(connection) {
     this.#transport = new Transport(connection);
     this.#stream = new SharedStream(this.#transport);
@@ -703,13 +701,11 @@ var Tidewatch = class {
     return this.#act({ withdraw: revocation }, options);
   }
   /**
-   * Changes the schema to this whole new text, if that is safe. The text is taken for an edit of what `schema` last gave,
-   * so the call fails with `constraint` if the schema has changed since then. It would undo that change.
+   * Changes the schema to this whole new text, if that is safe. A text from `schema` ends with a line that names its versions,
+   * so the call fails with `constraint` if it would undo a change that has come since.
    */
-  async migrate(schema, { after, ...options } = {}) {
-    const written = await this.#write(options, (request_id) => actionRequest({ schema }, { request_id, based_on: this.#schemaRead }, after));
-    this.#schemaRead = void 0;
-    return written;
+  migrate(schema, { after, ...options } = {}) {
+    return this.#write(options, (request_id) => actionRequest({ schema }, { request_id }, after));
   }
   /** Says what an action would do now, and writes nothing. */
   dryRun(action, { signal } = {}) {
@@ -782,8 +778,7 @@ var Tidewatch = class {
     });
   }
   async schema(options) {
-    this.#schemaRead = (await this.#get("/v1/schema", options)).schema;
-    return this.#schemaRead;
+    return (await this.#get("/v1/schema", options)).schema;
   }
   /** Lists the tables, with their columns and keys, and the roles. */
   catalog(options) {
