@@ -46,7 +46,7 @@ func Encrypt(dir string, secret []byte) error {
 	if IsEncrypted(dir) { // The lock's last holder has done it.
 		return wrap(crypt.Unlock(secret, true, plain, subfolders...))
 	}
-	if err := errors.Join(oplog.CheckVersion(plain), os.RemoveAll(filepath.Join(dir, scratchFolder)), refuseSubfolders(dir)); err != nil {
+	if err := errors.Join(oplog.CheckVersion(plain), os.RemoveAll(filepath.Join(dir, scratchFolder)), refuseOutliers(dir)); err != nil {
 		return wrap(err)
 	}
 	local.NoteRestore(dir) // The new files will not show a restore, and must not pass for one.
@@ -58,8 +58,8 @@ func Encrypt(dir string, secret []byte) error {
 	return wrap(err)
 }
 
-// refuseSubfolders fails if a replica's folder has a subfolder of the owner's, whose files would stay plain.
-func refuseSubfolders(dir string) error {
+// refuseOutliers fails if a replica's folder has a subfolder of the owner's, or a link to a file, which would stay as they are.
+func refuseOutliers(dir string) error {
 	for _, within := range []string{"", valuesFolder} {
 		entries, err := os.ReadDir(filepath.Join(dir, within))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -68,6 +68,8 @@ func refuseSubfolders(dir string) error {
 		for _, entry := range entries {
 			if path := filepath.Join(within, entry.Name()); entry.IsDir() && path != valuesFolder && entry.Name() != "lost+found" {
 				return fmt.Errorf("%q %w", path, crypt.ErrForeignFile)
+			} else if entry.Type() == os.ModeSymlink && path != valuesFolder {
+				return errorf(ErrBadRequest, "%q is a link, whose target would stay readable; move the file itself into the folder", path)
 			}
 		}
 	}

@@ -10,6 +10,19 @@ import (
 	"tidewatch.example/tidewatch"
 )
 
+func TestEncryptRefusesAKeyThatIsALink(t *testing.T) {
+	dir, elsewhere := t.TempDir(), t.TempDir()
+	if _, err := tidewatch.DeviceKey(elsewhere); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Symlink(filepath.Join(elsewhere, "key"), filepath.Join(dir, "key")); err != nil {
+		t.Fatal(err)
+	}
+	if err := tidewatch.Encrypt(dir, []byte("secret")); err == nil || !strings.Contains(err.Error(), "link") || tidewatch.IsEncrypted(dir) {
+		t.Errorf("encrypting gave %v", err)
+	}
+}
+
 func TestEncryptRefusesASubfolderOfTheOwners(t *testing.T) {
 	for _, subfolder := range []string{"backups", "values/old"} {
 		dir := t.TempDir()

@@ -161,12 +161,23 @@ func TestNoLineSilentlyTakesThePlaceOfARowOfTheFile(t *testing.T) {
 		{"id TEXT PRIMARY KEY, v TEXT UNIQUE ON CONFLICT REPLACE", "a,2\nb,1\n", "line 2: constraint failed: UNIQUE", true},
 		{"id TEXT PRIMARY KEY, v TEXT, org TEXT DEFAULT 'north', UNIQUE (v, org) ON CONFLICT REPLACE", "x,3\ny,3\n", "line 3: line 2 has the same UNIQUE", false},
 		{"id TEXT, v TEXT, org TEXT DEFAULT 'north', PRIMARY KEY (org, id) ON CONFLICT REPLACE", "x,3\nx,4\n", "line 3: line 2 has the same key", false},
+		{"id TEXT PRIMARY KEY DEFAULT (hex(randomblob(8))), v TEXT UNIQUE ON CONFLICT REPLACE", ",1\n", "line 2: constraint failed: UNIQUE", true},
 		{"id TEXT PRIMARY KEY, v TEXT UNIQUE ON CONFLICT IGNORE", "a,2\nb,1\n", "line 2: constraint failed: UNIQUE", true},
 	} {
 		db := Found(t, "CREATE TABLE t ("+c.columns+")")
 		Play(t, db, `INSERT INTO t (id, v) VALUES ('a', '1'), ('b', '2')`)
 		if _, refusal := load(t, db, "id,v\n"+c.file, c.update); !strings.Contains(refusal, c.want) {
 			t.Errorf("%+v gives %q", c, refusal)
+		}
+	}
+}
+
+func TestATimeThatSQLWouldMisreadIsRefused(t *testing.T) {
+	t.Parallel()
+	db := Found(t, `CREATE TABLE t (at DATETIME)`)
+	for field, isRead := range map[string]bool{"2027-01-31 24:30:00": false, "9999-12-31 24:00": false, "2012027": false, "2027-01-31 23:30": true, "2461436.5": true} {
+		if _, refusal := load(t, db, "at\n"+field+"\n", false); (refusal == "") != isRead {
+			t.Errorf("%s gives %q", field, refusal)
 		}
 	}
 }

@@ -35,6 +35,11 @@ func PlanDump(statements []string) (transactions [][]string, isDump bool) {
 		return nil, false
 	}
 	d := &dump{created: map[string]string{}, parents: map[string][]string{}, rows: map[string][]string{}}
+	for _, sql := range statements { // After a VACUUM, an index's tables come before it.
+		if definition := fullTextIn(sql); definition != "" {
+			d.noteInsides(definition)
+		}
+	}
 	for _, sql := range statements {
 		if !d.add(sql) {
 			return nil, false
@@ -86,11 +91,9 @@ func (d *dump) add(sql string) bool {
 func (d *dump) addInsert(sql string, words []string) bool {
 	table := nameOf(words[2])
 	_, isMade := d.parents[table]
-	const definition = "'CREATE VIRTUAL TABLE"
-	switch start := strings.Index(sql, definition); {
-	case (table == "SQLITE_SCHEMA" || table == "SQLITE_MASTER") && start > 0:
-		text := strings.ReplaceAll(sql[start+1:strings.LastIndex(sql, "'")], "''", "'")
-		d.addFullText(text)
+	switch definition := fullTextIn(sql); {
+	case definition != "":
+		d.finishing, d.fullTexts = append(d.finishing, definition), d.fullTexts+1
 	case d.isSQLites(table):
 	case !isMade || len(d.finishing) > d.fullTexts || !hasOnlyLiterals(words[3:]):
 		return false
@@ -103,11 +106,19 @@ func (d *dump) addInsert(sql string, words []string) bool {
 	return true
 }
 
-// addFullText notes an index, and just the tables that its options have SQLite make. Any other table is the user's.
-func (d *dump) addFullText(definition string) {
+// fullTextIn is the definition of the full-text index that a statement puts into SQLite's own schema, or "".
+func fullTextIn(sql string) string {
+	start := strings.Index(sql, "'CREATE VIRTUAL TABLE")
+	if start < 0 || !startsWith(sandbox.Words(sql), "INSERT INTO SQLITE_SCHEMA", "INSERT INTO SQLITE_MASTER") {
+		return ""
+	}
+	return strings.ReplaceAll(sql[start+1:max(start+1, strings.LastIndex(sql, "'"))], "''", "'")
+}
+
+// noteInsides notes just the tables that an index's options have SQLite make. Any other table is the user's.
+func (d *dump) noteInsides(definition string) {
 	words := sandbox.Words(definition)
 	name := nameOf(words[max(slices.Index(words, "USING"), 1)-1])
-	d.finishing, d.fullTexts = append(d.finishing, definition), d.fullTexts+1
 	d.insides = append(d.insides, name+"_DATA", name+"_IDX", name+"_CONFIG")
 	if optionOf(words, "COLUMNSIZE") != "0" {
 		d.insides = append(d.insides, name+"_DOCSIZE")

@@ -34,7 +34,7 @@ func (s *sheet) appendStatements(statements []sandbox.Statement, r row, update b
 		if s.forms == nil || len(s.forms) == limit.CachedStatements {
 			s.forms = map[rowShape][]form{}
 		}
-		forms = s.formsFor(r.unset, shape.mayExist)
+		forms = s.formsFor(r.unset, update, shape.mayExist)
 		s.forms[shape] = forms
 	}
 	for _, f := range forms {
@@ -56,7 +56,7 @@ func (f form) paramsFrom(values []op.Value) []op.Value {
 	return params
 }
 
-func (s *sheet) formsFor(unset []int, mayExist bool) (forms []form) {
+func (s *sheet) formsFor(unset []int, update, mayExist bool) (forms []form) {
 	table := sandbox.Quote(s.table.Name)
 	given := slices.DeleteFunc(slices.Clone(s.columns), func(number int) bool { return number < 0 || slices.Contains(unset, number) })
 	if len(given) == 0 {
@@ -70,7 +70,7 @@ func (s *sheet) formsFor(unset []int, mayExist bool) (forms []form) {
 		return strings.Join(parts, between)
 	}
 	onConflict := ""
-	if mayExist && s.table.HasConflictClause() { // The table's own clause would delete a row that the file updates, or pass over a line.
+	if update && s.table.HasConflictClause() { // The table's own clause would delete a row that the file updates, or pass over a line.
 		onConflict = " OR ABORT"
 	}
 	insert := fmt.Sprintf("INSERT%s INTO %s (%s)", onConflict, table, each(given, "NAME", ", "))

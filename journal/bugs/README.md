@@ -33,8 +33,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
-- [merge-drops-last-column](merge-drops-last-column.md): a column vanishes when a concurrent change takes its table's 1,024th place
-- [merged-foreign-keys-refuse-inserts](merged-foreign-keys-refuse-inserts.md): after two founders each add a table's 64th foreign key, no device can give the 65th a value
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
@@ -60,7 +58,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
-- [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
 - [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 
 ## Fixed: saved writes, repair and backups
@@ -841,6 +838,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [applied-count-wipes-later-addition](applied-count-wipes-later-addition.md): applying a conflict about a count erased later additions
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [brief-sync-makes-no-keeper](brief-sync-makes-no-keeper.md): a phone that only ran `sync` was not waited for
+- [broken-dump-loads-nothing](broken-dump-loads-nothing.md): a dump that ends in `ROLLBACK` loads nothing, and says nothing
 - [browser-erases-others-value-early](browser-erases-others-value-early.md): a wrong clock and a liar make a browser erase another author's value early
 - [browser-localtime-ignores-summer-time](browser-localtime-ignores-summer-time.md): in a browser, `'localtime'` was an hour off across a change to summer time
 - [browser-loses-saved-writes](browser-loses-saved-writes.md): unless the app asked for lasting storage, a browser could evict the key and unsent writes
@@ -858,13 +856,17 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [copy-forgets-absent-keeper](copy-forgets-absent-keeper.md): a copy did not wait for a peer that had been away for ten minutes when the copy was made
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [copy-waits-for-cancelled-member](copy-waits-for-cancelled-member.md): a restored folder waited for a key whose grant had been cancelled
+- [cosign-cannot-use-encrypted-replica](cosign-cannot-use-encrypted-replica.md): `cosign --replica` cannot open an encrypted folder
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [crowded-row-moves-in-part](crowded-row-moves-in-part.md): a row that over 128 devices had entered moved only in part
 - [csv-ditto-marks-swallow-rows](csv-ditto-marks-swallow-rows.md): two lone quotes in a CSV file swallow the rows between them
 - [csv-fixes-miss-neighbours](csv-fixes-miss-neighbours.md): seven CSV files are misread with no note
+- [csv-format-hides-warnings](csv-format-hides-warnings.md): `sql --format csv` drops a write's warning
 - [csv-round-trip-changes-types](csv-round-trip-changes-types.md): importing what `sql --format csv` printed turns texts into numbers in columns with no type
+- [csv-takes-hour-24](csv-takes-hour-24.md): an import saves `24:30`, which SQL reads as NULL
 - [csv-takes-unreadable-dates](csv-takes-unreadable-dates.md): a CSV import saves dates that SQL reads as NULL or as another century
 - [csv-twin-keys-lose-a-row](csv-twin-keys-lose-a-row.md): a CSV import keeps one of two lines that clash by a `NOCASE` key or a replacing `UNIQUE`
+- [csv-update-keyless-line-wipes-row](csv-update-keyless-line-wipes-row.md): a line with no key wipes a row in an import that updates
 - [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
 - [cut-cancels-leaver](cut-cancels-leaver.md): a thief's revocation cancelled a leaver's work without asking
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
@@ -889,6 +891,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [dump-shuffles-rowids](dump-shuffles-rowids.md): loading a dump gives random rowids to a table with no primary key
 - [early-erasure](early-erasure.md): a wrong clock and a lying peer together shortened the wait
 - [editor-overwrites-newer-value](editor-overwrites-newer-value.md): the console's editor replaced a value that had changed since it opened
+- [encrypt-leaves-linked-files-plain](encrypt-leaves-linked-files-plain.md): `encrypt` leaves a linked key or log readable
 - [encrypt-passes-over-subfolders](encrypt-passes-over-subfolders.md): `encrypt` reports success, and leaves a subfolder with a readable backup and key
 - [encrypt-scrambles-users-files](encrypt-scrambles-users-files.md): `encrypt` turns the owner's `key.txt` or `ops.backup` into ciphertext
 - [except-never-brings-photos](except-never-brings-photos.md): once a row had come by file without its photo, no `export --except` brought the photo
@@ -906,6 +909,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [frozen-page-stops-offline](frozen-page-stops-offline.md): a page that was working offline lost its replica when it was frozen
 - [full-disk-fails-sorted-reads](full-disk-fails-sorted-reads.md): on a full disk, a query that sorts a few megabytes fails
 - [fulltext-copies-stop-every-replica](fulltext-copies-stop-every-replica.md): one long row under many full-text indexes stops a replica for good
+- [fulltext-rank-is-ignored](fulltext-rank-is-ignored.md): setting a full-text index's `rank` succeeds and does nothing
 - [fulltext-row-stops-every-replica](fulltext-row-stops-every-replica.md): one row with millions of different words, under a full-text index, stops every replica that gets it
 - [gateway-error-says-unsaved](gateway-error-says-unsaved.md): the TypeScript client took a gateway's JSON for the replica's refusal
 - [generated-json-is-quoted-twice](generated-json-is-quoted-twice.md): a generated column's JSON goes into `json_object` as a string
@@ -920,6 +924,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
+- [ignore-drops-row-for-random-key](ignore-drops-row-for-random-key.md): `INSERT OR IGNORE` skips its row if the random key fails a `CHECK`
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
 - [incomplete-may-say-synced](incomplete-may-say-synced.md): a replica that was known to lack operations said that it was synced
 - [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 could not pass on its later writes
@@ -945,10 +950,15 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [locked-log-without-journal](locked-log-without-journal.md): an encrypted log is cut to nothing if the journal is missing with the key files
 - [lost-plain-value-passes-verify](lost-plain-value-passes-verify.md): `verify` passed though the device had lost an own value that a plain column names
 - [many-scopes-cannot-replace](many-scopes-cannot-replace.md): a replacement failed if it needed over 64 of the replacer's grants
+- [merge-drops-last-column](merge-drops-last-column.md): a column vanishes when a concurrent change takes its table's 1,024th place
+- [merged-foreign-keys-refuse-inserts](merged-foreign-keys-refuse-inserts.md): after two founders each add a table's 64th foreign key, no device can give the 65th a value
 - [metrics-need-no-token](metrics-need-no-token.md): `/metrics` named devices to anyone who could reach the API
 - [migrate-drops-erasable-type](migrate-drops-erasable-type.md): a migration could make an erasable column plain, and its photos were then erased
+- [migrate-ignores-rename](migrate-ignores-rename.md): `migrate` takes a `RENAME` in a whole schema for a new column
+- [migrate-shifts-columns](migrate-shifts-columns.md): `migrate` puts a new column last, wherever the file has it
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
 - [moved-first-count-wipes-note](moved-first-count-wipes-note.md): moving a stranded count cleared the other shelter's note
+- [moved-key-misleads-statement](moved-key-misleads-statement.md): a `DELETE` removes the wrong row if a trigger changes keys in its table
 - [moved-values-spend-movers-quota](moved-values-spend-movers-quota.md): values counted against whoever had moved their rows
 - [narrowed-export-drops-photos](narrowed-export-drops-photos.md): after `--follow`, `export` replaced the backup that had the left group's photos
 - [narrowed-followers-never-refill](narrowed-followers-never-refill.md): a group stays unsynced if every follower has once left it out
@@ -1034,11 +1044,14 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [ties-stop-at-ten-thousand](ties-stop-at-ten-thousand.md): deleting an empty parent split the rows beyond the first 9,999
 - [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count
 - [two-submitters-subtract-twice](two-submitters-subtract-twice.md): two devices submitted one drop, and a count of 40 became −60
+- [unchanged-schema-wipes-tables](unchanged-schema-wipes-tables.md): the founding file empties its tables when it is given to `migrate`
 - [unfetched-group-does-not-stop-key-change](unfetched-group-does-not-stop-key-change.md): a hub that had never fetched a group changed a key of the root, and the group's rows vanished
 - [unheard-group-passes-hubs-guards](unheard-group-passes-hubs-guards.md): a restored hub cancelled work in a group of which it had not heard, and forked its key there
 - [unreadable-erasure-resets-settings](unreadable-erasure-resets-settings.md): one failed read of `values/erasure` reset the settings
 - [unrecognised-backup-is-replaced](unrecognised-backup-is-replaced.md): `export` replaced a backup that it did not recognise
 - [upgrade-calls-erased-values-lost](upgrade-calls-erased-values-lost.md): `export` and `verify` failed over a value whose handle the device had only copied
+- [upsert-quotes-json](upsert-quotes-json.md): an upsert gets the JSON of an `INSERT ... SELECT` as a quoted string
+- [vacuumed-dump-cannot-load](vacuumed-dump-cannot-load.md): the dump of a vacuumed database with a full-text index fails
 - [values-lag-on-lossy-links](values-lag-on-lossy-links.md): thousands of small values spread slowly on busy links that lose packets
 - [waiting-member-holds-restored-founder](waiting-member-holds-restored-founder.md): a member's word that it missed a peer stopped a restored founder
 - [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole

@@ -53,7 +53,9 @@ func (c *Catalog) CheckBase(text string, steps []string) error {
 	}
 	asked, errAsked := Diff(base, text)
 	since, errSince := Diff(base, c.SQL())
-	undoes := func(step string) bool { return !slices.Contains(asked.Steps, step) || slices.Contains(since.Steps, step) }
+	undoes := func(step string) bool {
+		return !slices.Contains(asked.Steps, step) || slices.Contains(since.Steps, step)
+	}
 	if errAsked == nil && errSince == nil && !slices.ContainsFunc(steps, undoes) {
 		return nil
 	}

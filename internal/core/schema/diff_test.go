@@ -35,7 +35,7 @@ func TestDiffIgnoresSpelling(t *testing.T) {
 func TestDiff(t *testing.T) {
 	flood := load(t, examples.Flood)
 	wanted := editedFlood(t,
-		"  shelter     TEXT NOT NULL,", "  shelter TEXT NOT NULL, due INT CHECK (due > 0),",
+		"(org, id),\n  FOREIGN KEY (shelter_org", "(org, id), due INT CHECK (due > 0), FOREIGN KEY (shelter_org",
 		"-500 AND 500", "-50 AND 50",
 		"CREATE POLICY manage ON tasks", "-- ",
 	) + `CREATE ROLE medic GRANTED BY lead;
@@ -85,7 +85,7 @@ func TestDiffRefusals(t *testing.T) {
 		"primary key of assignments":         editedFlood(t, "TABLE assignments", "TABLE ^assignments", "(org, task, volunteer)", "(task, org, volunteer)"),
 		"assignments cannot gain":            editedFlood(t, "REFERENCES tasks", "REFERENCES ^shelters"),
 		"old column capacity":                editedFlood(t, "capacity >= 0)", "capacity >= 0) CHECK (^capacity < 9)"),
-		"no value for it":                    editedFlood(t, "  shelter     TEXT NOT NULL,", "  shelter TEXT NOT NULL, ^due INT NOT NULL,"),
+		"no value for it":                    editedFlood(t, "  FOREIGN KEY (shelter_org", "  ^due INT NOT NULL, FOREIGN KEY (shelter_org"),
 	} {
 		refused(t, try, text, want)
 	}
