@@ -912,6 +912,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [fulltext-rank-is-ignored](fulltext-rank-is-ignored.md): setting a full-text index's `rank` succeeds and does nothing
 - [fulltext-row-stops-every-replica](fulltext-row-stops-every-replica.md): one row with millions of different words, under a full-text index, stops every replica that gets it
 - [gateway-error-says-unsaved](gateway-error-says-unsaved.md): the TypeScript client took a gateway's JSON for the replica's refusal
+- [gateway-timeout-says-unsaved](gateway-timeout-says-unsaved.md): a gateway's 504 with the code `timeout` passes for the replica's refusal
 - [generated-json-is-quoted-twice](generated-json-is-quoted-twice.md): a generated column's JSON goes into `json_object` as a string
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [give-up-leaves-stranded-repair](give-up-leaves-stranded-repair.md): `--give-up-lost-work` did not end a repair that had stranded an own write

@@ -50,6 +50,9 @@ const callPatienceMs = 300_000;
 /** No runtime tells how an upload is going, so a file gets the time that it would take at this rate. */
 const slowestBytesPerMs = 10;
 
+/** The codes that come with a 503. */
+const unavailable: ErrorCode[] = ["catching_up", "overloaded", "timeout"];
+
 /** Reads the body of a failure. Only the API's own codes are the replica's word: a gateway that has lost the answer may send JSON too. */
 export function failure(body: unknown, source = "a stream"): TidewatchError {
   const error = (body as { error?: { code?: unknown; message: string } } | undefined)?.error;
@@ -65,10 +68,21 @@ function parsedIfJSON(text: string): unknown {
   }
 }
 
+/** Reads a failed answer. A gateway may use one of the API's codes, but under a status of its own. */
+function refusal(body: unknown, status: number): TidewatchError {
+  const source = `the status ${status}`, error = failure(body, source);
+  const isOwn = inDoubt.includes(error.code) || status === 503 || (status >= 400 && status < 500 && !unavailable.includes(error.code));
+  return isOwn ? error : failure(undefined, source);
+}
+
 /** Reads a successful answer to its end. */
 export type Reader<T> = (exchange: Exchange, response: Response) => Promise<T>;
 
-const asJSON = async <T>(exchange: Exchange, response: Response) => decode<T>(await exchange.text(response));
+async function asJSON<T>(exchange: Exchange, response: Response): Promise<T> {
+  const answer = decode<T & { error?: unknown }>(await exchange.text(response));
+  if (answer?.error) throw refusal(answer, response.status);
+  return answer;
+}
 
 export const asBlob: Reader<Blob> = (exchange, response) => exchange.blob(response);
 
@@ -115,7 +129,7 @@ export class Transport {
     }
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", Accept: accept };
     const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
-    if (!response.ok) throw failure(parsedIfJSON(await exchange.text(response)), `the status ${response.status}`);
+    if (!response.ok) throw refusal(parsedIfJSON(await exchange.text(response)), response.status);
     return response;
   }
 

@@ -11,9 +11,12 @@ import { Replica, schema } from "./replica.js";
 test("a gateway's JSON is not taken for the replica's refusal", async (t) => {
   const a = await Replica.found(t);
   await a.db.execute(add, [1, "rope"]);
-  const errors = ["Bad Gateway", { code: 502, message: "Bad Gateway" }, { code: "bad_gateway" }, null];
-  for (const error of errors) {
-    const loseAnswer: typeof fetch = (url, init) => fetch(url, init).then(() => Response.json({ error }, { status: 502 }));
+  const errors: [number, unknown][] = [
+    [502, "Bad Gateway"], [502, { code: 502, message: "Bad Gateway" }], [502, { code: "bad_gateway" }], [502, null],
+    [504, { code: "timeout" }], [408, { code: "timeout" }], [502, { code: "not_found" }], [200, "Bad Gateway"],
+  ];
+  for (const [status, error] of errors) {
+    const loseAnswer: typeof fetch = (url, init) => fetch(url, init).then(() => Response.json({ error }, { status }));
     const db = new Tidewatch({ url: a.url, token: a.token, retryForMs: 100, fetch: loseAnswer });
     const { code, maybeSaved } = await failureOf(db.execute(restock));
     assert.deepEqual([code, maybeSaved], ["unreachable", true]);

@@ -285,6 +285,7 @@ var verdicts = ["syntax", "forbidden", "constraint", "allowance_spent", "cross_p
 var streamPatienceMs = 3e4;
 var callPatienceMs = 3e5;
 var slowestBytesPerMs = 10;
+var unavailable = ["catching_up", "overloaded", "timeout"];
 function failure(body, source = "a stream") {
   const error = body?.error;
   if (isApiCode(error?.code)) return new TidewatchError(error.code, error.message);
@@ -297,7 +298,16 @@ function parsedIfJSON(text) {
     return void 0;
   }
 }
-var asJSON = async (exchange, response) => decode(await exchange.text(response));
+function refusal(body, status) {
+  const source = `the status ${status}`, error = failure(body, source);
+  const isOwn = inDoubt.includes(error.code) || status === 503 || status >= 400 && status < 500 && !unavailable.includes(error.code);
+  return isOwn ? error : failure(void 0, source);
+}
+async function asJSON(exchange, response) {
+  const answer = decode(await exchange.text(response));
+  if (answer?.error) throw refusal(answer, response.status);
+  return answer;
+}
 var asBlob = (exchange, response) => exchange.blob(response);
 function classify(cause, signal) {
   if (cause instanceof TidewatchError) return Object.assign(new TidewatchError(cause.code, cause.message, { cause: cause.cause }), { maybeSaved: cause.maybeSaved });
@@ -334,7 +344,7 @@ var Transport = class {
     }
     const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json", Accept: accept };
     const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
-    if (!response.ok) throw failure(parsedIfJSON(await exchange.text(response)), `the status ${response.status}`);
+    if (!response.ok) throw refusal(parsedIfJSON(await exchange.text(response)), response.status);
     return response;
   }
   /** Tries a request once, and yields the lines of its answer. */
