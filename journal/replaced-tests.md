@@ -322,3 +322,9 @@ Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing
 ## The test of a folder with an invalid operation
 
 `TestBugHonestWorkAfterAnInvalidOperationReachesOthers` asked a bare ledger to pass on a write under its old id, which [no fix can do](bugs/invalid-ancestor-strands-work.md). The test of that name in internal/store/replica asks that another replica show the write's rows and the same hash, and that the invalid row be gone.
+
+## Tests of cuts and top-ups
+
+`TestBugATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn` signed its top-up by hand. It now takes the body that an honest device gives it, [with a base](bugs/concurrent-grant-readmits.md), and asserts more.
+Two revocations in `TestNoFailedOrInterruptedRead…` and one in replaced-grant.txt cancel the work of a [former member](bugs/cut-cancels-leaver.md), and now confirm that.
+`TestARevokerIsToldOfAConcurrentTopUp…` and the command line's script "partial" needed a concurrent grant that stays live. They now grant another role.

@@ -62,13 +62,21 @@ func (m *Model) upholds(g wire.Ref, e *entry) bool {
 		return false
 	}
 	kept := false
-	for _, r := range m.standing[g] {
+	for _, r := range m.ending(g) {
 		if !r.kept[e] && !m.waitsFor(r, e) {
 			return false
 		}
-		kept = kept || r.kept[e]
+		kept = kept || r.kept[e] && len(m.standing[g]) > 0
 	}
 	return kept || !m.suspended[suspension{g, e.Partition}]
+}
+
+// ending is the revocations that end a grant.
+func (m *Model) ending(g wire.Ref) []*entry {
+	if len(m.standing[g]) > 0 {
+		return m.standing[g]
+	}
+	return m.standing[m.Grant(g).Base]
 }
 
 // waitsFor reports whether a revocation has a mark that has not come, and that may turn out to keep e.
@@ -88,7 +96,7 @@ func (m *Model) fitting(mark wire.Mark) *entry {
 
 // GrantIsLive reports whether a grant is neither cancelled nor revoked.
 func (m *Model) GrantIsLive(g wire.Ref) bool {
-	return m.Live(g.Op) && len(m.standing[g]) == 0
+	return m.Live(g.Op) && len(m.ending(g)) == 0
 }
 
 // updateCut works out what a revocation keeps, with the marks that have come.
@@ -154,6 +162,11 @@ func (m *Model) rejudgeRevoked(r *entry) {
 	}
 	for _, g := range r.Revokes {
 		m.rejudgeUsers(g)
+		for _, other := range m.grantsTo[m.Grant(g).Key] {
+			if m.Grant(other).Base == g {
+				m.rejudgeUsers(other)
+			}
+		}
 	}
 	m.updateMarked(r)
 }

@@ -46,7 +46,17 @@ func Decode(data []byte) (*Op, error) {
 	case Rows:
 		o.Changes = r.changes()
 	case Grants:
-		o.Grants = List(r, func() Grant { return Grant{r.ID(), r.Text(), r.Text()} })
+		isLong := bytes.HasPrefix(r.Rest, []byte{0})
+		if isLong {
+			r.Byte()
+		}
+		o.Grants = List(r, func() Grant {
+			g := Grant{Key: r.ID(), Role: r.Text(), Scope: r.Text()}
+			if isLong && r.Uint() > 0 {
+				g.Base = ref()
+			}
+			return g
+		})
 	case Revocation:
 		o.Revokes = List(r, ref)
 		o.Cut = List(r, parent)

@@ -97,7 +97,10 @@ type Mark struct {
 type Grant struct {
 	Key         ID
 	Role, Scope string
+	Base        Ref // zero if it has none
 }
+
+func (g Grant) hasBase() bool { return g.Base != Ref{} }
 
 // A Value is nil, an int64, a float64, a string, a []byte or a Raw.
 type Value = any
@@ -287,6 +290,11 @@ func (o *Op) Link() {
 	for _, ref := range slices.Concat(o.Uses, o.Revokes) {
 		o.Parents = append(o.Parents, ref.Op)
 	}
+	for _, g := range o.Grants {
+		if g.hasBase() {
+			o.Parents = append(o.Parents, g.Base.Op)
+		}
+	}
 	o.Parents = append(o.Parents, o.Cut...)
 	slices.SortFunc(o.Parents, Compare)
 	o.Parents = slices.Compact(o.Parents)
@@ -374,9 +382,18 @@ func (o *Op) body(b Buffer) Buffer {
 	case Rows:
 		b = b.changes(o.Changes)
 	case Grants:
+		isLong := slices.ContainsFunc(o.Grants, Grant.hasBase)
+		if isLong {
+			b = b.Count(0)
+		}
 		b = b.Count(len(o.Grants))
 		for _, g := range o.Grants {
 			b = b.ID(g.Key).Text(g.Role).Text(g.Scope)
+			if g.hasBase() {
+				b = o.refs(b, []Ref{g.Base})
+			} else if isLong {
+				b = b.Count(0)
+			}
 		}
 	case Revocation:
 		b = o.refs(b, o.Revokes).Count(len(o.Cut))

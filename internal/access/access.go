@@ -206,7 +206,7 @@ func (h *hearing) weighShown(o *op.Op, grants shownGrants) {
 		if g.Key != h.key {
 			continue
 		}
-		switch e := grants.ended.sooner(h.overruling(g)); {
+		switch e := grants.ended.sooner(h.overruling(g)).sooner(h.endOfBase(h.lifted, g)); {
 		case e.since != 0:
 			h.noteEnded(e)
 		case g.Partition != schema.Root && !h.roster.IsOwn(h.key):
@@ -278,7 +278,7 @@ func (h *hearing) checkShown(o *op.Op) (_ *authority.Act, ended end, _ error) {
 		switch maker := h.shown[ref.Op]; {
 		case !isKnown && int(ref.Index) < len(maker.made):
 			g, isKnown = maker.made[ref.Index], true
-			ended = ended.sooner(maker.ended)
+			ended = ended.sooner(maker.ended).sooner(h.endOfBase(lifted, g))
 		case !isKnown:
 		case !h.mayUse(lifted, g.ID, o.Partition) && !h.isMarkedByAll(o, g.ID):
 			e := h.whyUnusable(g.ID, o.Partition)

@@ -87,8 +87,22 @@ func (x *barrierIndex) addRevocation(a *authority.Act) {
 	}
 }
 
-// revocationsOf lists the saved revocations that name a grant, in the log's order.
-func (j *Judge) revocationsOf(g authority.GrantID) []grantRevocation {
+// revocationsOf lists the saved revocations that name a grant, or else those that name its base.
+func (j *Judge) revocationsOf(id authority.GrantID) []grantRevocation {
+	found := j.revocationsNaming(id)
+	g, _ := j.roster.Authority().Grant(id)
+	if len(found) > 0 || g.Base == 0 {
+		return found
+	}
+	for _, r := range j.revocationsNaming(g.Base) {
+		r.revokes = []authority.Target{{Key: g.Key, Grants: []authority.GrantID{id}, Cut: r.revokes[0].Cut}}
+		found = append(found, r)
+	}
+	return found
+}
+
+// revocationsNaming lists the saved revocations that name a grant, in the log's order.
+func (j *Judge) revocationsNaming(g authority.GrantID) []grantRevocation {
 	x := j.savedBarriers()
 	candidates := x.byMaker[g.Pos()]
 	if len(candidates) == 0 {

@@ -48,6 +48,17 @@ func (j *Judge) endOf(id authority.GrantID) end {
 	return e
 }
 
+// endOfBase is the end that a top-up which is not in the log would have from the revocations of its base.
+func (j *Judge) endOfBase(lifted lifts, g authority.Grant) end {
+	for revocation := range j.roster.Authority().RevocationsNaming(g.Base) {
+		if j.wouldRevive(lifted, g.Base) {
+			break
+		}
+		return end{authority.Cause{Used: g.Base, Ended: g.Base, By: revocation}, j.inForceAt(revocation, newEffort())}
+	}
+	return end{}
+}
+
 // inForceAt is the position by which the log shows that a standing barrier is in force, whichever
 // of the later operations a reader holds too. If the effort runs out, it goes by the barriers that it has met.
 func (j *Judge) inForceAt(standing Pos, e *effort) Pos {

@@ -86,9 +86,10 @@ func (j *Judge) wouldRevive(by lifts, g authority.GrantID) bool {
 		return false
 	}
 	grants := []authority.GrantID{g}
+	revived, _ := j.roster.Grant(g)
 	for _, maker := range j.roster.Makers(g) {
 		made := j.roster.Op(maker)
-		if slices.ContainsFunc(by, func(u barrier) bool { return u.ends(g) || j.wouldCancel(u, made) }) {
+		if slices.ContainsFunc(by, func(u barrier) bool { return u.ends(g) || u.ends(revived.Base) || j.wouldCancel(u, made) }) {
 			return false
 		}
 		grants = append(grants, made.Uses...)

@@ -47,9 +47,17 @@ func (p *proposer) checkAbsentMarks(theirs []authority.Grant) {
 }
 
 // leavesAlone reports whether a grant of the target's is no concern of the plan: a move ends no live grant.
-// It does end the cancelled grants, since a wider or a tighter cut could bring any of those back.
+// It does end the cancelled grants, since a wider or a tighter cut could bring any of those back, but not the base of a live grant.
 func (r *revoker) leavesAlone(g authority.Grant) bool {
-	return r.moves && !r.a.desk.IsRevoked(g.ID) && !r.a.desk.Now().Cancelled.Has(g.ID.Pos())
+	if !r.moves {
+		return false
+	}
+	for topUp := range r.a.desk.Authority().TopUps(g.ID) {
+		if !r.a.desk.IsRevoked(topUp) {
+			return true
+		}
+	}
+	return !r.a.desk.IsRevoked(g.ID) && !r.a.desk.Now().Cancelled.Has(g.ID.Pos())
 }
 
 // withdrawStanding takes back the standing revocations of the grants that the plan ends anew. A revoker who has one

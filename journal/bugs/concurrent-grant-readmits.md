@@ -1,19 +1,28 @@
-# concurrent-grant-readmits: a top-up or a renewal that had not heard of a revocation keeps the key a member
+# concurrent-grant-readmits: a top-up that had not heard of a revocation kept the key a member
 
-**Status:** open.
+**Status:** fixed under rules 3.
 
 **Found by.** [An independent check of membership](../membership-checked.md).
 
-**How it showed.** A coordinator revoked a phone while a hub renewed its group. The key stayed a member. The revoker gets the alert `still_member`, and must revoke it again.
+**How it showed.** A coordinator revoked a phone while a hub topped it up. The key stayed a member. The revoker got the alert `still_member`, and had to revoke it again.
 
 **Cause.** A revocation names grants, and cannot name one that it has not seen.
 
-**Fix.** None. Three cures were weighed, and none was built:
+**Fix.** Under rules 3 a grant may name a *base*: a grant that a parent has made, with the same key, role, scope and partition. While no revocation of the grant itself stands, those of its base count as its own, but lift no suspension.
+An honest granter names the key's earliest live grant of those terms. A granter who has seen the revocation finds no live grant, so a readmission has no base. The rule reads only bodies, and the two grants have one rank, so it is a function of the set of operations, and the recursion still ends.
 
-- **The revoker's device revokes again by itself.** It works only while that device is online. It would sign what nobody has seen, end a promotion that was meant, and leave a second revocation to withdraw.
-- **Peers refuse to serve such a key.** Its writes would still be live, and every link would need a search of the past.
-- **A revocation also ends the concurrent grants of the same key, role and scope.** This is the cure. It changes what is live, and so needs rules 3.
+| design | why it lost |
+| --- | --- |
+| The revoker's device revokes again by itself | It works only while that device is online, and signs what nobody has seen |
+| Peers refuse to serve such a key | Its writes would still be live |
+| A revocation ends every like grant that is concurrent with it | To tell that takes a walk of the log, which a thief could ask for with each grant. A move of a cut would also end a concurrent readmission |
+| The base is whichever like grant a parent makes, with no new field | One small operation would have every replica read a thousand parents' grants |
+| The base's revocations always count too | A plan that names the two grants in two operations, with the cut that each needs, would cancel work that it meant to keep |
 
-**Test.** `TestBugATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn`, in internal/core/ledger.
+The first version forgot the top-ups when a revocation's mark came. One of 200 random histories showed it.
 
-**Cost.** None.
+A concurrent grant of *another* role or scope is a decision of its own, perhaps above the revoker's rank. It stays, and raises `still_member`. So does the renewal in the root of a grant that rules 1 made in a group, since nothing in the root may depend on a group: see [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md).
+
+**Test.** internal/core/ledger/topups_test.go has `TestATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn`, rules 2, and random histories against the slow model. `TestARevocationEndsATopUpThatWasMadeMeanwhile`, in internal/testing/acceptance/members, uses the public API.
+
+**Cost.** Grants have a long form, and the tables have format 24. A top-up has one more parent and three or four more bytes. One proposal can top up the grants of about a thousand operations, and a larger one is refused.

@@ -38,6 +38,8 @@ type Grant struct {
 	Terms
 	// Under is the grant that was used to make it, or zero if several were.
 	Under GrantID
+	// Base is the grant that it tops up, or zero: see topups.go.
+	Base GrantID
 }
 
 // Terms is all that a grant says but its key. Many grants have the same.

@@ -68,17 +68,22 @@ func (s *State) putGrant(g Grant, maker op.ID, made bool) {
 	s.touchAt(g.ID, g.Rank)
 	if made {
 		s.grants.set(g.ID, storedGrant{g.Key, s.terms.number(sharedTerms{g.Terms, g.Under})})
+		s.topUps.put(g, true)
+	}
+	if g.Base != 0 {
+		s.noteToggled(g.ID)
 	}
 	if g.Partition == schema.Root {
 		s.groups.set(g.Scope, s.groups.get(g.Scope)+sign(made))
 	}
-	if s.endings.get(g.ID) != nil {
+	if s.endingsOf(g.ID) != nil {
 		s.putEnded(g, made)
 	} else {
 		s.putLive(g, maker, made)
 	}
 	if !made {
 		s.grants.set(g.ID, storedGrant{}) // The lists have needed it until now.
+		s.topUps.put(g, false)
 	}
 	s.reviseProofs(g.ID)
 }
@@ -105,7 +110,7 @@ func (s *State) reviseProofs(g GrantID) {
 				s.sums.put(p.partition, s.log.ID(p.pos), live)
 			}
 		}
-		s.lapsed.Put(p.pos, live && (!p.enacted || s.endings.get(g) != nil))
+		s.lapsed.Put(p.pos, live && (!p.enacted || s.endingsOf(g) != nil))
 	}
 }
 
@@ -144,26 +149,39 @@ func (s *State) reviseLapsed(p Pos) {
 func (s *State) putEnding(e *ending, stands bool) {
 	shared := leaf(uint64(e.by), e)
 	for _, id := range e.grants {
-		s.touch(id)
-		s.forgetReaches(id, e.by)
+		heirs, wasRevoked := s.heirsOf(id), s.endingsOf(id) != nil
+		for _, affected := range append(heirs, id) {
+			s.touch(affected)
+			s.forgetReaches(affected, e.by)
+		}
 		before := s.endings.get(id)
 		after := before.without(shared.key)
 		if stands {
 			after = after.with(shared)
 		}
 		s.endings.set(id, after)
-		if (before == nil) != (after == nil) {
-			s.putRevoked(id, after != nil)
+		if isRevoked := s.endingsOf(id) != nil; isRevoked != wasRevoked {
+			s.putRevoked(id, isRevoked)
+		}
+		if (before == nil) == (after == nil) {
+			continue
+		}
+		for _, heir := range heirs {
+			s.putRevoked(heir, after != nil)
 		}
 	}
 }
 
-// putRevoked notes that a grant has gained its first standing revocation, or lost its last.
-func (s *State) putRevoked(id GrantID, revoked bool) {
+func (s *State) noteToggled(id GrantID) {
 	if s.toggled == nil {
 		s.toggled = map[GrantID]bool{}
 	}
 	s.toggled[id/wordBits] = true
+}
+
+// putRevoked notes that a grant has gained its first standing revocation, or lost its last.
+func (s *State) putRevoked(id GrantID, revoked bool) {
+	s.noteToggled(id)
 	if g, made := s.Grant(id); made {
 		s.putLive(g, s.log.ID(id.Pos()), !revoked)
 		s.putEnded(g, revoked)
@@ -206,7 +224,9 @@ func (s *State) putArrival(a arrival) {
 	s.changes++
 	for e := range state.by.values {
 		for _, id := range e.grants {
-			s.touch(id)
+			for _, affected := range append(s.heirsOf(id), id) {
+				s.touch(affected)
+			}
 		}
 	}
 	arrived := markState{state.by, p, a.foreseen}

@@ -60,8 +60,8 @@ func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] {
 	return func(yield func(GrantID) bool) {
 		for first := range s.LiveScopes(k) {
 			g, _ := s.Grant(first)
-			for id := first; id != 0; id = s.holdings.live.next(id, first) {
-				if (id == first || s.isFor(id, k, g.Scope)) && !yield(id) {
+			for id := range s.LiveGrantsIn(k, g.Scope) {
+				if !yield(id) {
 					return
 				}
 			}
@@ -69,13 +69,22 @@ func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] {
 	}
 }
 
-// LiveGrantIn is the grant of a key's with just that scope that has been live the longest, or zero.
-func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
-	first := s.holdings.live.first.get(listOf(k, scope))
-	for id := first; id != 0; id = s.holdings.live.next(id, first) {
-		if s.isFor(id, k, scope) {
-			return id
+// LiveGrantsIn yields a key's live grants with just that scope, from the one that has been live the longest.
+func (s *State) LiveGrantsIn(k op.Key, scope string) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		first := s.holdings.live.first.get(listOf(k, scope))
+		for id := first; id != 0; id = s.holdings.live.next(id, first) {
+			if s.isFor(id, k, scope) && !yield(id) {
+				return
+			}
 		}
+	}
+}
+
+// LiveGrantIn is the first of LiveGrantsIn, or zero.
+func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
+	for id := range s.LiveGrantsIn(k, scope) {
+		return id
 	}
 	return 0
 }

@@ -54,13 +54,13 @@ func (s *State) reach(g GrantID, c Chain) reach {
 }
 
 func (s *State) reachIfMade(g GrantID, c Chain) reach {
-	endings, proofs := s.endings.get(g), s.proofs.get(g)
+	endings, proofs := s.endingsOf(g), s.proofs.get(g)
 	if endings == nil && proofs == nil {
 		return reach{all: true}
 	}
 	partition := s.log.Partition(c)
 	suspended := s.proof(g, partition).enacted
-	if endings == nil {
+	if endings == nil || suspended && s.endings.get(g) == nil {
 		return reach{all: !suspended}
 	}
 	r := s.spared(endings, c, partition)
@@ -93,7 +93,7 @@ const leastRemembered = 8
 // forgetReaches forgets the branches that will be replaced if the revocation at p is added
 // to a grant's endings, or removed.
 func (s *State) forgetReaches(g GrantID, p Pos) {
-	for branch := range s.endings.get(g).path(uint64(p)) {
+	for branch := range s.endingsOf(g).path(uint64(p)) {
 		for c := range s.accounts.of(g) {
 			if key := (reachKey{branch, s.log.Partition(c)}); s.reaches.get(key).known {
 				s.reaches.set(key, knownReach{})
@@ -214,7 +214,7 @@ func (s *State) Reaches(r Reach, o Op) bool { return s.contains(r.reach, o) }
 // Kept is the last operations, ascending, that all of a grant's revocations keep on a chain.
 // There are none if it has no revocation.
 func (s *State) Kept(g GrantID, c Chain) []Pos {
-	endings := s.endings.get(g)
+	endings := s.endingsOf(g)
 	if endings == nil {
 		return nil
 	}
@@ -223,10 +223,15 @@ func (s *State) Kept(g GrantID, c Chain) []Pos {
 	return slices.DeleteFunc(slices.Compact(tips[:]), func(tip Pos) bool { return tip == 0 })
 }
 
-// Revocations yields the standing revocations of a grant.
-func (s *State) Revocations(g GrantID) iter.Seq[Pos] {
+// Revocations yields the standing revocations that count for a grant.
+func (s *State) Revocations(g GrantID) iter.Seq[Pos] { return revocationsIn(s.endingsOf(g)) }
+
+// RevocationsNaming yields the standing revocations that name a grant.
+func (s *State) RevocationsNaming(g GrantID) iter.Seq[Pos] { return revocationsIn(s.endings.get(g)) }
+
+func revocationsIn(endings *trie[*ending]) iter.Seq[Pos] {
 	return func(yield func(Pos) bool) {
-		for e := range s.endings.get(g).values {
+		for e := range endings.values {
 			if !yield(e.by) {
 				return
 			}
@@ -263,7 +268,7 @@ func (s *State) WouldAllow(g GrantID, partition string, seq uint32) bool {
 	if !s.isMade(g) || s.Proof(g, partition) != 0 {
 		return false
 	}
-	endings := s.endings.get(g)
+	endings := s.endingsOf(g)
 	return endings == nil || seq <= s.waitedFor(endings, g, partition)
 }
 
@@ -287,7 +292,7 @@ func (s *State) waitedFor(endings *trie[*ending], g GrantID, partition string) u
 // WaitingFor is a revocation that spares an operation only until a mark comes, or zero.
 func (s *State) WaitingFor(o Op) Pos {
 	for _, g := range o.Uses {
-		for e := range s.endings.get(g).values {
+		for e := range s.endingsOf(g).values {
 			if r := s.sparedBy(e, s.log.Partition(o.Chain)); o.Seq <= r.through && !s.onBranch(r, o) {
 				return e.by
 			}
@@ -313,7 +318,7 @@ func (s *State) BlameGrant(g GrantID) Cause { return s.BlameGrantBut(g, noRevoca
 // BlameGrantBut is BlameGrant, but passes over some of the revocations that stand.
 func (s *State) BlameGrantBut(g GrantID, ignores func(revocation Pos) bool) Cause {
 	cause := s.blameMaker(g, map[Pos]Cause{}, ignores)
-	for e := range s.endings.get(g).values {
+	for e := range s.endingsBut(g, ignores).values {
 		if !ignores(e.by) {
 			return earlier(cause, Cause{g, g, e.by})
 		}
@@ -333,7 +338,7 @@ func (s *State) Causes(o Op, most int) []Cause {
 // GrantCauses is Causes for BlameGrant.
 func (s *State) GrantCauses(g GrantID, most int) []Cause {
 	search := causeSearch{State: s, most: most, seen: map[Pos]bool{}}
-	for e := range s.endings.get(g).values {
+	for e := range s.endingsOf(g).values {
 		if !search.add(Cause{g, g, e.by}) {
 			break
 		}
@@ -364,12 +369,12 @@ func (s *causeSearch) operation(o Op, through GrantID) {
 	partition := s.log.Partition(o.Chain)
 	for _, g := range o.Uses {
 		used, kept := cmp.Or(through, g), false
-		for e := range s.endings.get(g).values {
+		for e := range s.endingsOf(g).values {
 			spared := s.sparedBy(e, partition)
 			if !s.contains(spared, o) && !s.add(Cause{used, g, e.by}) {
 				return
 			}
-			kept = kept || s.onBranch(spared, o)
+			kept = kept || s.onBranch(spared, o) && s.endings.get(g) != nil
 		}
 		if p := s.proof(g, partition); p.enacted && !kept {
 			s.add(Cause{used, g, p.pos})
@@ -391,7 +396,7 @@ func (s *State) blame(o Op, known map[Pos]Cause, ignores func(Pos) bool) (cause 
 	for _, g := range o.Uses {
 		cause = earlier(cause, s.blameMaker(g, known, ignores))
 		kept := false
-		for e := range s.endings.get(g).values {
+		for e := range s.endingsBut(g, ignores).values {
 			if ignores(e.by) {
 				continue
 			}
@@ -400,7 +405,7 @@ func (s *State) blame(o Op, known map[Pos]Cause, ignores func(Pos) bool) (cause 
 				cause = earlier(cause, Cause{g, g, e.by})
 				break
 			}
-			kept = kept || s.onBranch(spared, o)
+			kept = kept || s.onBranch(spared, o) && s.endings.get(g) != nil
 		}
 		if p := s.proof(g, partition); p.enacted && !kept && cause.Used != g {
 			cause = earlier(cause, Cause{g, g, p.pos})

@@ -315,7 +315,7 @@ func (s *State) Omit(acts []Pos) {
 			s.sums.put(a.Partition, a.ID, false)
 		}
 		for _, g := range a.Makes {
-			if s.endings.get(g.ID) == nil {
+			if s.endingsOf(g.ID) == nil {
 				s.putLive(g, a.ID, false)
 			}
 		}

@@ -22,9 +22,10 @@ type State struct {
 	holdings holdings           // the same grants, by key
 	groups   table[string, int] // how many that were made in the root have each scope
 	terms    termsTable
+	topUps   topUps
 
 	revocations table[Pos, revocationState]
-	endings     table[GrantID, *trie[*ending]] // the standing revocations of each grant, by position
+	endings     table[GrantID, *trie[*ending]] // the standing revocations that name each grant, by position
 	marks       table[op.Mark, markState]      // of standing revocations and of schema changes
 	marked      table[Pos, bool]               // the operations that fit those marks
 	proofs      table[GrantID, *trie[proof]]   // every proof in the log, by position
@@ -93,10 +94,10 @@ type arrival struct {
 func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
 
 // journals is an array so that it needs no allocation: a start commits after each act.
-func (s *State) journals() [17]journal {
+func (s *State) journals() [20]journal {
 	h := &s.holdings
 	return [...]journal{
-		&s.grants, &s.makers, &s.groups,
+		&s.grants, &s.makers, &s.groups, &s.topUps.bases, &s.topUps.byBase.first, &s.topUps.byBase.links,
 		&h.live.first, &h.live.links, &h.firsts.first, &h.firsts.links, &h.ended.first, &h.ended.links,
 		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs, &s.reaches,
 		&s.accounts.byChain, &s.accounts.latest,
@@ -266,7 +267,7 @@ func (s *State) Grant(id GrantID) (g Grant, made bool) {
 		return Grant{}, false
 	}
 	shared := &s.terms.list[stored.terms-1]
-	return Grant{id, stored.key, shared.Terms, shared.under}, true
+	return Grant{id, stored.key, shared.Terms, shared.under, s.topUps.bases.get(id)}, true
 }
 
 func (s *State) isMade(id GrantID) bool { return id == Founders || s.grants.get(id).terms != 0 }

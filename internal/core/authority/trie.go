@@ -103,3 +103,22 @@ func (t *trie[V]) visit(yield func(V) bool) (more bool) {
 	}
 	return t.left.visit(yield) && t.right.visit(yield)
 }
+
+// visitUnshared visits the keys of the leaves that the trie does not share with another. It passes over the branches that they share.
+func (t *trie[V]) visitUnshared(other *trie[V], visit func(key uint64)) {
+	for t != nil && other != nil && other.bit > t.bit {
+		if t.key&other.bit == 0 {
+			other = other.left
+		} else {
+			other = other.right
+		}
+	}
+	switch {
+	case t == nil || t == other:
+	case t.isLeaf():
+		visit(t.key)
+	default:
+		t.left.visitUnshared(other, visit)
+		t.right.visitUnshared(other, visit)
+	}
+}

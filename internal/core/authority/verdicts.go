@@ -3,6 +3,7 @@ package authority
 import (
 	"crypto/sha256"
 	"maps"
+	"math/bits"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/lthash"
@@ -46,7 +47,7 @@ func (s *State) Verdicts() Verdicts {
 	for word := range s.toggled {
 		var bits uint64
 		for i := range GrantID(wordBits) {
-			if s.endings.get(word*wordBits+i) != nil {
+			if s.endingsOf(word*wordBits+i) != nil {
 				bits |= 1 << i
 			}
 		}
@@ -63,6 +64,18 @@ func (s *State) Verdicts() Verdicts {
 // IsRevoked reports whether a revocation of the grant stands.
 func (v Verdicts) IsRevoked(g GrantID) bool {
 	return v.revoked.get(uint64(g/wordBits))&(1<<(g%wordBits)) != 0
+}
+
+// RevokedInOne lists, in no order, the grants that are revoked by just one of two Verdicts. Some may come twice.
+func (v Verdicts) RevokedInOne(other Verdicts) (grants []GrantID) {
+	note := func(word uint64) {
+		for differing := v.revoked.get(word) ^ other.revoked.get(word); differing != 0; differing &= differing - 1 {
+			grants = append(grants, GrantID(word*wordBits)+GrantID(bits.TrailingZeros64(differing)))
+		}
+	}
+	v.revoked.visitUnshared(other.revoked, note)
+	other.revoked.visitUnshared(v.revoked, note)
+	return grants
 }
 
 // Spent is the most that the live operations under a grant have cost on any one counter of a partition.

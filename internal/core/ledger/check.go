@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -402,7 +403,7 @@ func (l *Ledger) checkBody(v *Valid, grants []authority.Grant) (err error) {
 	}
 	switch body := o.Body.(type) {
 	case op.Grants:
-		return checkGrantees(body)
+		return cmp.Or(checkGrantees(body), checkBases(v.catalog, v.act.Makes, body))
 	case op.Proof:
 		if o.Evidence[0].Author != v.act.forker {
 			return fmt.Errorf("%w: the evidence is not by the grant's key", op.ErrSignature)
@@ -497,7 +498,9 @@ func checkGrantees(grants op.Grants) error {
 func (l *Ledger) resolveAct(a *act, c *schema.Catalog) (managed []schema.Held, err error) {
 	switch body := a.body.(type) {
 	case op.Grants:
-		a.Makes, err = grantsMade(c, body, 0, a.Partition)
+		if a.Makes, err = grantsMade(c, body, 0, a.Partition); err == nil {
+			l.Roster().resolveBases(a.Makes, body)
+		}
 		for _, g := range a.Makes {
 			if a.Partition != schema.Root && g.Scope != a.Partition {
 				err = fmt.Errorf("%w: a grant made in %s cannot have the scope %q", ErrCrossPartition, DescribePartition(a.Partition), g.Scope)

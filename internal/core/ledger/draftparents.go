@@ -54,6 +54,10 @@ func (desk Desk) MentionedBy(d *op.Draft) (parents []Pos) {
 	for _, ref := range d.Uses {
 		needKeepers = append(needKeepers, l.find(ref.Op))
 	}
+	grants, _ := d.Body.(op.Grants)
+	for _, maker := range grants.BaseMakers() {
+		needKeepers = append(needKeepers, l.find(maker))
+	}
 	parents = slices.Concat(parents, desk.WithKeepers(needKeepers))
 	slices.Sort(parents)
 	return slices.Compact(parents)

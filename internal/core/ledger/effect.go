@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -36,12 +35,8 @@ func (r Reviewer) Preview(bodies ...op.Body) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	var named []authority.GrantID
-	for _, a := range acts {
-		named = append(named, revokedBy(a)...)
-	}
 	after, _ := l.foresee(l.forecastOf(acts, nil, l.now.bars), &l.source, math.MaxInt)
-	return effectBetween(l.now, after, named), l.failure()
+	return effectBetween(l.now, after), l.failure()
 }
 
 // barriersAmong resolves the revocations and withdrawals among some bodies, which the founders could write.
@@ -64,11 +59,11 @@ func (r Reviewer) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
 	return acts, nil
 }
 
-// effectBetween compares two views. Named is the grants that the later one's new revocations end.
-func effectBetween(before, after View, named []authority.GrantID) (e Effect) {
+// effectBetween compares two views.
+func effectBetween(before, after View) (e Effect) {
 	e.Cancelled, e.Revived = bitmap.Diff(before.Cancelled, after.Cancelled)
 	e.Revocations = slices.Collect(atMost(limit.Listed, after.ChangedRevocations(before)))
-	e.Grants = slices.Collect(atMost(limit.Listed, after.toggledGrants(&before, named)))
+	e.Grants = slices.Collect(atMost(limit.Listed, after.toggledGrants(&before)))
 	e.Grants = slices.AppendSeq(e.Grants, atMost(limit.Listed, after.ChangedGrants(before)))
 	slices.SortFunc(e.Grants, func(a, b Grant) int { return cmp.Compare(a.Local, b.Local) })
 	e.Grants = slices.Compact(e.Grants)

@@ -33,6 +33,7 @@ type history struct {
 	rng        *rand.Rand
 	db         op.ID
 	partitions []string
+	toppingUp  float64 // the chance that an operation tops up a grant
 	forking    float64 // the chance that an operation opens a branch, for a key that forks much
 
 	signers []*op.Signer  // The first is the founder, and the last two fork much.
@@ -176,6 +177,9 @@ func (h *history) proof(g op.GrantRef, partition string) (op.Verified, bool) {
 }
 
 func (h *history) body(partition string, founder bool) op.Body {
+	if h.toppingUp > 0 && h.chance(h.toppingUp) && len(h.grants) > 1 {
+		return h.topUp()
+	}
 	rng := h.rng
 	scope := partition
 	if partition == schema.Root || h.chance(0.02) {

@@ -14,12 +14,17 @@ type Hindsight struct {
 	view        *View
 	revocations map[authority.GrantID][]*act
 	proofs      map[authority.GrantID][]Pos
-	withdrawals map[Pos][]Pos // by revocation
+	withdrawals map[Pos][]Pos                           // by revocation
+	bases       map[authority.GrantID]authority.GrantID // of the grants that have been asked about
+	acts        actCache
 }
 
 // Hindsight reads every revocation, withdrawal and proof. A failure is left in the log's Err.
 func (v View) Hindsight() *Hindsight {
-	h := &Hindsight{&v, map[authority.GrantID][]*act{}, map[authority.GrantID][]Pos{}, map[Pos][]Pos{}}
+	h := &Hindsight{
+		view: &v, revocations: map[authority.GrantID][]*act{}, proofs: map[authority.GrantID][]Pos{},
+		withdrawals: map[Pos][]Pos{}, bases: map[authority.GrantID]authority.GrantID{},
+	}
 	for p, e := range v.source.entries(slices.Values(through(v.controlOps, v.Len))) {
 		switch e.Kind {
 		case op.KindRevocation:
@@ -74,20 +79,37 @@ func (f *FormerVerdicts) isBarred(p Pos) bool {
 
 func (f *FormerVerdicts) counts(barrier Pos) bool { return f.holds(barrier) && f.IsLive(barrier) }
 
+// standing lists the revocations that name a grant and stand.
+func (f *FormerVerdicts) standing(g authority.GrantID) []*act {
+	return slices.DeleteFunc(slices.Clone(f.all.revocations[g]), func(r *act) bool {
+		return !f.counts(r.Pos) || slices.ContainsFunc(f.all.withdrawals[r.Pos], f.counts)
+	})
+}
+
+func (h *Hindsight) baseOf(id authority.GrantID) authority.GrantID {
+	if _, isKnown := h.bases[id]; !isKnown && HasBases(h.view.source.schemas.latest) {
+		g, _ := h.acts.grant(&h.view.source, id)
+		h.bases[id] = g.Base
+	}
+	return h.bases[id]
+}
+
 func (f *FormerVerdicts) upholds(g authority.GrantID, o authority.Op) bool {
 	if g == authority.Founders {
 		return true
 	}
 	s, isKept := &f.all.view.source, false
-	for _, r := range f.all.revocations[g] {
-		if !f.counts(r.Pos) || slices.ContainsFunc(f.all.withdrawals[r.Pos], f.counts) {
-			continue
-		}
+	standing := f.standing(g)
+	isNamed := len(standing) > 0
+	if !isNamed && len(f.all.revocations) > 0 {
+		standing = f.standing(f.all.baseOf(g))
+	}
+	for _, r := range standing {
 		keeps, waits := s.spares(r, o)
 		if !keeps && !waits {
 			return false
 		}
-		isKept = isKept || keeps
+		isKept = isKept || keeps && isNamed
 	}
 	suspends := func(proof Pos) bool { return s.partitionAt(proof) == s.partitionAt(o.Pos) && f.holds(proof) }
 	return f.IsLive(g.Pos()) && (isKept || !slices.ContainsFunc(f.all.proofs[g], suspends))

@@ -115,6 +115,10 @@ func readList[T ~uint64](r *codec.Reader, end T) []T {
 func appendAct(b []byte, a *act) []byte {
 	b = codec.AppendInt(b, a.cost)
 	switch a.Kind {
+	case op.KindGrants:
+		if bases := basesOf(a.Makes); bases != nil {
+			b = appendList(b, bases)
+		}
 	case op.KindRevocation:
 		b = codec.AppendInt(b, len(a.Revokes))
 		for _, target := range a.Revokes {
@@ -134,11 +138,18 @@ func appendAct(b []byte, a *act) []byte {
 	return b
 }
 
-// readAct is the inverse of appendAct, for an act whose Pos and Kind are set.
+// readAct is the inverse of appendAct, for an act whose Pos, Kind and Makes are set.
 func readAct(tail []byte, a *act) error {
 	r, firstLater := codec.NewReader(tail), authority.GrantAt(a.Pos, 0)
 	a.cost = r.Uvarint()
 	switch a.Kind {
+	case op.KindGrants:
+		if r.Len() > 0 {
+			bases := readList(&r, firstLater)
+			for i := range min(len(bases), len(a.Makes)) {
+				a.Makes[i].Base = bases[i]
+			}
+		}
 	case op.KindRevocation:
 		a.Revokes = make([]authority.Target, r.Count(limit.Grants, len(op.Key{}), "the number of keys revoked"))
 		for i := range a.Revokes {

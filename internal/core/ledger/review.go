@@ -52,7 +52,7 @@ func (r Reviewer) ReviewProposal(v op.Verified) (Review, error) {
 	l.Append(valid)
 	l.settle()
 	warnings := slices.Concat(r.doubtsAbout(valid.act, &before), r.survivorsOf(valid.act), r.missedByRaise(valid.act), r.unseenSpares(v.Op()), missed)
-	return Review{effectBetween(before, l.now, revokedBy(valid.act)), strings.Join(warnings, "; ")}, l.failure()
+	return Review{effectBetween(before, l.now), strings.Join(warnings, "; ")}, l.failure()
 }
 
 // checkUnsigned is CheckFully without the rules about co-signers.

@@ -139,12 +139,12 @@ func (s *source) decodeAct(p Pos, record *oplog.Record) *act {
 	var err error
 	a.time, a.body, err = op.ReadBody(record.Seq, record.Rest)
 	note := s.note(p, record)
-	if err == nil {
-		err = readAct(note.tail, a)
-	}
 	if grants, ok := a.body.(op.Grants); ok && err == nil {
 		a.Makes, err = grantsMade(s.schemas.under(s.versions(record.Mark)), grants, p, a.Partition)
 		a.noteUses(note.uses)
+	}
+	if err == nil {
+		err = readAct(note.tail, a)
 	}
 	a.Marks = op.MarksOf(a.body)
 	s.fail(p, err)

@@ -115,11 +115,7 @@ func (s *Speculation) Run(ctx context.Context) (bitmap.Set, error) {
 
 // Effect is what Preview would have said of the forecast. Call it after Run, on any goroutine, and not after Offer.
 func (s *Speculation) Effect() (Effect, error) {
-	var named []authority.GrantID
-	for _, a := range s.assumed.Acts {
-		named = append(named, revokedBy(&act{Act: *a})...)
-	}
-	return effectBetween(s.before, s.after, named), s.source.failure()
+	return effectBetween(s.before, s.after), s.source.failure()
 }
 
 // Offer has the ledger use a Speculation that has run, as soon as all that it expects has been staged.

@@ -234,18 +234,15 @@ func (v View) ChangedGrants(since View) iter.Seq[Grant] {
 		if since.Len == 0 {
 			return
 		}
-		var toggled []authority.GrantID
-		for a := range v.acts(changed, func(p Pos) bool { return v.stands(p) != since.stands(p) }, op.KindRevocation) {
-			toggled = append(toggled, revokedBy(a)...)
-		}
-		v.toggledGrants(&since, toggled)(yield)
+		v.toggledGrants(&since)(yield)
 	}
 }
 
-// toggledGrants yields those of some grants that are live in one view and revoked in the other.
-func (v *View) toggledGrants(since *View, ids []authority.GrantID) iter.Seq[Grant] {
+// toggledGrants yields the grants that are live in one view and revoked in the other.
+func (v *View) toggledGrants(since *View) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
 		var acts actCache
+		ids := v.verdicts.RevokedInOne(since.verdicts)
 		slices.Sort(ids)
 		for _, id := range slices.Compact(ids) {
 			before, after := since.grantStatus(id), v.grantStatus(id)

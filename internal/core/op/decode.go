@@ -298,12 +298,22 @@ func readSet(r *codec.Reader, isFixed bool) Set {
 }
 
 func (d *decoder) grants() Grants {
+	isLong, bases := d.takesLongForm(), 0
 	grants := make(Grants, d.some(limit.Grants, len(Key{}), "the number of grants"))
 	for i := range grants {
 		g := &grants[i]
 		d.Fill(g.Key[:])
 		g.Role = d.text(limit.NameBytes, "a role's length")
 		g.Scope = d.text(limit.NameBytes, "a scope's length")
+		if !isLong {
+			continue
+		}
+		for _, g.Base = range d.grantRefs(1) {
+			bases++
+		}
+	}
+	if isLong && bases == 0 {
+		d.Failf("grants in the long form have no base")
 	}
 	return grants
 }
@@ -326,13 +336,13 @@ func (d *decoder) revocation() Revocation {
 	return r
 }
 
-// rowsFollow begins a schema change that has row changes. Any other begins with the length of its text, which is not zero.
-const rowsFollow = 0
+// longForm begins a schema change that has row changes, and grants of which one has a base. Any other begins with a length, which is not zero.
+const longForm = 0
 
-// takesRowsFollow takes that byte, if it comes next.
-func (d *decoder) takesRowsFollow() bool {
+// takesLongForm takes that byte, if it comes next.
+func (d *decoder) takesLongForm() bool {
 	ahead := d.Reader
-	if first := ahead.Take(1); len(first) == 0 || first[0] != rowsFollow {
+	if first := ahead.Take(1); len(first) == 0 || first[0] != longForm {
 		return false
 	}
 	d.Reader = ahead
@@ -340,7 +350,7 @@ func (d *decoder) takesRowsFollow() bool {
 }
 
 func (d *decoder) schema(time int64) (s Schema) {
-	if d.takesRowsFollow() {
+	if d.takesLongForm() {
 		s.Rows = d.rows(time)
 	}
 	s.Text, s.Marks, s.Spares = d.text(limit.SchemaBytes, "the schema's length"), d.marks(), d.spares()

@@ -73,6 +73,8 @@ func Measure(body Body) (bytes, mentions int) {
 		mentions = len(body.Grants) + len(body.Cut)
 	case Withdrawal:
 		mentions = 1
+	case Grants:
+		mentions = len(body.BaseMakers())
 	}
 	return len(body.appendTo(nil, nil)) + mentions, min(mentions, limit.Parents)
 }
@@ -98,6 +100,8 @@ func (d Draft) normalized() Draft {
 		for _, g := range body.Grants {
 			parents = append(parents, g.Op)
 		}
+	case Grants:
+		parents = append(parents, body.BaseMakers()...)
 	case Withdrawal:
 		parents = append(parents, body.Revocation)
 	case Schema:
@@ -165,10 +169,29 @@ func appendSets(b []byte, sets []Set) []byte {
 	return b
 }
 
-func (grants Grants) appendTo(b []byte, _ []ID) []byte {
+// BaseMakers lists the operation that made each base. It may have repeats.
+func (grants Grants) BaseMakers() (makers []ID) {
+	for _, g := range grants {
+		if g.HasBase() {
+			makers = append(makers, g.Base.Op)
+		}
+	}
+	return makers
+}
+
+func (grants Grants) appendTo(b []byte, parents []ID) []byte {
+	hasBases := slices.ContainsFunc(grants, Grant.HasBase)
+	if hasBases {
+		b = append(b, longForm)
+	}
 	b = codec.AppendInt(b, len(grants))
 	for _, g := range grants {
 		b = codec.AppendBytes(codec.AppendBytes(append(b, g.Key[:]...), g.Role), g.Scope)
+		if g.HasBase() {
+			b = appendGrantRef(append(b, 1), g.Base, parents)
+		} else if hasBases {
+			b = append(b, 0)
+		}
 	}
 	return b
 }
@@ -187,7 +210,7 @@ func (w Withdrawal) appendTo(b []byte, parents []ID) []byte {
 
 func (s Schema) appendTo(b []byte, _ []ID) []byte {
 	if len(s.Rows) > 0 {
-		b = s.Rows.appendTo(append(b, rowsFollow), nil)
+		b = s.Rows.appendTo(append(b, longForm), nil)
 	}
 	b = appendMarks(codec.AppendBytes(b, s.Text), s.Marks)
 	b = codec.AppendInt(b, len(s.Spares))

@@ -206,7 +206,12 @@ type Grant struct {
 	Key   Key
 	Role  string // as named by the schema in the operation's own past
 	Scope string
+	// Base, unless it is zero, is the earlier grant that this one tops up, from rules 3 on.
+	Base GrantRef
 }
+
+// HasBase reports whether the grant names a base.
+func (g Grant) HasBase() bool { return g.Base != GrantRef{} }
 
 // A Revocation ends grants. Of the operations that use them, only those on a
 // prev-chain that ends at one of Cut, or at one of Marks, stay live.

@@ -153,7 +153,7 @@ func goodSamples() []sample {
 		{"an update at the limits, with uppercase hex left unpacked", signed(extremes).Encode()},
 		{"inserts with entries, a cause and references", signed(reusedKey).Encode()},
 		{"inserts with sources", signed(movedRows).Encode()},
-		{"two grants", signed(Grants{{bob.Key(), "lead", "north"}, {carol.Key(), "steward", "*"}}).Encode()},
+		{"two grants", signed(Grants{{Key: bob.Key(), Role: "lead", Scope: "north"}, {Key: carol.Key(), Role: "steward", Scope: "*"}}).Encode()},
 		{"a revocation", signed(Revocation{Grants: []GrantRef{{early, 0}, {early, 1}, {late, 0}}, Cut: []ID{repeated(0x22), late}}).Encode()},
 		{"a revocation that keeps nothing", signed(Revocation{Grants: []GrantRef{{early, 0}}}).Encode()},
 		{"a withdrawal", signed(Withdrawal{repeated(0x22)}).Encode()},
@@ -419,7 +419,7 @@ func TestSignRefusesWhatPeersWould(t *testing.T) {
 		"too many changes": {slices.Repeat(Rows{deleting(Int(1))}, limit.Changes+1), ErrTooLarge},
 		"a long value":     {Rows{deleting(Text(strings.Repeat("x", limit.ValueBytes+1)))}, ErrMalformed},
 		"infinity":         {Rows{deleting(Real(math.Inf(1)))}, ErrMalformed},
-		"a long role":      {Grants{{bob.Key(), strings.Repeat("r", limit.NameBytes+1), "*"}}, ErrMalformed},
+		"a long role":      {Grants{{Key: bob.Key(), Role: strings.Repeat("r", limit.NameBytes+1), Scope: "*"}}, ErrMalformed},
 	} {
 		if _, err := alice.Sign(draft(test.body)); !errors.Is(err, test.want) {
 			t.Errorf("%s: got %v", name, err)

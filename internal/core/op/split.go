@@ -54,7 +54,7 @@ func SplitRows(seq uint32, rest []byte) (time int64, changes []RawChange, err er
 func AppendSplit(dst []RawChange, seq uint32, rest []byte) (time int64, changes []RawChange, err error) {
 	d := decoder{Reader: codec.NewReader(rest), parents: limit.Parents}
 	time, kind, _ := d.opening(seq)
-	if hasRows := kind == KindRows || kind == KindSchema && d.takesRowsFollow(); !hasRows {
+	if hasRows := kind == KindRows || kind == KindSchema && d.takesLongForm(); !hasRows {
 		return time, dst, d.Err()
 	}
 	count := d.some(limit.Changes, 5, "the number of changes")

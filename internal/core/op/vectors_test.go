@@ -61,6 +61,8 @@ func TestVectors(t *testing.T) {
 	add("malformed", malformedSamples())
 	add("good", []sample{{"ties and partings", signed(bonded).Encode()}})
 	add("malformed", malformedBonds())
+	add("good", []sample{{"a grant with a base", signed(toppedUp).Encode()}})
+	add("malformed", malformedBases())
 	want := append(must(json.MarshalIndent(map[string]any{"operations": vectors}, "", "  ")), '\n')
 	if *update {
 		if err := os.WriteFile(vectorsFile, want, 0o644); err != nil {

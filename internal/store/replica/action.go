@@ -161,6 +161,7 @@ func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) 
 	}
 	byPartition := map[string]op.Grants{}
 	var apart op.Grants
+	topUps := 0
 	managed := map[schema.Held]bool{}
 	names := namings{asked: namesAsked}
 	for i, place := range r.placeGrants(granter, grants) {
@@ -174,10 +175,14 @@ func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) 
 			return plan{}, err
 		}
 		managed[held] = true
+		made := grantBody(g)
+		if made.Base = r.Author.BaseOf(made, place.partition); made.HasBase() {
+			topUps++
+		}
 		if place.isApart {
-			apart = append(apart, grantBody(g))
+			apart = append(apart, made)
 		} else {
-			byPartition[place.partition] = append(byPartition[place.partition], grantBody(g))
+			byPartition[place.partition] = append(byPartition[place.partition], made)
 		}
 		if g.Name == "" {
 			continue
@@ -188,6 +193,9 @@ func (r *Replica) planGrants(grants []apitype.Grant, namesAsked bool, by actor) 
 		names.add(g.Key, held, place.namedIn, g.Name)
 	}
 	p := plan{names: names.rows, atOnce: limit.Grants}
+	if topUps > author.BasesAtOnce {
+		p.atOnce = author.BasesAtOnce
+	}
 	if min(len(managed), len(r.Ledger.Roster().LiveGrants(granter))) > limit.Uses {
 		p.atOnce = limit.Uses // Each may need another of the granter's grants.
 	}

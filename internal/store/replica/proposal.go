@@ -29,7 +29,11 @@ func (r *Replica) Propose(now time.Time, a Action) (apitype.Proposal, error) {
 		return apitype.Proposal{}, fmt.Errorf("%w: it would change nothing", ErrBadRequest)
 	}
 	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
-		plan.bodies = []op.Body{op.Grants(mapped(a.Grants, grantBody))}
+		grants := op.Grants(mapped(a.Grants, grantBody))
+		for i, g := range grants {
+			grants[i].Base = r.Author.BaseOf(g, schema.Root)
+		}
+		plan.bodies = []op.Body{grants}
 	}
 	// A refusal of what takes several operations would let a thief escape by granting itself roles.
 	plan.warning = strings.Trim(plan.unfinished+"; "+plan.warning, "; ")

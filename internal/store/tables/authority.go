@@ -25,7 +25,7 @@ const createAuthority = `
 		pos INTEGER PRIMARY KEY, status TEXT, ends INTEGER, op TEXT, author TEXT, time INTEGER
 	);
 	CREATE TABLE tidewatch_local_cuts (pos INTEGER PRIMARY KEY, cut TEXT);
-	CREATE TABLE tidewatch_local_grants (local INTEGER PRIMARY KEY, pos INTEGER, id TEXT, key TEXT, role_id BLOB, scope TEXT);
+	CREATE TABLE tidewatch_local_grants (local INTEGER PRIMARY KEY, pos INTEGER, id TEXT, key TEXT, role_id BLOB, scope TEXT, base INTEGER);
 	CREATE UNIQUE INDEX _tw_grants_by_id ON tidewatch_local_grants (id);
 	CREATE INDEX _tw_grants_by_key ON tidewatch_local_grants (key);
 	CREATE TABLE tidewatch_local_endings (local INTEGER, pos INTEGER, PRIMARY KEY (local, pos)) WITHOUT ROWID;
@@ -33,7 +33,7 @@ const createAuthority = `
 
 	CREATE VIEW tidewatch_issued AS SELECT id, op, key, role, scope, author AS granted_by, time,
 		iif(EXISTS (
-			SELECT 1 FROM tidewatch_local_endings e CROSS JOIN tidewatch_local_acts USING (pos) WHERE e.local = g.local AND ends
+			SELECT 1 FROM tidewatch_local_endings e CROSS JOIN tidewatch_local_acts USING (pos) WHERE e.local IN (g.local, g.base) AND ends
 		), 'revoked', 'live') AS status,
 		role_id, allowance, local
 		FROM tidewatch_local_grants g CROSS JOIN tidewatch_local_acts a USING (pos) CROSS JOIN tidewatch_local_roles USING (role_id)
@@ -57,7 +57,7 @@ const (
 	putVerdict   literal = `UPDATE tidewatch_local_acts SET status = nullif(?, ''), ends = ? WHERE pos = ?`
 	putAct       literal = `INSERT INTO tidewatch_local_acts VALUES (?, NULL, 0, ?, ?, ?)`
 	putCut       literal = `INSERT INTO tidewatch_local_cuts VALUES (?, ?)`
-	putGrant     literal = `INSERT INTO tidewatch_local_grants VALUES (?, ?, ?, ?, ?, ?)`
+	putGrant     literal = `INSERT INTO tidewatch_local_grants VALUES (?, ?, ?, ?, ?, ?, ?)`
 	putEnding    literal = `INSERT INTO tidewatch_local_endings VALUES (?, ?)`
 	putFork      literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?, ?, ?)`
 	deleteFork   literal = `DELETE FROM tidewatch_forks WHERE key = ? AND partition = ?`
@@ -183,7 +183,7 @@ func (f *fold) storeAct(v ledger.View, p Pos) {
 	d.exec(putAct, pos, hexOf(a.ID), hexOf(a.Author), op.Int(a.Time))
 	for _, g := range a.Makes {
 		ref := op.GrantRef{Op: a.ID, Index: uint32(g.ID.Index())}
-		f.emit(grantsTable, nil, []op.Value{op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope)})
+		f.emit(grantsTable, nil, []op.Value{op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope), op.Int(int64(g.Base))})
 	}
 	if len(a.Revokes) == 0 {
 		return

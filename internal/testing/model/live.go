@@ -54,7 +54,7 @@ func (j *judge) upholds(g op.GrantRef, n *node) bool {
 		if !j.keeps(r, n) && !j.waitsFor(r, n) {
 			return false
 		}
-		kept = kept || j.keeps(r, n)
+		kept = kept || j.keeps(r, n) && revokes(r, g)
 	}
 	return kept || !j.suspended(g, n.Partition)
 }
@@ -78,7 +78,16 @@ func (j *judge) standbys(n *node, barriers []*node) (held []schema.Held) {
 	return held
 }
 
-func (j *judge) standingRevocations(g op.GrantRef) (standing []*node) {
+// standingRevocations is those that name a grant or, if there are none, those that name its base.
+func (j *judge) standingRevocations(g op.GrantRef) []*node {
+	standing := j.standingThatName(g)
+	if grants, isGrants := j.h.byID[g.Op].Body.(op.Grants); isGrants && len(standing) == 0 {
+		return j.standingThatName(grants[g.Index].Base)
+	}
+	return standing
+}
+
+func (j *judge) standingThatName(g op.GrantRef) (standing []*node) {
 	for _, r := range j.barriers {
 		if revokes(r, g) && j.stands(r) {
 			standing = append(standing, r)

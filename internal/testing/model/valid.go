@@ -198,6 +198,12 @@ func (h *History) validGrants(n *node, grants op.Grants) error {
 		if n.Partition != schema.Root && g.Scope != n.Partition {
 			return errors.New("it grants another scope than its group")
 		}
+		if g.HasBase() {
+			base, _ := h.grant(g.Base)
+			if n.catalog.Rules() < 3 || base != (grant{g.Key, schema.Held{Role: role, Scope: g.Scope}}) || h.byID[g.Base.Op].Partition != n.Partition {
+				return errors.New("a grant has a base that is not alike, or is under rules 1 or 2")
+			}
+		}
 		if !h.mayManage(n, schema.Held{Role: role, Scope: g.Scope}) {
 			return fmt.Errorf("it may not grant %s in %s", g.Role, g.Scope)
 		}

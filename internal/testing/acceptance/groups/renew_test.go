@@ -160,7 +160,7 @@ func TestARevokerIsToldOfARenewalThatItHadNotHeardOf(t *testing.T) {
 	Eventually(t, "the alert ends", func() bool { return !isAlerted() })
 }
 
-func TestARevokerIsToldOfAConcurrentTopUpAndNotOfALaterGrant(t *testing.T) {
+func TestARevokerIsToldOfAConcurrentGrantOfAnotherRoleAndNotOfALaterGrant(t *testing.T) {
 	c, ctx := NewCounty(t), t.Context()
 	coordinator, _ := c.Enrol("coordinator", "north")
 	volunteer := func(key tidewatch.Key) tidewatch.Grant {
@@ -172,7 +172,7 @@ func TestARevokerIsToldOfAConcurrentTopUpAndNotOfALaterGrant(t *testing.T) {
 	must(0, coordinator.Pause())
 	must(coordinator.Revoke(ctx, tidewatch.Revocation{Key: stolen, KeepNone: true}))
 	must(c.Hub.Grant(ctx, volunteer(forgiven)))
-	must(c.Hub.Do(ctx, tidewatch.Action{TopUp: &stolen}))
+	must(c.Hub.Grant(ctx, tidewatch.Grant{Key: stolen, Role: "observer", Scope: "north"}))
 	Link(coordinator, c.Hub)
 	var alerts []tidewatch.Alert
 	Eventually(t, "the revoker is told", func() bool {
