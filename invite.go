@@ -138,7 +138,7 @@ func (db *DB) replacedBefore(ctx context.Context, first Result, r Replacement) (
 	case err != nil:
 		first.Warning += "; the device is revoked, but its ticket could not be given again: " + err.Error()
 	case !found:
-		first.Warning += "; the device is revoked, but its ticket is no longer known; invite its owner afresh"
+		first.Warning += "; the device is revoked, but its ticket is no longer known; replace it again, under another request id"
 	default:
 		return first, ticketOf(t), nil
 	}

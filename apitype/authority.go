@@ -172,4 +172,6 @@ type Namesake struct {
 	// Asked is set if the device chose the name itself, when it joined with a ticket, or if it replaces
 	// a device whose name was not the replacer's choice.
 	Asked bool `json:"asked"`
+	// Partial is set if this replica lacks a group that it manages, where another device may bear the name.
+	Partial bool `json:"partial,omitempty"`
 }

@@ -854,6 +854,7 @@ components:
               status: {type: string, enum: [live, revoked, cancelled]}
               named_by: {$ref: "#/components/schemas/Hex"}
               asked: {type: boolean, description: "The device chose the name itself, when it joined with a ticket, or replaces a device whose name was not the replacer's choice."}
+              partial: {type: boolean, description: "This replica lacks a group that it manages, where another device may bear the name."}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:

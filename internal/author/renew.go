@@ -28,6 +28,8 @@ type RenewalRequest struct {
 	Target op.Key
 	// Limited considers only the roles that have an allowance.
 	Limited bool
+	// Replacing lets a key that holds no live grant pass on a revoked role, since the grant is for another key.
+	Replacing bool
 	// Role, if set, renews that role alone, whoever gave it. Scope is needed only if the key has the role in several.
 	Role, Scope string
 }
@@ -38,7 +40,7 @@ type renewer struct {
 	a      *Author
 	key    op.Key
 	mine   []authority.Grant
-	theirs []authority.Grant // live and not overruled, in order of arrival
+	theirs []authority.Grant // live and not overruled, or else revoked; in order of arrival
 }
 
 // WasRevoked reports whether a key is out by a revocation or a succession, so that no ticket may enrol it again.
@@ -51,13 +53,16 @@ func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 	}
 	a.desk.Settle()
 	r := renewer{request, a, by, a.acceptedGrants(by), slices.DeleteFunc(a.desk.LiveGrants(request.Target), a.readers.IsOverruled)}
+	choose := r.sound
+	if len(r.theirs) == 0 && r.Replacing {
+		r.theirs, choose = a.desk.Authority().MadeGrants(r.Target), r.onlyRole
+	}
 	if len(r.theirs) == 0 {
 		return Renewal{}, fmt.Errorf("%w: the device %s holds no live grant; invite its owner afresh", ledger.ErrNotFound, r.Target.Short())
 	}
 	if a.desk.IsFounder(by) {
 		r.mine = []authority.Grant{ledger.FoundersGrant()}
 	}
-	choose := r.sound
 	if r.Role != "" || r.Scope != "" {
 		choose = r.named
 	}
@@ -100,6 +105,17 @@ func (r *renewer) named() ([]authority.Grant, error) {
 		return nil, fmt.Errorf("%w: this device holds no role above %s in scope %q", schema.ErrForbidden, r.Role, named[0].Scope)
 	}
 	return named[:1], nil
+}
+
+// onlyRole is the one role that a revoked key has ever held. Of several, one may be a thief's, or have been taken away long before.
+func (r *renewer) onlyRole() ([]authority.Grant, error) {
+	first := r.theirs[0]
+	if at := slices.IndexFunc(r.theirs, func(g authority.Grant) bool { return g.Held != first.Held }); at >= 0 {
+		return nil, fmt.Errorf("%w: the device %s is revoked already, and has been both %s and %s so name the role that its successor gets (--role)",
+			schema.ErrConstraint, r.Target.Short(), r.describe(first), r.describe(r.theirs[at]))
+	}
+	r.Role = r.a.desk.Catalog().RoleName(first.Role)
+	return r.named()
 }
 
 // sound is what may be renewed without naming it. The grant that arrived first counts as the enrolment. But concurrent grants

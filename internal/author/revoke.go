@@ -199,21 +199,35 @@ func (p *planner) plan(tips []Pos) (err error) {
 	return nil
 }
 
+// unseenUnder lists the groups that the device does not keep up with, and in which some grants are above another role.
+func (a *Author) unseenUnder(mine []authority.Grant) []string {
+	c := a.desk.Catalog()
+	return slices.DeleteFunc(a.desk.GroupsUnseen(), func(group string) bool {
+		return !slices.ContainsFunc(mine, func(own authority.Grant) bool {
+			isBelow := func(r *schema.Role) bool { return c.Outranks(own.Role, r.ID) }
+			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
+		})
+	})
+}
+
+// LacksManagedGroup reports whether a key could revoke someone in a group that the device does not keep up with.
+func (a *Author) LacksManagedGroup(k op.Key) bool {
+	mine := a.desk.LiveGrants(k)
+	if a.desk.IsFounder(k) {
+		mine = []authority.Grant{ledger.FoundersGrant()}
+	}
+	return len(a.unseenUnder(mine)) > 0
+}
+
 // checkUnseenGrants refuses the plan if the revoker could end grants in groups that it does not keep up with,
 // and so cannot know of, or knows of and cannot end. If the revoker has accepted that, it only warns.
 func (p *planner) checkUnseenGrants(theirs []authority.Grant, unwritable []string) {
-	c := p.a.desk.Catalog()
 	// Where honest devices make every grant in the root, a group matters only for the key's work there.
 	matters := func(group string) bool {
 		worksThere := func(g authority.Grant) bool { return g.WorksIn(group) }
 		return p.a.desk.MayHaveGrantsInGroups() || slices.ContainsFunc(theirs, worksThere)
 	}
-	unseen := slices.DeleteFunc(p.a.desk.GroupsUnseen(), func(group string) bool {
-		return !matters(group) || !slices.ContainsFunc(p.mine, func(own authority.Grant) bool {
-			isBelow := func(r *schema.Role) bool { return c.Outranks(own.Role, r.ID) }
-			return own.WorksIn(group) && slices.ContainsFunc(c.Roles, isBelow)
-		})
-	})
+	unseen := slices.DeleteFunc(p.a.unseenUnder(p.mine), func(group string) bool { return !matters(group) })
 	unseen = slices.Compact(slices.Sorted(slices.Values(append(unseen, unwritable...))))
 	if len(unseen) == 0 {
 		return

@@ -124,6 +124,8 @@ func (g *globals) findTarget(ctx context.Context, c *client.Client, text string)
 		doubt = "another device gave out the name %q:%s"
 	case named.Asked:
 		doubt = "a device chose the name %q for itself, or took it over from one that this device had not named:%s"
+	case named.Partial:
+		doubt = "this device lacks a group that it manages, where another may be named %q too:%s"
 	default:
 		return key, nil
 	}

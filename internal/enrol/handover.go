@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -73,18 +75,33 @@ func (in *Inviter) handOver(ctx context.Context, from, to op.Key) error {
 	return nil
 }
 
-// checkFollowsAll fails if this device does not follow a group of some rights. A handover would find no rows there.
-func (in *Inviter) checkFollowsAll(rights []invite.Right) error {
-	latest := in.host.Latest()
-	defer latest.Release()
-	following := latest.View().Following
+// checkFollowsAll fails if this device does not follow a group of a claim, or has yet to fetch it from another member. A handover would miss rows there.
+func (in *Inviter) checkFollowsAll(c invite.Claim) (err error) {
 	hasOwnedRows := func(t *schema.Table) bool { return t.PartitionColumn() >= 0 && len(t.OwnerColumns()) > 0 }
-	for _, right := range rights {
-		if !following.Has(right.Scope) && slices.ContainsFunc(latest.View().Catalog.Tables, hasOwnedRows) {
-			return invite.ErrUnfollowed
+	in.host.Inspect(func(r *replica.Replica) {
+		view, unseen := r.Ledger.View(), r.Ledger.Desk().GroupsUnseen()
+		isLacking := func(right invite.Right) bool {
+			mayHaveMore := func(group string) bool {
+				return view.Catalog.Covers(right.Scope, group) && hasOtherReader(view, group, in.key, c.Key)
+			}
+			return !view.Following.Has(right.Scope) || slices.ContainsFunc(unseen, mayHaveMore)
+		}
+		if slices.ContainsFunc(c.Rights, isLacking) && slices.ContainsFunc(view.Catalog.Tables, hasOwnedRows) {
+			err = invite.ErrUnfollowed
+		}
+	})
+	return err
+}
+
+// hasOtherReader reports whether any member but some may read a group.
+func hasOtherReader(view ledger.View, group string, but ...op.Key) bool {
+	isOther := func(k op.Key) bool { return k != op.Key{} && !slices.Contains(but, k) }
+	for g := range view.Grants() {
+		if g.Status == authority.Live && isOther(g.Key) && view.Catalog.Covers(g.Scope, group) {
+			return true
 		}
 	}
-	return nil
+	return slices.ContainsFunc(view.Catalog.Founders().Keys, isOther)
 }
 
 // addColumn adds a column, after all that point at it.

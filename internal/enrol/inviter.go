@@ -191,7 +191,7 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	isLive := true
 	var unfollowed error
 	if c.Replaces != (op.Key{}) {
-		unfollowed = in.checkFollowsAll(c.Rights)
+		unfollowed = in.checkFollowsAll(c)
 	}
 	err = in.host.Save(func(r *replica.Replica) error {
 		for _, g := range r.Ledger.Roster().GrantsBy(in.key) {

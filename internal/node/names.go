@@ -29,7 +29,15 @@ func (n *Node) Named(ctx context.Context, name string) ([]apitype.Namesake, erro
 			return nil, err
 		}
 		defer latest.Release()
-		return latest.Named(ctx, name)
+		found, err := latest.Named(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		isPartial, err := locked(n, func() (bool, error) { return n.replica.Author.LacksManagedGroup(n.key), nil })
+		for i := range found {
+			found[i].Partial = isPartial
+		}
+		return found, err
 	})
 }
 

@@ -219,6 +219,8 @@ export interface Namesake extends Required<Grant> {
   status: GrantState["status"];
   named_by: Key;
   asked: boolean;
+  /** This replica lacks a group that it manages, where another device may bear the name. */
+  partial?: boolean;
 }
 
 export interface GrantState extends Grant {

@@ -17,7 +17,7 @@ var (
 	ErrRevoked = errors.New("this folder's key has been revoked, and whoever has a copy of it would be let back in too; " +
 		"join from a new folder, with the same ticket")
 	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
-	ErrUnfollowed  = errors.New("the inviter cannot hand over the lost device's rows, since it does not follow their group; try again once it does")
+	ErrUnfollowed  = errors.New("the inviter cannot hand over the lost device's rows, since it does not follow their group, or has yet to fetch it; try again once it has")
 	ErrCutOff      = errors.New("the inviter has restarted since it issued this ticket, and has met none of its peers, so it cannot tell " +
 		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
 )

@@ -1,6 +1,8 @@
 package members_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -67,6 +69,50 @@ func TestAnInviterHandsOverOnlyWhileItFollowsTheGroup(t *testing.T) {
 	WantCode(t, tidewatch.ErrCatchingUp, joinWhileFollowing("south"))
 	must(0, joinWhileFollowing())
 	WantRows(t, `[[1]]`, must(c.Hub.Query(ctx, `SELECT count(*) FROM shifts WHERE who = ?`, phone.Key())))
+}
+
+func TestADeviceThatIsRevokedAlreadyCanStillBeReplaced(t *testing.T) {
+	c, ctx := foundWithHub(t, shifts), t.Context()
+	stolen, _ := c.Enrol("member", "north")
+	honest := must(stolen.Exec(ctx, `INSERT INTO shifts VALUES ('monday', author(), 9)`))
+	Await(t, c.Hub, must(stolen.Exec(ctx, `UPDATE shifts SET hours = 99`)))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepThrough: []tidewatch.ID{*honest.Op}}))
+	phone := replaceKeepingAll(c, stolen.Key())
+	WantRows(t, `[[9]]`, must(c.Hub.Query(ctx, `SELECT hours FROM shifts WHERE who = ?`, phone.Key())))
+}
+
+func TestARevokedDeviceThatHadTwoRolesIsReplacedOnlyInOneThatIsNamed(t *testing.T) {
+	c, lost := NewCounty(t), tidewatch.Revocation{Key: must(tidewatch.DeviceKey(t.TempDir())), KeepAll: true}
+	for _, role := range []string{"coordinator", "volunteer"} {
+		c.Grant(lost.Key, role, "north")
+		must(c.Hub.Revoke(t.Context(), lost))
+	}
+	_, _, err := c.Hub.Replace(t.Context(), tidewatch.Replacement{Revocation: lost})
+	WantCode(t, tidewatch.ErrConstraint, err)
+	_, _, err = c.Hub.Replace(t.Context(), tidewatch.Replacement{Revocation: lost, Role: "volunteer"})
+	must(0, err)
+}
+
+func TestAnInviterHandsOverOnlyOnceItHasFetchedADroppedGroupAgain(t *testing.T) {
+	c, ctx, lost := NewCounty(t), t.Context(), must(tidewatch.DeviceKey(t.TempDir()))
+	keeper, _ := c.Enrol("coordinator", "north")
+	c.Grant(lost, "volunteer", "north")
+	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
+	must(0, errors.Join(err, c.Hub.Close()))
+	c.Hub = c.Open(c.Dir, tidewatch.Options{Follow: []string{"south"}})
+	Link(keeper, c.Hub)
+	must(0, errors.Join(c.Hub.Ready(ctx), c.Hub.DropGroup(ctx, "north"), keeper.Pause(), c.Hub.Close()))
+	c.Hub = c.Open(c.Dir, tidewatch.Options{})
+	must(0, c.Hub.Ready(ctx))
+	ticket.Addrs = must(c.Hub.Status()).Addrs
+	phone := c.Open(t.TempDir(), tidewatch.Options{})
+	WantCode(t, tidewatch.ErrCatchingUp, second(phone.Join(ctx, ticket)))
+	Link(keeper, c.Hub)
+	Within(t, Convergence, "the group is back", func() bool {
+		rows, err := c.Hub.Query(ctx, `SELECT * FROM tasks WHERE org = 'north'`)
+		return err == nil && len(rows.Rows) > 0 && !slices.Contains(rows.UnsyncedGroups, "north")
+	})
+	must(phone.Join(ctx, ticket))
 }
 
 func TestBugAHandoverMakesAThiefsValueLast(t *testing.T) {
