@@ -328,3 +328,4 @@ Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing
 `TestBugATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn` signed its top-up by hand. It now takes the body that an honest device gives it, [with a base](bugs/concurrent-grant-readmits.md), and asserts more.
 Two revocations in `TestNoFailedOrInterruptedRead…` and one in replaced-grant.txt cancel the work of a [former member](bugs/cut-cancels-leaver.md), and now confirm that.
 `TestARevokerIsToldOfAConcurrentTopUp…` and the command line's script "partial" needed a concurrent grant that stays live. They now grant another role.
+`TestBugAHandoverMakesAThiefsValueLast` is the first story of `TestAThiefsValueThatAHandoverHasCopied…`, which also settles the conflict.

@@ -124,7 +124,8 @@ What applying it does depends on its kind:
 
   stranded                   make the write to its own row, or to the row given by --row
   hidden                     restore the row, with its children
-  saved_back, entered_again  take the counter's value as a recount`,
+  saved_back, entered_again  take the counter's value as a recount
+  copied                     take the cancelled writes out of the row, or delete the row`,
 		Example: `  tidewatch settle 9c41e0.0 apply --row north,hall,water
   tidewatch settle 5be207.0 apply --set bed=7
   tidewatch settle 77d1aa.2 dismiss`,

@@ -18,6 +18,8 @@ const (
 	EnteredAgain Kind = "entered_again"
 	// SavedBack is a write that saved a counter back, while another changed that counter. It may have been meant as a recount.
 	SavedBack Kind = "saved_back"
+	// Copied is an insert that has handed a row to another owner, with something from a write that has been cancelled since.
+	Copied Kind = "copied"
 )
 
 // A Conflict is a write whose meaning only a person can decide.
@@ -26,10 +28,12 @@ type Conflict struct {
 	Row   *Row
 	Write *Write
 	// Recounts are what the counters would be now, by their present columns, had the write been a recount.
+	// For a copy, they are what any columns would be without the cancelled writes. There are none if the row would not exist.
 	Recounts []op.Set
 
 	finder *finder
-	doubts []doubt // one for each recount
+	doubts []doubt  // one for each recount
+	copied []*Write // the cancelled writes of a copy
 }
 
 // Others lists the writes that the conflict's clashed with: removals, claims to its UNIQUE values, or earlier counts.
@@ -38,6 +42,8 @@ func (c *Conflict) Others() []*Write {
 	switch c.Kind {
 	case Hidden:
 		return c.Row.Takers
+	case Copied:
+		return c.copied
 	case Stranded:
 		return c.finder.removalsUnseenBy(c.Write)
 	}
@@ -79,6 +85,8 @@ func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
 		c.Kind, found = Hidden, true
 	case w.Fate == InNoRow:
 		c.Kind, found = Stranded, f.isStranded(w)
+	case f.asCopy(&c, place):
+		c.Kind, found = Copied, true
 	case w.Verb == op.Insert && w.Entry != op.Replace:
 		c.Kind = EnteredAgain
 		f.addTotals(&c, place)

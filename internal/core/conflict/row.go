@@ -22,6 +22,8 @@ type Source interface {
 	// Outline lists, in order, a key's inserts, its deletes, its ties, and the updates that set a foreign key, or
 	// a cell that is constrained in the table. Cancelled writes are included. The table may be of any catalog.
 	Outline(table *schema.Table, key []op.Value) []*Write
+	// HandedOver lists, in order, the writes to the key whose row an insert has handed to another owner, if it has. Cancelled writes are included.
+	HandedOver(insert *Write) []*Write
 	// Times gives each write to a key the time that its anchors would give it, if just some operations were live.
 	Times(table schema.TableID, key []op.Value, isLive func(bitmap.Pos) bool) map[Spot]int64
 	// Claims lists the writes, cancelled or not, that have claimed the value which a row has under a constraint. It gives them no fates.

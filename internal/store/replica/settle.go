@@ -86,6 +86,8 @@ func (s *settler) stage(ctx context.Context) error {
 		return s.apply(ctx, given)
 	case isHidden:
 		return s.restore(ctx, given)
+	case kind == conflict.Copied:
+		return s.correct(ctx)
 	}
 	return s.recount()
 }
@@ -203,6 +205,20 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 		application = nil
 	}
 	return s.stageEdits(s.marker(), application)
+}
+
+// correct makes a copied row what it would be without the cancelled writes, by SQL, so that the constraints judge that.
+func (s *settler) correct(ctx context.Context) error {
+	key, values := s.found.Row.Key, map[int]op.Value{}
+	for _, set := range s.found.Recounts {
+		values[set.Column] = set.Value
+	}
+	statement := sandbox.DeleteRow(s.table, key)
+	if len(values) > 0 {
+		statement = sandbox.UpdateRow(s.table, key, values)
+	}
+	_, err := s.group.Stage(ctx, s.now, []sandbox.Statement{statement}, "")
+	return err
 }
 
 // withoutBlanks drops the cells that an insert left at an empty default. An insert writes every column,

@@ -22,6 +22,7 @@ var conflictReasons = map[conflict.Kind]string{
 	conflict.Stranded:     "its row was removed or given another key by someone who is not known to have seen it",
 	conflict.Hidden:       "its row has lost a UNIQUE value to another, or fails a CHECK",
 	conflict.EnteredAgain: "its amounts were added to a count that its writer did not see, and may have been meant as totals",
+	conflict.Copied:       "it handed its row to another device, with something from a write that has been cancelled since",
 	conflict.SavedBack:    "it saved a counter back while another device changed it, and may have been meant as a recount",
 }
 

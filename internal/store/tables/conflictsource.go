@@ -26,6 +26,8 @@ type conflictSource struct {
 	ops        keptOps
 	lastKey    string // see rowAt
 	lastState  []byte
+	// handovers has handoversIn of the operations that have been asked about.
+	handovers map[Pos]map[int]int
 	// These are nil until they are needed.
 	hindsight *ledger.Hindsight
 	merges    map[chainName]chainMerges
@@ -34,7 +36,7 @@ type conflictSource struct {
 }
 
 func newConflictSource(f *fold) *conflictSource {
-	s := &conflictSource{fold: f, seen: KnownPasts{}, hasMarkers: exists(f.db, anyMarker)}
+	s := &conflictSource{fold: f, seen: KnownPasts{}, handovers: map[Pos]map[int]int{}, hasMarkers: exists(f.db, anyMarker)}
 	s.scan = conflict.NewScan(s, f.catalog)
 	return s
 }
@@ -42,8 +44,9 @@ func newConflictSource(f *fold) *conflictSource {
 // trim bounds the memory of a scan, between one row and the next.
 func (s *conflictSource) trim() {
 	const keptWrites = 1 << 16
-	if s.scan.Size()+len(s.seen) > keptWrites {
+	if s.scan.Size()+len(s.seen)+len(s.handovers) > keptWrites {
 		clear(s.seen)
+		clear(s.handovers)
 		s.scan = conflict.NewScan(s, s.fold.catalog)
 	}
 }

@@ -86,6 +86,9 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 	if f.db.err != nil {
 		return
 	}
+	if a&record != 0 && len(o.rows) > 1 {
+		f.recordHandovers(o)
+	}
 	f.edits = withRoom(f.edits, len(o.rows))
 	id := func() op.ID { return o.id }
 	for place := range o.rows {

@@ -13,7 +13,7 @@ import (
 )
 
 // _tw_markers lists the settlements under the keys of their markers, whether or not they are live.
-// _tw_saved lists the keys in which a change has saved a counter back.
+// _tw_saved lists the keys in which a change has saved values back: a counter, or a row that it hands over.
 const (
 	createConflictIndexes = `
 	CREATE TABLE _tw_markers (key BLOB, position INTEGER, PRIMARY KEY (key, position)) WITHOUT ROWID;
@@ -49,16 +49,24 @@ func (s *settlements) touch(key string) {
 	}
 }
 
+func (f *fold) keyOfChange(o *rowsOp, c *op.RawChange) string {
+	layout := f.binding(o.catalog.TableByNumber(c.Table)).table.layout
+	return string(append(layout.appendKey(nil, nil), c.Key...))
+}
+
+func (f *fold) noteSaved(key string) {
+	f.db.exec(addSaved, blobOf(key))
+	f.suspect(key)
+}
+
 // record indexes a change that is new to the history, if it is a marker or has saved a counter back.
 func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
 	if c.Settles == 0 && len(c.Saved) == 0 || o.pos >= firstProvisional {
 		return
 	}
-	layout := f.binding(o.catalog.TableByNumber(c.Table)).table.layout
-	key := string(append(layout.appendKey(nil, nil), c.Key...))
+	key := f.keyOfChange(o, c)
 	if c.Settles == 0 {
-		f.db.exec(addSaved, blobOf(key))
-		f.suspect(key)
+		f.noteSaved(key)
 		return
 	}
 	f.disturb(key)

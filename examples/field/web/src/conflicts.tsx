@@ -14,6 +14,7 @@ export const outcomes: Record<ConflictKind, { fate: string; why: string }> = {
   hidden: { fate: "is hidden", why: "It clashes with another entry, or with a new rule." },
   entered_again: { fate: "may be counted twice", why: "Someone else entered the same thing, and the two were added up." },
   saved_back: { fate: "may be counted twice", why: "Someone else added to the number meanwhile, and that was kept." },
+  copied: { fate: "may keep what a thief wrote", why: "It moved an entry to a new phone, and some of what the entry said was undone afterwards." },
 };
 
 /** The change of an operation that a conflict's id names. */
@@ -57,7 +58,7 @@ const moves: Record<string, (conflict: Conflict, org: string, id: string) => Tar
 function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<Conflict[]> }) {
   const db = useTidewatch(), { shelters } = useWorld();
   const [op] = useExplained([conflict.op]) ?? [], change = changeOf(op, conflict.id);
-  const { kind } = conflict, [recount] = Object.values(conflict.recounts);
+  const { kind } = conflict, [recount] = kind === "copied" ? [] : Object.values(conflict.recounts);
   async function settle(decision: Settlement["decision"], target?: Target) {
     await db.settle({ conflict: conflict.id, decision, ...target });
     await reload();
@@ -91,6 +92,7 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
         </Form>
       )}
       {kind === "hidden" && <Form action="Bring it back" onSubmit={() => settle("apply")} />}
+      {kind === "copied" && <Form action="Undo that here too" onSubmit={() => settle("apply")} />}
       {recount !== undefined && (
         <Confirm question="Was it a count of everything?" warning={`The number becomes ${recount} on every device.`} action={`Make it ${recount}`} onConfirm={applyRecount}>
           It was a count of everything

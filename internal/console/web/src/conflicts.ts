@@ -28,7 +28,7 @@ type Conflict = {
 const shownConflicts = 200;
 const settle = writer("/v1/settlements");
 
-const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount" };
+const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount", copied: "Undo the cancelled writes" };
 
 async function select(clause: string, ...params: unknown[]): Promise<Conflict[]> {
   const rows = await records(`SELECT * FROM tidewatch_conflicts ${clause}`, params);
@@ -61,7 +61,7 @@ function askAndRecount(conflict: Conflict, onSettled: () => void) {
   let shown: Values;
   function show(recounts: Values) {
     shown = recounts;
-    fill(warning, "The row will have ", spell(recounts), " on every device.");
+    fill(warning, Object.keys(recounts).length > 0 ? "The row will have " : "The row will be deleted", spell(recounts), " on every device.");
   }
   show(conflict.recounts);
   ask(applying[conflict.kind], warning, "Settle it", async () => {

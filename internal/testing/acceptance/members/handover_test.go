@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 const shifts = `CREATE ROLE member GRANTED BY founder;
@@ -115,13 +114,45 @@ func TestAnInviterHandsOverOnlyOnceItHasFetchedADroppedGroupAgain(t *testing.T) 
 	must(phone.Join(ctx, ticket))
 }
 
-func TestBugAHandoverMakesAThiefsValueLast(t *testing.T) {
-	knownbug.Expect(t, "replace-launders-thiefs-write")
-	c, ctx := foundWithHub(t, shifts), t.Context()
-	stolen, _ := c.Enrol("member", "north")
-	honest := must(stolen.Exec(ctx, `INSERT INTO shifts VALUES ('monday', author(), 9)`))
-	Await(t, c.Hub, must(stolen.Exec(ctx, `UPDATE shifts SET hours = 99`)))
-	replaceKeepingAll(c, stolen.Key())
-	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepThrough: []tidewatch.ID{*honest.Op}}))
-	Play(t, c.Hub, `SELECT hours = 9 OR EXISTS (SELECT 1 FROM tidewatch_conflicts) FROM shifts => [[1]]`)
+// cutAfterHandovers has a device write honestly and then as a thief. It is replaced so many times, and only then cut off after the honest write.
+func cutAfterHandovers(t *testing.T, handovers int, honest, stolen string) *County {
+	c, ctx := foundWithHub(t, shifts+`CREATE TABLE notes (id TEXT, who TEXT, body TEXT, PRIMARY KEY (id, who), FOREIGN KEY (id, who) REFERENCES shifts);
+		CREATE POLICY members ON notes USING (has_role('member'))`), t.Context()
+	phone, _ := c.Enrol("member", "north")
+	cut := tidewatch.Revocation{Key: phone.Key(), KeepThrough: []tidewatch.ID{*must(phone.Exec(ctx, honest)).Op}}
+	Await(t, c.Hub, must(phone.Exec(ctx, stolen)))
+	for range handovers {
+		phone = replaceKeepingAll(c, phone.Key())
+	}
+	Play(t, c.Hub, `SELECT * FROM tidewatch_conflicts => []`)
+	must(c.Hub.Revoke(ctx, cut))
+	return c
+}
+
+func TestAThiefsValueThatAHandoverHasCopiedIsAConflictUntilItIsCorrected(t *testing.T) {
+	const monday = `INSERT INTO shifts VALUES ('monday', author(), 9)`
+	for _, story := range []struct{ honest, stolen, recounts, query string }{
+		{monday, `UPDATE shifts SET hours = 99`, `{"hours":9}`, `SELECT hours FROM shifts => [[9]]`},
+		{monday, `INSERT INTO shifts VALUES ('friday', author(), 1)`, `{}`, `SELECT hours FROM shifts => [[9]]`},
+		{monday, `INSERT INTO notes VALUES ('monday', author(), 'lies')`, `{}`, `SELECT * FROM notes => []`},
+		{`INSERT INTO totals VALUES (author(), 9)`, `UPDATE totals SET hours = hours + 90`, `{"hours":9}`, `SELECT hours FROM totals => [[9]]`},
+	} {
+		for handovers := 1; handovers <= 2; handovers++ {
+			c, ctx := cutAfterHandovers(t, handovers, story.honest, story.stolen), t.Context()
+			listed := must(c.Hub.Query(ctx, `SELECT id, kind, recounts FROM tidewatch_conflicts`)).Rows
+			if len(listed) != 1 || listed[0][1].Text() != "copied" || listed[0][2].Text() != story.recounts {
+				t.Fatalf("after %s, the conflicts are %v", story.stolen, listed)
+			}
+			must(c.Hub.Settle(ctx, tidewatch.Settlement{Conflict: listed[0][0].Text(), Decision: tidewatch.Apply}))
+			Play(t, c.Hub, story.query+"\nSELECT * FROM tidewatch_conflicts => []")
+		}
+	}
+}
+
+func TestACopiedValueThatIsDismissedOrWrittenOverIsNoConflict(t *testing.T) {
+	c := cutAfterHandovers(t, 1, `INSERT INTO shifts VALUES ('monday', author(), 9), ('friday', author(), 9)`, `UPDATE shifts SET hours = 99`)
+	Play(t, c.Hub, "UPDATE shifts SET hours = 7 WHERE id = 'monday'\nSELECT count(*) FROM tidewatch_conflicts => [[1]]")
+	id := must(c.Hub.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
+	must(c.Hub.Settle(t.Context(), tidewatch.Settlement{Conflict: id, Decision: tidewatch.Dismiss}))
+	Play(t, c.Hub, "SELECT hours FROM shifts ORDER BY id => [[99] [7]]\nSELECT * FROM tidewatch_conflicts => []")
 }
