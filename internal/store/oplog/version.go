@@ -19,6 +19,10 @@ var earlierMagics = []string{"tidewatch log 4\n", "tidewatch log 5\n", "tidewatc
 // migratedMagic began the logs of the version that had no journal. Their frames are the same as ours.
 const migratedMagic = "tidewatch log 9\n"
 
+// previousMagic began the logs that differ from ours only in that. The header changes at the first open, so that
+// the build which wrote it refuses the folder: that build would misread the floor, and erase values.
+const previousMagic = "tidewatch log 10"
+
 func header() []byte { return headerOf(logMagic) }
 
 func headerOf(magic string) []byte { return appendChecksum([]byte(magic), 0, 0) }
@@ -63,12 +67,12 @@ func magicOf(got []byte) string {
 		return string(magic)
 	}
 	sum := got[len(logMagic):]
-	for _, magic := range append([]string{logMagic, migratedMagic}, earlierMagics...) {
+	for _, magic := range append([]string{logMagic, previousMagic, migratedMagic}, earlierMagics...) {
 		if bytes.HasSuffix(headerOf(magic), sum) {
 			return magic
 		}
 	}
-	if magic := string(got[:len(logMagic)]); magic == migratedMagic || slices.Contains(earlierMagics, magic) {
+	if magic := string(got[:len(logMagic)]); magic == previousMagic || magic == migratedMagic || slices.Contains(earlierMagics, magic) {
 		return magic
 	}
 	return logMagic
@@ -77,10 +81,10 @@ func magicOf(got []byte) string {
 // refuseOtherVersion returns an error if got is the header of another version's log.
 func refuseOtherVersion(got []byte) error {
 	magic := magicOf(got)
-	if magic == logMagic || magic == migratedMagic {
+	if magic == logMagic || magic == previousMagic || magic == migratedMagic {
 		return nil
 	}
-	return fmt.Errorf("%s is a %q, and this build reads only a %q or a %q, so the folder was left as it is; "+
+	return fmt.Errorf("%s is a %q, and this build reads only from %q to %q, so the folder was left as it is; "+
 		"use the older or newer build that made it, which can also give its rows with tidewatch export --sqlite",
 		logFile, strings.TrimSpace(magic), strings.TrimSpace(migratedMagic), logMagic)
 }

@@ -127,3 +127,15 @@ func TestAMigrationLeavesOnlyTheUsersFiles(t *testing.T) {
 		}
 	})
 }
+
+// A released build refuses a folder only by the log's header.
+func TestAnOpenedFolderHasAHeaderThatNoReleaseReads(t *testing.T) {
+	forEachDevice(t, func(t *testing.T, f *fixture, d released.Device) {
+		dir := stampAsOriginal(f.folders[d.Name].unpack(t))
+		must(0, checkAlone(t, d, dir).Close())
+		log := string(must(os.ReadFile(filepath.Join(dir, "ops.log"))))
+		if strings.HasPrefix(log, "tidewatch log 9\n") || strings.HasPrefix(log, "tidewatch log 10") {
+			t.Errorf("the log still begins with %q", log[:16])
+		}
+	})
+}
