@@ -18,6 +18,9 @@ type truth struct {
 	excused set          // what it has rightly stopped waiting for
 
 	unrooted    scope // no chain of finished downloads leads here from whoever opened these
+	lapsed      scope // such a chain did, until it left these out
+	left        scope // it has left these out, and has since been level with no follower that ever kept up with them
+	unvouched   scope // since it was empty or restored, it has been level with no follower that has kept up with these
 	unanswered  scope // it has yet to answer from these, since it was empty, restored or damaged
 	unfetched   scope // it has had these from no follower
 	unconsulted scope // it has been restored, and has since been level with no follower of these
@@ -31,7 +34,7 @@ type truth struct {
 }
 
 func newTruth() truth {
-	return truth{unrooted: everything, unanswered: everything, unfetched: everything}
+	return truth{unrooted: everything, unanswered: everything, unfetched: everything, unvouched: everything}
 }
 
 // A testimony is what a source really has of a partition, and really knows that it lacks.
@@ -66,6 +69,7 @@ const (
 	noWayOut        = "stays stuck after its owner has given up"
 	limitAbsent     = "limit: forks over a write that only an absent peer has"
 	limitStaleEqual = "limit: a stale member outweighs an absent source that is no superior"
+	limitReaderAway = "limit: only a member who is away could vouch for a partition"
 	limitOwner      = "limit: only an owner can end a wait for what is lost"
 )
 
@@ -75,7 +79,6 @@ type judge struct {
 	hasWithheld      bool // the liar has shown a device its own signature
 	isDisturbed      bool // this event has shown the device that its disk is old
 	hasLostItsRecord bool
-	left             scope // the partitions that some device has left out
 
 	events   int
 	epochs   [devices]int
@@ -166,6 +169,13 @@ func (w *world) noteLevel(d, s *device, p int, follows bool) {
 		return
 	}
 	t.unfetched, t.unconsulted = t.unfetched&^bit, t.unconsulted&^bit
+	if !s.truth.unvouched.has(p) && !(s.truth.left & t.unvouched).has(p) {
+		t.unvouched, t.left = t.unvouched&^bit, t.left&^bit
+	}
+	wereBothRooted := t.lapsed.has(p) && (s.truth.lapsed | ^s.truth.unrooted).has(p)
+	if wereBothRooted && w.testimonyOf(s, p).lacks|w.testimonyOf(d, p).lacks == 0 {
+		t.unrooted &^= bit
+	}
 	if s.id == liar || w.testimonyOf(s, p).lacks == 0 && !(s.truth.unrooted|s.truth.unconsulted).has(p) {
 		t.unrooted &^= bit &^ w.stillOwed(d, p)
 		t.rumours &^= w.in[p]
@@ -232,7 +242,7 @@ func (w *world) momentOf(d *device) moment { return moment{w.epochs[d.id], w.eve
 
 func (w *world) noteRolledBack(d *device) {
 	w.epochs[d.id]++
-	d.truth.backedUp = w.backedUp[d.id]
+	d.truth.backedUp, d.truth.unvouched = w.backedUp[d.id], everything
 }
 
 // checkNote judges what a note has done. Only one from before the folder was last put back may stop it, and only once. One that
@@ -254,7 +264,7 @@ func (w *world) checkNote(d *device, n note, before set) {
 func (w *world) noteRestored(d *device) {
 	t := &d.truth
 	w.epochs[d.id]++
-	t.unanswered, t.unconsulted = everything, everything
+	t.unanswered, t.unconsulted, t.unvouched = everything, everything, everything
 }
 
 func (w *world) noteDamage(d *device, how start) {
@@ -276,7 +286,8 @@ func (w *world) forgetUnsaved(d *device) {
 }
 
 func (w *world) noteLeft(d *device, p int) {
-	w.left |= 1 << p
+	d.truth.left |= 1 << p
+	d.truth.lapsed |= 1 << p &^ d.truth.unrooted
 	d.truth.unrooted |= 1 << p
 	d.truth.unfetched |= 1 << p
 }
@@ -284,6 +295,7 @@ func (w *world) noteLeft(d *device, p int) {
 func (w *world) noteOpened(d *device) {
 	t := &d.truth
 	t.unrooted, t.unfetched, t.unconsulted = t.unrooted&^(1<<east), t.unfetched&^(1<<east), t.unconsulted&^(1<<east)
+	t.unvouched &^= 1 << east
 }
 
 func (w *world) noteAccepted(d *device, givesUp bool) {

@@ -118,18 +118,27 @@ func prepared(e event, earlier []event) []event {
 	return []event{e}
 }
 
+// run plays a story. If a wait was put down to the liar's being away, it plays the story again and revokes the liar, which must end that wait.
 func run(s story) *world {
+	w := runOnce(s, false)
+	if w.breaks(limitReaderAway) {
+		w.findings = append(w.findings, runOnce(s, true).findings...)
+	}
+	return w
+}
+
+func runOnce(s story, revokesLiar bool) *world {
 	w := newWorld(s.cast)
 	for _, e := range s.events {
 		w.play(e)
 	}
-	w.heal()
+	w.heal(revokesLiar)
 	return w
 }
 
 // heal links all honest devices, and judges whether they recover. The liar goes on lying,
 // unless it could have revoked the others anyway, or holds back a write of theirs. Then it is revoked.
-func (w *world) heal() {
+func (w *world) heal(revokesLiar bool) {
 	for i := range w.devices {
 		w.devices[i].truth.backedUp = moment{}
 		w.setRoom(&w.devices[i], roomForAll)
@@ -137,7 +146,7 @@ func (w *world) heal() {
 	for i := range liar {
 		w.narrow(&w.devices[i], everything)
 	}
-	if w.ranks[liar] < 2 || w.hasWithheld {
+	if revokesLiar || w.ranks[liar] < 2 || w.hasWithheld {
 		revoked := w.add(operation{kind: revocation, author: cofounder, past: genesis, target: liar, keeps: w.by[liar]})
 		for i := range liar {
 			w.save(&w.devices[i], genesis|revoked)
@@ -160,21 +169,19 @@ func (w *world) heal() {
 	}
 	w.gossip(members)
 	for _, d := range members {
-		isServed, isRooted := true, !w.hasLied && !w.hasLostItsRecord
+		isServed := true
 		for p := range w.follows(d).all() {
 			isServed = isServed && hasWholeFollower(p)
-			isRooted = isRooted && slices.ContainsFunc(members, func(m *device) bool { return w.follows(m).has(p) && !m.truth.unrooted.has(p) })
-			// Neither a follower that has left a group, nor a restored hub, takes a newcomer's word for that group.
-			isRestoredHub := func(m *device) bool { return p != root && w.epochs[m.id] > 0 && w.followsAll(m) }
-			isRooted = isRooted && !w.left.has(p) && !slices.ContainsFunc(members, isRestoredHub)
 		}
 		for p := range w.shared(d, members).all() {
 			isFine := w.rules.mayCut(w, d, p) && w.rules.mayWrite(w, d, p)
 			switch {
 			case isFine || held == 0 || w.isRevoked(d.log, d.id):
-			case known&^held == 0 && (isServed || isRooted):
+			case !isServed && w.hangsOnLiar(d, members):
+				w.find(limitReaderAway, d, p)
+			case known&^held == 0 && (isServed || !w.hasLied && !w.hasLostItsRecord):
 				w.find(neverRecovers, d, p)
-			case isServed && !w.rules.answers(w, d) && d.truth.once&^held == 0:
+			case isServed && !w.rules.answers(w, d) && d.truth.once&^held == 0: // An answer would otherwise lack what the folder has had.
 				w.find(neverAnswers, d, p)
 			case !w.rules.answers(w, d) && !w.hasLied && !w.hasLostItsRecord:
 				w.find(limitOwner, d, p)
@@ -184,6 +191,16 @@ func (w *world) heal() {
 	if held != 0 {
 		w.giveUpWhereStuck(members)
 	}
+}
+
+// hangsOnLiar reports whether the liar, who is away and may read everything, could have more of a device's partition than any member knows of.
+// That takes a partition which no member has kept up with, on one disk, since it was filled.
+func (w *world) hangsOnLiar(d *device, members []*device) bool {
+	var kept scope
+	for _, m := range members {
+		kept |= w.follows(m) &^ (m.truth.unrooted | m.truth.unvouched | m.truth.left)
+	}
+	return !w.isRevoked(d.log, liar) && w.follows(d)&^kept != 0
 }
 
 // shared is the partitions that a device follows, and that some other member does too.
@@ -206,7 +223,9 @@ func (w *world) giveUpWhereStuck(members []*device) {
 		}
 		return false
 	}
-	for _, d := range slices.Concat(members, members) { // One word ends a loss, and another the wait for a whole follower.
+	// A hub's word for a loss does not also cover a group that the absent liar may have. That takes another.
+	twice := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !w.followsAll(d) || w.isRevoked(d.log, liar) })
+	for _, d := range slices.Concat(members, twice) {
 		if isStuck(d) {
 			w.accept(d, true)
 			w.restart(d, ordinary) // The way out must outlast the run that was accepted.
