@@ -50,9 +50,9 @@ func Encrypt(dir string, secret []byte) error {
 		return wrap(err)
 	}
 	local.NoteRestore(dir) // The new files will not show a restore, and must not pass for one.
-	isCopy := local.IsCopy(dir)
+	isMarkedHere := local.IsStamped(dir) && !local.IsCopy(dir)
 	err = crypt.Encrypt(secret, plain, subfolders...)
-	if !isCopy {
+	if isMarkedHere {
 		local.MarkOrigin(dir)
 	}
 	return wrap(err)

@@ -28,6 +28,18 @@ func detectCopy(dir string, folder disk.FS, key Key) bool {
 	return true
 }
 
+// markAfterStart marks a folder that is no copy as in use here.
+func (db *DB) markAfterStart(n *node.Node) {
+	if node.BeganAsCopy(n) {
+		db.isUnmarkedCopy.Store(true)
+	} else {
+		local.MarkOrigin(db.dir)
+	}
+	if local.IsStamped(db.dir) {
+		node.NoteStamped(n)
+	}
+}
+
 // markGap is the pause between two looks at whether a copy may be marked.
 const markGap = 100 * time.Millisecond
 

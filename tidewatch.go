@@ -265,7 +265,7 @@ func Open(dir string, o Options) (*DB, error) {
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		ValuesPath: filepath.Join(dir, valuesFolder), Values: values.Settings(o.Values),
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
-		NoDialling: o.NoDialling, Copied: db.IsCopy(), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
+		NoDialling: o.NoDialling, Copied: db.IsCopy(), IsUnstamped: !local.IsStamped(dir), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
 		GiveUpLostWork: o.GiveUpLostWork, AsTool: o.AsTool, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {
@@ -273,9 +273,7 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	disk.RemoveDir(filepath.Join(dir, scratchFolder))
 	db.node.Store(n)
-	if !db.IsCopy() {
-		local.MarkOrigin(dir)
-	}
+	db.markAfterStart(n)
 	db.life, db.end = context.WithCancel(context.Background())
 	db.close = sync.OnceValue(func() error {
 		db.end()

@@ -99,6 +99,8 @@ type Config struct {
 
 	Copied bool // the folder may be an old copy
 
+	IsUnstamped bool // it lacks the sign by which a copy is told, and so is one if NoteStamped was ever called
+
 	HasLatestTickets bool // even so, none of its tickets has been used since
 
 	AfterOwnSave  func() // see oplog.Options
@@ -215,6 +217,9 @@ func Start(c Config) (*Node, error) {
 		}
 		c.Follow = groups
 		return Start(c)
+	}
+	if c.IsUnstamped && !c.isRestart && r.Log.Journal().Get(stampedFact) != nil {
+		c.Copied, c.HasLatestTickets = true, false
 	}
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {

@@ -42,11 +42,18 @@ func fileIdentity(path string) string {
 // wasPutBack reports whether a file has been given an earlier time of modification since the stamp was made,
 // as a restore does. An ordinary write sets that time and the time of last change alike.
 func wasPutBack(path, stamp string) bool {
-	const coarsestTime = 2 * time.Second // that a file system keeps
 	file, hasFile := factsOf(path)
 	marked, hasStamp := factsOf(stamp)
-	return hasFile && hasStamp && file.changed > marked.changed && time.Duration(file.changed-file.modified) > coarsestTime
+	return hasFile && hasStamp && file.changed > marked.changed && file.hasEarlierTime()
 }
+
+func (f fileFacts) hasEarlierTime() bool {
+	const coarsestTime = 2 * time.Second // that a file system keeps
+	return time.Duration(f.changed-f.modified) > coarsestTime
+}
+
+// IsStamped reports whether a folder has the file by which a copy is told from the original.
+func IsStamped(dir string) bool { return origin(dir) != "" }
 
 // origin sums up this machine and the folder's stamp. Moving a folder within a disk keeps
 // it, and copying or restoring one does not. It is empty if there is no stamp.
@@ -73,7 +80,11 @@ func markOf(identity string) string {
 func IsCopy(dir string) bool {
 	marked, err := os.ReadFile(filepath.Join(dir, originFile))
 	present := origin(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A mark that cannot be read may be a copy's.
+	if errors.Is(err, fs.ErrNotExist) { // A restore that keeps no times shows in the pulse.
+		stamp, hasStamp := factsOf(filepath.Join(dir, stampFile))
+		return hasStamp && (stamp.hasEarlierTime() || isPulseRewritten(dir))
+	}
+	if err != nil { // A mark that cannot be read may be a copy's.
 		return present != ""
 	}
 	return strings.TrimSpace(string(marked)) != "" && present != "" && string(marked) != present && string(marked) != hostMark()

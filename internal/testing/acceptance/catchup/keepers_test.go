@@ -253,3 +253,22 @@ func TestAKeyThatIsPutInAfterTheImportCountsAsRestored(t *testing.T) {
 	wantAnswer(t, phone)
 	WantRows(t, `[[1]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
 }
+
+func TestACopyThatLacksItsMarksIsKnownForOne(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	phone, dir := c.Enrol("clerk", "*")
+	must(0, errors.Join(phone.Close(), c.Hub.Close()))
+	for _, leftOut := range []string{"origin*", "origin", "origin-stamp"} {
+		backup := t.TempDir()
+		must(0, os.CopyFS(backup, os.DirFS(dir)))
+		for _, path := range must(filepath.Glob(filepath.Join(backup, leftOut))) {
+			must(0, os.Remove(path))
+		}
+		for range 2 {
+			restored := OpenOffline(t, backup)
+			wantNoAnswer(t, restored, 200*time.Millisecond)
+			must(0, restored.Close())
+		}
+	}
+	wantAnswer(t, OpenOffline(t, dir))
+}

@@ -1,0 +1,15 @@
+# copy-without-marks-is-no-copy: a restored copy that lacked `origin*` answered from its old rows
+
+**Status:** fixed.
+
+**Found by.** An independent check of the operator's tools, on real processes.
+
+**How it showed.** The backup left out the files whose loss the manual called harmless. The device read its old rows, and forked its key.
+
+**Cause.** A folder with no marks counted as one that had never been marked.
+
+**Fix.** The journal records that the folder has had a stamp, and a folder with that record and no stamp is a copy. If only `origin` is gone, the stamp's own times and the pulse decide, so an intact folder still loses nothing by that.
+
+**Test.** `TestACopyThatLacksItsMarksIsKnownForOne` in internal/testing/acceptance/catchup.
+
+**Cost.** An intact folder whose stamp is deleted waits as a copy. A backup of a folder that only an earlier build has opened has no such record.
