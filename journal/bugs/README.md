@@ -855,6 +855,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [copy-forgets-absent-keeper](copy-forgets-absent-keeper.md): a copy did not wait for a peer that had been away for ten minutes when the copy was made
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [copy-waits-for-cancelled-member](copy-waits-for-cancelled-member.md): a restored folder waited for a key whose grant had been cancelled
+- [copy-without-marks-is-no-copy](copy-without-marks-is-no-copy.md): a restored copy that lacked `origin*` answered from its old rows
 - [cosign-cannot-use-encrypted-replica](cosign-cannot-use-encrypted-replica.md): `cosign --replica` cannot open an encrypted folder
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [crowded-row-moves-in-part](crowded-row-moves-in-part.md): a row that over 128 devices had entered moved only in part
@@ -998,6 +999,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [regrant-stays-overruled](regrant-stays-overruled.md): a member who was granted a role again by a granter who had not been renewed never synced
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
 - [rejoined-life-takes-offline-writes](rejoined-life-takes-offline-writes.md): an offline recount of a removed row replaced another row's count
+- [release-spoils-upgraded-folder](release-spoils-upgraded-folder.md): d1b82ab3 did not refuse a later build's folder, and damaged it
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
 - [removed-row-listed-as-hidden](removed-row-listed-as-hidden.md): a row that a cascade had removed became a conflict when its `UNIQUE` value was used again
 - [repair-goes-back-on-stale-member](repair-goes-back-on-stale-member.md): a damaged replica answered without what it had shown, once a member lacked that too

@@ -60,7 +60,7 @@ func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 	for _, file := range branches {
 		must(phone.Import(t.Context(), bytes.NewReader(file), 0, nil))
 	}
-	if status := must(phone.Op(t.Context(), write)).Status; status != tidewatch.Cancelled {
+	if status := must(phone.StaleOp(t.Context(), write)).Status; status != tidewatch.Cancelled {
 		t.Fatalf("the write is %s", status)
 	}
 	wantReplayed(t, phone, seen, write, tidewatch.Cancelled)
