@@ -28,8 +28,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
-- [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
-- [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
@@ -952,6 +950,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [locked-log-is-erased](locked-log-is-erased.md): one start of an encrypted folder whose key files are not yet back cuts its log to nothing
 - [locked-log-without-journal](locked-log-without-journal.md): an encrypted log is cut to nothing if the journal is missing with the key files
 - [lost-plain-value-passes-verify](lost-plain-value-passes-verify.md): `verify` passed though the device had lost an own value that a plain column names
+- [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
+- [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
 - [many-scopes-cannot-replace](many-scopes-cannot-replace.md): a replacement failed if it needed over 64 of the replacer's grants
 - [merge-drops-last-column](merge-drops-last-column.md): a column vanishes when a concurrent change takes its table's 1,024th place
 - [merged-foreign-keys-refuse-inserts](merged-foreign-keys-refuse-inserts.md): after two founders each add a table's 64th foreign key, no device can give the 65th a value

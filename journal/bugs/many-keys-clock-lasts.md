@@ -1,6 +1,6 @@
 # many-keys-clock-lasts: a fast clock outlasts its revocation if several stolen keys work together
 
-**Status:** open under rules 1. Under rules 2 it takes over 12,000 keys.
+**Status:** fixed.
 
 **How it showed.** 129 stolen keys write one row at the greatest time, and an honest device writes it before they are revoked. The row keeps that time, as every such row did before [lifted-clock-lasts](lifted-clock-lasts.md) was fixed.
 
@@ -34,4 +34,7 @@ To refuse the write would let thieves lock a row until they are revoked, and wou
 
 **Test.** `TestTheClocksOfManyThievesDoNotOutlastThem` and `TestAnAccompliceHangsNoThiefsClockOnAKeptWrite` in acceptance/rows/clocks_test.go.
 
-**What is still open.** `TestBugUnderRulesOneTheClocksOfManyThievesLast` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen, and the attempts above are all that their format allows, as far as we know.
+**Under rules 1.** The writer refuses a write that has too few anchors, or that would take over a shared anchor whose own write is not ahead. The error names the raise, and revoking the thieves ends the refusal too.
+`TestUnderRulesOne` runs both tests above. Under later rules, a transaction that needs over 12,000 anchors is refused likewise.
+
+**Cost.** Under rules 1, thieves can keep honest writes from a row until they are revoked or the rules are raised. So can one fast clock that has written the row over 128 times, until its time has come.

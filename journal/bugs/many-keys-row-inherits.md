@@ -1,6 +1,6 @@
 # many-keys-row-inherits: dozens of stolen keys can make a row that is entered again inherit its old counts or children
 
-**Status:** open under rules 1, and fixed under rules 2. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
+**Status:** fixed. It is what is left of [retyped-row-inherits](retyped-row-inherits.md) and [unseen-child-outlasts-delete](unseen-child-outlasts-delete.md).
 
 **How it showed.** An honest cascade removes a task and its assignment. 256 keys each point that task at a new shelter, and are revoked. When the task is entered again, it has the old assignment. Nothing is lost, and a delete or a recount mends the row.
 It first showed with 400 bottles that a delivery of 5 inherited.
@@ -31,4 +31,9 @@ To refuse the insert would let revoked keys bar that key for ever, since a hidde
 
 **Test.** `TestNoNumberOfRevokedKeysMakesARetypedRowInherit` and `TestNoNumberOfRevokedKeysMakesARetypedTaskInherit` in acceptance/rows/stale_inserts_test.go.
 
-**What is still open.** `TestBugUnderRulesOneManyKeysMakeARowInherit` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: list the row as a conflict when its writer has had to leave an alternative out of the cause.
+**Under rules 1.** The fold is frozen, but a refusal no longer bars a key for ever, since the founders can raise the rules. Where an alternative or a term does not fit, the condition keeps a mark in its place.
+The writer refuses, and names the raise, if a marked cause does not hold now, or if its transaction has weighed over 16 authors. So it does if a large transaction has no room for the alternative that holds.
+It spares tables without counters or children. To refuse every marked cause was a wrong guess: four honest devices reached that within 50 operations.
+`TestUnderRulesOne` runs both tests above, and `TestNoNumberOfThievesDeletesMakesARetypedRowInherit`.
+
+**Cost.** Under rules 1, such a key cannot be used until the raise. What earlier builds have signed stays as it is.

@@ -54,4 +54,8 @@ An update names no parent, and a writer's causes cannot foresee which inserts wi
 Those in reopened_parent_test.go hold that revoking a thief restores the counts and children, with or without this bug.
 `TestKeysInsidePrimaryKeysAgreeWithReplay`, in internal/store/tables, compares the fold with a plain replay on chains, pairs and cycles of such keys.
 
-**What is still open.** `TestBugUnderRulesOneAStaleInsertAddsUp` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: list a row that has inherited counts as a conflict.
+**What is still open.** `TestBugUnderRulesOneAStaleInsertAddsUp` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen, and no writer can refuse just the write that goes wrong.
+The volunteer's history is that of any first delivery. The founder's is that of any shelter that is opened again, since her insert has not come.
+
+A wider refusal was built: any insert with a counter or children, under a parent in its key that has been reused or replaced. It refused a write in 31 of the 78 stories of `TestUnderRulesOne`, all of which end rightly now.
+One device no longer did what SQLite does (`TestRowsThatCascadesRemovedAreEnteredAgainAsInSQLite`), and one `REPLACE` by a thief would stop all first deliveries to a shelter. So it was left out. The cure is the raise.

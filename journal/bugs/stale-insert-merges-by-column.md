@@ -26,4 +26,6 @@ It then shows there with only the founder's 5, and no child, where now it has 40
 
 **Test.** `TestAnUnseenTaskAtAnOldShelterGivesTheNewOneNoAssignments` in acceptance/rows/stale_inserts_test.go.
 
-**What is still open.** `TestBugUnderRulesOneAStaleInsertGivesItsChildren` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: list a row that has inherited children as a conflict.
+**What is still open.** `TestBugUnderRulesOneAStaleInsertGivesItsChildren` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen, and no refusal can help.
+Let three devices that have not heard of each other enter the task at the gym, close the gym, and enter the task at the hall. Each makes the first use of a key, or deletes an empty shelter.
+To refuse any of those is to refuse every insert of a child, or every delete of a parent. The cure is the raise.

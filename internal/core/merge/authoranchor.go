@@ -117,7 +117,7 @@ func (r *Row) FollowAuthors(now int64, room *AnchorRoom, a Archive, log AuthorLo
 	}
 	slices.SortStableFunc(live, latestFirst)
 	if len(live) > room.Live {
-		t.Time, live = live[room.Live].To, live[:room.Live] // The rest can only be followed for good.
+		t.Time, live, t.MayLast = live[room.Live].To, live[:room.Live], true // The rest can only be followed for good.
 	}
 	slices.SortStableFunc(dormant, latestFirst)
 	dormant = dormant[:min(len(dormant), mostDormant, room.Dormant)]

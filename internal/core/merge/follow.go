@@ -35,22 +35,25 @@ type AuthorLog interface {
 type Timing struct {
 	Time    int64
 	Anchors []op.Anchor
+	// MayLast says that the change has taken on a time that could outlast the write which it came from.
+	MayLast bool
 }
 
 // NotBefore is the timing with at least that signed time, and without the anchors that then do nothing.
 func (t Timing) NotBefore(time int64) Timing {
 	time = max(time, t.Time)
-	return Timing{time, slices.DeleteFunc(slices.Clone(t.Anchors), func(a op.Anchor) bool { return a.To <= time })}
+	return Timing{time, slices.DeleteFunc(slices.Clone(t.Anchors), func(a op.Anchor) bool { return a.To <= time }), t.MayLast}
 }
 
 // A lead is a write that is ahead of the writer's clock, and the anchor that follows it.
 type lead struct {
 	op.Anchor
-	own    int64 // the time for which the write's own author answers. To is at least this
-	depth  uint32
-	author uint32 // 0 if the write is not held
-	live   bool
-	inPast bool // of the change, so that whoever holds the change holds this write
+	own        int64 // the time for which the write's own author answers. To is at least this
+	depth      uint32
+	author     uint32 // 0 if the write is not held
+	live       bool
+	isDoubtful bool // the write is not ahead by its own time, and only another's anchor says that To is due
+	inPast     bool // of the change, so that whoever holds the change holds this write
 }
 
 // Follow is the timing of a change that follows all the row's writes, and is made when the
@@ -69,13 +72,13 @@ func (r *Row) Follow(now int64, most int, a Archive, log AuthorLog) (Timing, err
 		case l.To-now <= skewMs:
 			t.Time = max(t.Time, l.To)
 		default:
-			live = append(live, l)
+			live, t.MayLast = append(live, l), t.MayLast || l.isDoubtful
 		}
 	}
 	live = shorten(live, now, most)
 	slices.SortStableFunc(live, latestFirst)
 	if len(live) > most {
-		t.Time, live = live[most].To, live[:most] // The rest can only be followed for good.
+		t.Time, live, t.MayLast = live[most].To, live[:most], true // The rest can only be followed for good.
 	}
 	room := min(mostDormant, most-len(live))
 	for _, l := range append(live, chooseDormant(shorten(dormant, now, room), room)...) {
@@ -159,7 +162,7 @@ func (list *leadList) inherit(write Stamp, anchor op.Anchor, named Stamp) {
 	isAnothers := l.author != list.log.Author(write.Pos)
 	isCombined := isAnothers && anchor.To <= successor(list.reach[l.author])
 	if isCovered || isCombined {
-		l.To = max(l.To, anchor.To)
+		l.To, l.isDoubtful = max(l.To, anchor.To), l.isDoubtful || !isCovered && anchor.Time-list.now <= skewMs
 	} else {
 		list.blame(write, anchor.To)
 	}

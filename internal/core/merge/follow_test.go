@@ -67,10 +67,10 @@ func searchClocks(t *testing.T, follow func(*Row, int64, int, Archive, AuthorLog
 			case author == fast:
 				timing, err = follow(r, now+60_000, 128, w, w)
 			case hasAnchorsOnAuthors && rng.IntN(3) == 0:
-				timing = Timing{now, []op.Anchor{op.AnchorOn(1+rng.Uint64N(4), ahead())}}
+				timing = Timing{Time: now, Anchors: []op.Anchor{op.AnchorOn(1+rng.Uint64N(4), ahead())}}
 			case pos > 1 && rng.IntN(2) == 0:
 				named := w.writes[rng.IntN(len(w.writes))]
-				timing = Timing{now, []op.Anchor{{Time: named.Time, Op: w.ID(named.Pos), To: max(named.Time, ahead())}}}
+				timing = Timing{Time: now, Anchors: []op.Anchor{{Time: named.Time, Op: w.ID(named.Pos), To: max(named.Time, ahead())}}}
 			}
 			must(t, err)
 			w.authors[pos], w.cancelled[pos] = author, isCut[author]

@@ -149,9 +149,18 @@ func (s *stamper) stampAll() op.Rows {
 		s.name(&rows[i], s.tx.Edits[i].BeforeParents)
 	}
 	if s.old != nil {
-		s.old.Finish(rows)
+		for _, place := range s.old.Finish(rows) {
+			if s.canInherit(s.tx.Catalog.TableByNumber(rows[place].Table)) {
+				s.refuse(&rows[place], "a key that so many devices have written could inherit the counts or children of its last row", 2)
+			}
+		}
 	}
 	return s.withSequels(rows)
+}
+
+// canInherit reports whether a table's rows have counts or children.
+func (s *stamper) canInherit(t *schema.Table) bool {
+	return s.tables.fold.parents[t.ID] != nil || slices.ContainsFunc(t.Columns, func(c *schema.Column) bool { return c.Counter })
 }
 
 // withSequels puts each change's sequels just after it. See fold.sequelsOf.
@@ -212,6 +221,11 @@ func (s *stamper) stamp(place int, e merge.Edit) op.Change {
 		e.Ends = s.withOwn(s.insertsSeen(k), known.insertDepth)
 	}
 	timing := s.timing(k, known)
+	if timing.MayLast && s.old == nil {
+		s.refusal = cmp.Or(s.refusal, errTooManyClocks)
+	} else if timing.MayLast {
+		s.refuse(&e.Change, "a write that follows these clocks, which are ahead, could keep their time for good", 2)
+	}
 	if s.old == nil && e.Entry == op.Again && timing.Time < limit.Time && s.hasLifeFrom(k, known, timing.Time) {
 		timing = timing.NotBefore(timing.Time + 1) // so that a delete fits between the two lives. See Adjuster.KeepOut.
 	}
@@ -307,6 +321,9 @@ const (
 	mostAnchors     = 4096   // under rules 1, and of those that follow no live write
 	mostLiveAnchors = 12_000 // on authors whose live writes are ahead
 )
+
+var errTooManyClocks = fmt.Errorf("%w: the transaction would have to follow over %d writes whose clocks are ahead; "+
+	"write fewer rows at a time, or revoke the devices that have those clocks", schema.ErrConstraint, mostLiveAnchors)
 
 // timing has a change follow the writes to its row.
 func (s *stamper) timing(k merge.RowKey, known stagedRow) merge.Timing {

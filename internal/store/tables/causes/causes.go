@@ -6,7 +6,7 @@
 //
 // The old row would be hidden if one of its references does not hold, if it has lost a UNIQUE value, or if it fails a
 // filter. Each alternative of a cause says which writes must be live, or cancelled, for one of those to be so.
-// Where a bound is reached, a cause holds less often than it should, and a row may then inherit counts or children.
+// Where a bound is reached, a cause holds less often than it should, and a row could then inherit counts or children. Finish reports that.
 package causes
 
 import (

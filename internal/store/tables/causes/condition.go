@@ -2,8 +2,10 @@ package causes
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 )
@@ -37,6 +39,11 @@ var (
 	never  condition
 	always = condition{{}}
 )
+
+// overflow stands for the alternatives that a cause has no room for. It never holds, and cannot be signed.
+var overflow = alternative{{Term: merge.Term{Pos: bitmap.MaxPos}, author: math.MaxUint32}}
+
+func (a alternative) overflows() bool { return len(a) > 0 && a[len(a)-1] == overflow[0] }
 
 func (c condition) isCertain() bool { return len(c) == 1 && len(c[0]) == 0 }
 
@@ -102,18 +109,24 @@ func anyOf(alternatives []alternative) condition {
 	if len(alternatives) <= 1 {
 		return alternatives
 	}
-	var distinct, spare condition
+	var distinct, spare, mark condition
+	if slices.ContainsFunc(alternatives, alternative.overflows) {
+		mark = condition{overflow} // It takes no alternative's room.
+	}
 	for _, a := range bestFirst(alternatives) {
 		switch {
+		case len(a) == 0:
+			return always
 		case len(distinct) == limit.CauseAlternatives:
-			return distinct
+			return append(distinct, overflow)
+		case a.overflows():
 		case !slices.ContainsFunc(distinct, a.hasAuthorsOf):
 			distinct = append(distinct, a)
 		case len(distinct)+len(spare) < limit.CauseAlternatives && distinct.lacks(a) && spare.lacks(a):
 			spare = append(spare, a)
 		}
 	}
-	return append(distinct, spare[:min(len(spare), limit.CauseAlternatives-len(distinct))]...)
+	return slices.Concat(distinct, spare[:min(len(spare), limit.CauseAlternatives-len(distinct))], mark)
 }
 
 // bestFirst sorts a copy of some alternatives. Each comes after those that it implies.
@@ -204,7 +217,10 @@ func (a alternative) with(terms []term) (both alternative, possible bool) {
 			return nil, false
 		}
 	}
-	return both, len(both) <= limit.CauseTerms
+	if len(both) > limit.CauseTerms || both.overflows() {
+		return overflow, true
+	}
+	return both, true
 }
 
 // choose is ifTrue while a term is true, and otherwise ifFalse.

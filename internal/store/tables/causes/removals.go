@@ -36,6 +36,8 @@ const (
 type removals struct {
 	tables Tables
 	writer uint64 // the tag of the transaction's author
+	// authors has those of all the operations that the transaction has weighed.
+	authors map[uint32]bool
 	// endedHere holds while a change that the tables do not show yet ends the references of one kind to a row.
 	endedHere func(row merge.RowKey, plain bool) condition
 	// writtenHere reports whether such a change writes a row, which may then have another parent than the tables say.
@@ -106,7 +108,9 @@ func (r *removals) termOf(t merge.Term) term {
 		return term{Term: t, isTrue: t.Cancelled}
 	}
 	t.Awaited = op.ID{}
-	return term{t, t.IsTrue(r.tables), r.tables.Author(t.Pos)}
+	author := r.tables.Author(t.Pos)
+	r.authors[author] = true
+	return term{t, t.IsTrue(r.tables), author}
 }
 
 // live holds while the operation at p is live.

@@ -43,7 +43,7 @@ type Transaction struct {
 // Begin starts on a transaction's edits. IsBehind says that the tables have advanced since it ran.
 func Begin(tables Tables, staged Staged, author op.Key, catalog *schema.Catalog, edits []merge.Edit, isBehind bool) *Transaction {
 	s := &Transaction{tables: tables, catalog: catalog, edits: edits, isBehind: isBehind, staged: staged, stamped: Staged{}, causes: map[int]condition{}}
-	s.removals = &removals{tables: tables, writer: op.OriginOf(author, op.ID{}, 0).Author, endedHere: s.endedHere, writtenHere: s.writtenHere}
+	s.removals = &removals{authors: map[uint32]bool{}, tables: tables, writer: op.OriginOf(author, op.ID{}, 0).Author, endedHere: s.endedHere, writtenHere: s.writtenHere}
 	return s
 }
 
@@ -74,13 +74,29 @@ func (s *Transaction) Enter(place int) (entry op.Entry, hasCause bool) {
 }
 
 // Finish gives the changes their causes. It takes the ends from a change whose cause had to be left out.
-func (s *Transaction) Finish(rows op.Rows) {
+// It lists, in order, the places of the inserts that could then inherit from the old row, now or after a revocation.
+func (s *Transaction) Finish(rows op.Rows) (unsafe []int) {
+	held := map[int]bool{}
+	for i, cause := range s.causes {
+		if held[i] = cause.holdsNow(); slices.ContainsFunc(cause, alternative.overflows) {
+			s.causes[i] = slices.DeleteFunc(slices.Clone(cause), alternative.overflows)
+			inheritsNow := !held[i] && s.removals.load(s.edits[i].Row(s.catalog)).Exists()
+			if inheritsNow || len(s.removals.authors) > limit.CauseAlternatives { // Fewer authors each have a share of the room.
+				unsafe = append(unsafe, i)
+			}
+		}
+	}
 	s.shortenCauses()
 	for i, cause := range s.causes {
+		if held[i] && !cause.holdsNow() {
+			unsafe = append(unsafe, i)
+		}
 		if rows[i].Cause = s.removals.spell(cause); len(cause) == 0 {
 			rows[i].Ends = ""
 		}
 	}
+	slices.Sort(unsafe)
+	return unsafe
 }
 
 // RestsOnStaged reports whether a cause takes a staged change for granted.
@@ -280,7 +296,7 @@ func (c *cascades) isPast(moment int64) bool {
 }
 
 func (s *Transaction) newCascades() *cascades {
-	c := &cascades{removals: removals{tables: s.tables, writer: s.removals.writer, writtenHere: s.writtenHere, isAhead: true}}
+	c := &cascades{removals: removals{authors: s.removals.authors, tables: s.tables, writer: s.removals.writer, writtenHere: s.writtenHere, isAhead: true}}
 	ended, endedAt := map[merge.RowKey]merge.Kinds{}, map[merge.RowKey]int64{}
 	for _, e := range s.edits {
 		k := e.Row(s.catalog)

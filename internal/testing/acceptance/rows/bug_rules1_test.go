@@ -17,13 +17,3 @@ func TestBugUnderRulesOneAStaleInsertGivesItsChildren(t *testing.T) {
 	knownbug.Expect(t, "stale-insert-merges-by-column")
 	TestAnUnseenTaskAtAnOldShelterGivesTheNewOneNoAssignments(t)
 }
-
-func TestBugUnderRulesOneManyKeysMakeARowInherit(t *testing.T) {
-	knownbug.Expect(t, "many-keys-row-inherits")
-	TestNoNumberOfRevokedKeysMakesARetypedRowInherit(t)
-}
-
-func TestBugUnderRulesOneTheClocksOfManyThievesLast(t *testing.T) {
-	knownbug.Expect(t, "many-keys-clock-lasts")
-	TestTheClocksOfManyThievesDoNotOutlastThem(t)
-}

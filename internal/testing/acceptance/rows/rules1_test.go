@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -92,9 +94,26 @@ func TestUnderRulesOne(t *testing.T) {
 		TestARevocationPutsHonestWritesBackInTheOrderOfTheirClocks,
 		TestAWriteBeatsARevivedOneThatItsAuthorHadSeen,
 		TestAWriteBeatsTheFastWritesThatACutKeeps,
+		TestNoNumberOfRevokedKeysMakesARetypedRowInherit,
+		TestNoNumberOfRevokedKeysMakesARetypedTaskInherit,
+		TestNoNumberOfThievesDeletesMakesARetypedRowInherit,
+		TestTheClocksOfManyThievesDoNotOutlastThem,
+		TestAnAccompliceHangsNoThiefsClockOnAKeptWrite,
 		testACauseCountsNothingOutsideAPastViewAsLive,
 	} {
 		name := runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()
 		t.Run(name[strings.LastIndex(name, ".")+len(".Test"):], test)
 	}
+}
+
+// execOnceRaised has the founder make a write that rules 1 must refuse, and that then succeeds after the raise which the refusal names.
+func (w *floodTown) execOnceRaised(sql string, args ...any) {
+	w.t.Helper()
+	if IsUnderRulesOne(w.t) {
+		if _, err := w.hq.Exec(w.t.Context(), sql, args...); err == nil || !strings.Contains(err.Error(), "raise the database to rules 2") {
+			w.t.Fatalf("got %v, want a refusal that names the raise", err)
+		}
+		must(w.hq.Do(w.t.Context(), tidewatch.Action{Schema: "RULES 2"}))
+	}
+	w.exec(w.hq, sql, args...)
 }

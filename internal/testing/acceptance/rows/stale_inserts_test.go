@@ -1,6 +1,7 @@
 package rows_test
 
 import (
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -111,7 +112,7 @@ func TestNoNumberOfRevokedKeysMakesARetypedRowInherit(t *testing.T) {
 	w.exec(w.hq, closeShelters)
 	w.exec(w.hq, enterGym)
 	w.plantWaterAndRevoke(limit.CauseTerms)
-	w.exec(w.hq, addWater, 5)
+	w.execOnceRaised(addWater, 5)
 	w.want(`[["water" 5]]`, selectSupplies)
 }
 
@@ -131,6 +132,28 @@ func TestNoNumberOfRevokedKeysMakesARetypedTaskInherit(t *testing.T) {
 		w.send(thief.Next(planted))
 		w.revoke(thief.Key())
 	}
-	w.exec(w.hq, enterTask)
+	w.execOnceRaised(enterTask)
 	w.want(`[]`, selectAssignments)
+}
+
+// More thieves delete the gym than a cause has alternatives. Nobody has heard of another's delete, and the honest one comes first.
+func TestNoNumberOfThievesDeletesMakesARetypedRowInherit(t *testing.T) {
+	w := newFloodTown(t, examples.Flood)
+	w.exec(w.hq, enterGym)
+	w.exec(w.hq, enterTask)
+	w.exec(w.hq, assignVera)
+	var closers []*tidewatch.DB
+	for range 2 + limit.CauseAlternatives {
+		closers = append(closers, w.enrol("coordinator"))
+	}
+	for _, closer := range closers {
+		w.exec(closer, closeShelters)
+		w.carry(closer, w.hq)
+	}
+	w.exec(w.hq, strings.ReplaceAll(enterGym, "gym", "hall"))
+	w.execOnceRaised(strings.ReplaceAll(enterTask, "gym", "hall"))
+	for _, thief := range closers[1:] {
+		w.revoke(thief.Key())
+	}
+	w.want(`[[1 0]]`, `SELECT count(*), (SELECT count(*) FROM assignments) FROM tasks`)
 }
