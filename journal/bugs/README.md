@@ -876,8 +876,10 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
 - [deleted-row-history-differs](deleted-row-history-differs.md): replicas with one hash mark different winners in the history of a deleted row
+- [dismissal-keeps-thiefs-delete](dismissal-keeps-thiefs-delete.md): a row that a thief had deleted under a dismissed one was never listed
 - [dismissal-listed-as-change](dismissal-listed-as-change.md): a change that had been let go was listed as made again
 - [dismissal-silences-later-writes](dismissal-silences-later-writes.md): after a hidden conflict was dismissed, later writes to its row were never listed
+- [dismissal-silences-moved-row](dismissal-silences-moved-row.md): a row that was moved under a dismissed one was in no row and no list
 - [dismissal-undoes-applied-write](dismissal-undoes-applied-write.md): a dismissal on an offline device took an applied delivery out of its row
 - [done-task-hides-answers](done-task-hides-answers.md): no screen showed a done task's answers or photos
 - [draft-lost-on-tap](draft-lost-on-tap.md): a tap outside a sheet, or Back, discarded what had been typed

@@ -164,45 +164,6 @@ func (r *remover) parentsOf(t *trail, fk *schema.ForeignKey) (parents []*trail) 
 	return parents
 }
 
-// awaitsRestore reports whether a write would be in its row if some hidden conflicts were applied. Such a conflict
-// stands for all that is hidden with its row. Once dismissed, it stands only for what the dismissal knew.
-func (s *Scan) awaitsRestore(w *Write) bool {
-	if s.restored == nil {
-		s.restored = &view{scan: s, catalog: s.catalog, held: s.source}
-	}
-	v := s.restored
-	v.restores = func(t *trail) bool {
-		if t.restoration == nil {
-			t.restoration = s.restorationOf(t)
-		}
-		if dismissal := t.restoration.dismissal; dismissal != nil {
-			s.restored = nil // What the view finds from here on holds only for this write.
-			return dismissal.Has(w.Pos)
-		}
-		return t.restoration.isPossible
-	}
-	return v.isInRow(w)
-}
-
-// A restoration is the state of a key's hidden conflict.
-type restoration struct {
-	isPossible bool
-	dismissal  Knowledge // nil unless the conflict has been dismissed
-}
-
-func (s *Scan) restorationOf(t *trail) *restoration {
-	r := s.wholeRow(t)
-	listed := (&finder{Scan: s, row: r}).hiddenWrite()
-	found := &restoration{isPossible: listed != nil}
-	if listed == nil {
-		return found
-	}
-	if settlement := r.settlementOf(s.source, listed); settlement != nil {
-		found.dismissal = s.source.KnownTo(settlement.Marker.Pos)
-	}
-	return found
-}
-
 // removalsUnseenBy lists the removals that can have taken a stranded write, and that the write had not seen.
 func (f *finder) removalsUnseenBy(w *Write) (removals []*Write) {
 	if f.hiders == nil {

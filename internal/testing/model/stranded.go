@@ -156,7 +156,7 @@ func (db *database) formerParent(s *sight, r *row, fk schema.ForeignKey) (parent
 }
 
 // awaitsRestore holds if a write would be in its row, were the restorable keys restored. That leaves
-// out each key whose conflict has a settlement which did not know the write.
+// out each key whose conflict has a settlement which did not let the write go.
 func (db *database) awaitsRestore(r *row, w write) bool {
 	restored := map[*life]bool{}
 	for _, rows := range db.rows {
@@ -166,7 +166,7 @@ func (db *database) awaitsRestore(r *row, w write) bool {
 			}
 			settlement := db.settlementOf(other.lastConstrainedWrite())
 			for _, l := range other.lives {
-				restored[l] = l.exists && db.hidesItself(l) && (settlement == nil || db.sightOf(settlement).knows[w.by])
+				restored[l] = l.exists && db.hidesItself(l) && (settlement == nil || db.letsGo(settlement, other, w))
 			}
 		}
 	}
@@ -176,4 +176,26 @@ func (db *database) awaitsRestore(r *row, w write) bool {
 	defer db.decideWhatShows(nil)
 	db.decideWhatShows(restored)
 	return r.isInRow(w)
+}
+
+// letsGo holds if a write rested on a hidden row in the tables of the writer who dismissed that row's conflict.
+func (db *database) letsGo(dismissal *node, hidden *row, w write) bool {
+	s := db.sightOf(dismissal)
+	if s.before == nil {
+		s.before = db.replay(dismissal.catalog, func(other *node) bool { return s.knows[other] })
+	}
+	past := s.before
+	isRestoredWithout := func(leftOut *row) bool {
+		restored := map[*life]bool{}
+		for _, rows := range past.rows {
+			for _, r := range rows {
+				for _, l := range r.lives {
+					restored[l] = r != leftOut && l.exists && past.hidesItself(l)
+				}
+			}
+		}
+		past.decideWhatShows(restored)
+		return past.isInRow(w)
+	}
+	return isRestoredWithout(nil) && !isRestoredWithout(past.rows[hidden.table.ID][spell(hidden.key)])
 }
