@@ -10,7 +10,7 @@
 
 **Fix.** A link keeps up to 1,024, so one link serves. The bound of 2 MiB is as it was, and the further room is still only for credentials that open another of the replica's own groups.
 
-**Test.** `TestTwoMembersOfSixHundredGroupsConvergeOnPhonesLines` in internal/testing/sim. Without the fix it fails with "after 30s a volunteer holds 856 operations of 1203". It now takes 16 simulated seconds on each of five seeds. `TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge` holds the second link, on faster lines.
+**Test.** `TestTwoMembersOfSixHundredGroupsConvergeOnPhonesLines` in internal/testing/sim. Without the fix it fails with "after 30s a volunteer holds 856 operations of 1203". It now takes 16 simulated seconds on each of five seeds. `TestTwoMembersWithMoreCredentialsThanOneLinkTakesConverge` holds the second link, on faster lines.
 
 **Cost.** A member who shares many groups with a replica can have four times as many credentials looked at whenever grants change. Devices that share over a thousand such groups still link again, with the same delay on phones' lines.
 

@@ -1,17 +1,34 @@
 # thousand-groups-slow-on-phones: on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 
-**Status:** open for grants that were made under rules 1, until they are renewed.
+**Status:** fixed.
 
 **Found by.** An independent check that attacked the fix of [many-groups-slow-on-phones](many-groups-slow-on-phones.md), on real processes. No fix caused it.
 
 **How it showed.** Two members of the same 1,100 groups, enrolled by different coordinators, were linked only to each other at 0.75 Mbit/s. They took 40 s, and P8 promises 30. With 1,000 groups they took 18 s. Nothing is lost.
 
-**Cause.** A link keeps 1,024 operations of credentials (`sharedRoom` in internal/sync/engine/access.go). Beyond that the devices link again, and show their grants again.
+**Cause.** A count of each second's messages showed three, of which only the first had been known.
+- A link kept 1,024 operations of credentials. Beyond that the devices linked again, and showed their grants again.
+- Every `Credentials` repeated the one large operation that had made the coordinator's grants. That was three quarters of the bytes, and grew with the square of the groups.
+- One device's `Start` queued behind all that device's credentials. Its peer shows none until it has a list, so the two directions took turns.
 
-**What was tried.** Nothing was built, for lack of time. More room would only move the threshold, and give a liar more to have checked. Keeping a peer's grants from one link to the next might cure it, and would need a bound on what a liar can make a replica keep. That was only reasoned.
+**Fix.** [Membership in the root](../membership-in-the-root.md) ended this for new grants. For grants that were made in groups, there are three changes.
+- A link keeps credentials for as many groups as a list can cover, within the same 2 MiB.
+- With the new feature `RecallsCredentials`, a large operation is shown once on a link, and by a number after that (sync/engine/recall.go).
+- A device shows only about one message of grants until it has answered its peer's request for a list.
 
-**Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. One grant opens the root, and the peer fetches the rest from there. A grant that was made in the root is never shown for the sake of its group. Grants that were made in groups are still as described above.
+These are simulated seconds. Each row adds to the one before.
 
-**Test.** `TestTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines` in internal/testing/sim/manygroups_test.go, with the grants in the root.
+| | 600 groups | 1,100 | 2,000 | 4,000 |
+| --- | --- | --- | --- | --- |
+| more room | | 57 | 221 | |
+| numbers | 11 | 25 | 42 | 52 |
+| the `Start` goes first | 11 | 18 | 27 | 52 |
 
-**What is still open.** `TestBugGrantsWithinOverAThousandGroupsConvergeLateOnPhonesLines` in internal/testing/sim/bug_grants_in_groups_test.go is expected to fail. After 30 simulated seconds each device holds 1,103 operations of 2,203.
+Numbers without more room took 40 s for 1,100 groups, and 112 for 2,000. The time now grows with the bytes that the line has to carry, as for any backlog, and **passes 30 s at a little over 2,000 shared groups.**
+Grants in the root take as long: 16 s for 1,100 groups, 28 for 2,000 and 34 for 3,000.
+
+**What failed.** Leaving out an operation that the peer had acknowledged, and waiting for a receipt after each large message, needed no change to the wire. It took 137 s for 1,100 groups, since each message voids the list before anything on it is acknowledged.
+
+**Test.** `TestGrantsWithinOverAThousandGroupsConvergeOnPhonesLines` in internal/testing/sim/manygroups_test.go, which was expected to fail, and those in internal/sync/engine/recall_test.go. The case was not run again on real processes.
+
+**Cost.** A feature on the wire. A link may keep 512 KiB more in each direction, and has four times as many small credentials to look at, for which its peer is now charged. A link to an earlier build repeats the large operations as before.

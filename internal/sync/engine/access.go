@@ -124,6 +124,9 @@ func (l *link) onCredentials(now time.Time, m *wire.Credentials) error {
 	if l.credentialsCounted > wire.MaxGranted {
 		return errors.New("too many credentials")
 	}
+	if err := l.numberCredentials(m); err != nil {
+		return err
+	}
 	l.credentialsSeen++
 	l.charge(now)
 	if l.credentialsSeen > wire.MaxGranted && l.account.Waste.PaidAt(limit.WastedOps).After(now) {
@@ -131,7 +134,7 @@ func (l *link) onCredentials(now time.Time, m *wire.Credentials) error {
 		return nil
 	}
 	l.source.Waste += len(m.Ops)
-	verified, err := l.engine.verifyCredentials(m.Ops)
+	verified, err := l.readCredentials(m)
 	if err == nil {
 		l.weighCredentials(now, verified)
 	}
@@ -154,6 +157,8 @@ func (l *link) weighCredentials(now time.Time, verified []op.Verified) {
 	showsGrant := access.Member || access.IsAwaited || access.Until != 0
 	opensGroup := (access.Member || access.IsAwaited) && slices.ContainsFunc(claimed, e.permitFor(access).scope.Has)
 	if fits && showsGrant || opensGroup {
+		const keptPerWaste = 16 // All that are kept have been looked at again, and a liar could add them one by one.
+		l.source.Waste += len(l.credentials) / keptPerWaste
 		l.credentials = all
 		l.judge()
 		return
@@ -209,8 +214,8 @@ var (
 	commonRoom = room{wire.MaxCredentials, limit.OpBytes}
 	// sharedRoom includes that. The rest of it is only for those that let a member read another of
 	// this device's groups. It has space for one whole message at least, so every link gets further.
-	// It takes a grant in each of 600 groups at once, since to link again costs a phone many seconds.
-	sharedRoom = room{16 * wire.MaxCredentials, 2 * limit.OpBytes}
+	// It takes a grant in as many groups as a list can cover, since to link again costs a phone many seconds.
+	sharedRoom = room{wire.MaxGroups + wire.MaxCredentials, 2 * limit.OpBytes}
 	// challengeRoom is how far further credentials may fill the answer to a challenge, which has at most 48 KiB.
 	challengeRoom = room{wire.MaxCredentials, 32 << 10}
 )
@@ -391,6 +396,12 @@ func (l *link) showCredentials(now time.Time, queued int) {
 		if isLeftOut := l.asked.Has(group) && !view.Scope().Has(group); !isLeftOut {
 			continue
 		}
+		// The peer shows its own grants once it has a list, so its Start must not queue behind hundreds of ours.
+		delaysStart := len(l.shown) > wire.MaxCredentials && !l.listed && !l.answered
+		if delaysStart {
+			l.credentialsDue = true
+			break
+		}
 		if queued+l.out.size() > credentialsWindow {
 			l.credentialsDue = true
 			e.wakeBy(now.Add(tick))
@@ -459,7 +470,7 @@ func joinCredentials(ops, others [][]byte) [][]byte {
 
 func (l *link) sendCredentials(ops [][]byte) {
 	if len(ops) > 0 {
-		l.out.add(&wire.Credentials{Ops: ops})
+		l.out.add(&wire.Credentials{Ops: l.abridge(ops)})
 	}
 }
 

@@ -30,6 +30,7 @@ type link struct {
 	telling
 	listening
 	noting
+	recalling recalling
 	registering
 	retracting
 	handing

@@ -12,8 +12,18 @@ type Features uint64
 // StatesWasFilled lets a part of a Statement have the flag for coverage.Part.WasFilled.
 const StatesWasFilled Features = 1 << 0
 
+// RecallsCredentials lets a Credentials have a one-byte number in place of a large operation that the link has carried before.
+const RecallsCredentials Features = 1 << 1
+
+const (
+	// LeastRecalledBytes is the size from which an operation gets such a number.
+	LeastRecalledBytes = 4 << 10
+	// MostRecalledBytes is the size of all that get one, in each direction.
+	MostRecalledBytes = 512 << 10
+)
+
 // OwnFeatures is the features that this build has.
-const OwnFeatures = StatesWasFilled
+const OwnFeatures = StatesWasFilled | RecallsCredentials
 
 // firstExtension is the lowest tag of an Extension.
 const firstExtension = 128

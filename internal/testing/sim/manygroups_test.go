@@ -22,7 +22,13 @@ func TestTwoMembersOfSixHundredGroupsConvergeOnPhonesLines(t *testing.T) {
 	convergeInGroups(t, 600, simnet.PhoneLine, inGroups)
 }
 
-func TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge(t *testing.T) {
+// Each volunteer's credentials take over 2 MiB, so the two must link again.
+func TestTwoMembersWithMoreCredentialsThanOneLinkTakesConverge(t *testing.T) {
+	long.Test(t)
+	convergeAmongRecruits(t, 600, 80, simnet.FieldLine, inGroups)
+}
+
+func TestTwoMembersOfOverAThousandGroupsConverge(t *testing.T) {
 	long.Test(t)
 	convergeInGroups(t, 1100, simnet.FieldLine, inGroups)
 }
@@ -32,6 +38,11 @@ func TestTwoMembersOfOverAThousandGroupsConvergeOnPhonesLines(t *testing.T) {
 	convergeInGroups(t, 1100, simnet.PhoneLine, inRoot)
 }
 
+func TestGrantsWithinOverAThousandGroupsConvergeOnPhonesLines(t *testing.T) {
+	long.Test(t)
+	convergeInGroups(t, 1100, simnet.PhoneLine, inGroups)
+}
+
 // A placement gives the partition in which a group's grants are made.
 type placement func(group string) string
 
@@ -39,6 +50,11 @@ func inGroups(group string) string { return group }
 func inRoot(string) string         { return schema.Root }
 
 func convergeInGroups(t *testing.T, groups int, line simnet.Line, partitionOf placement) {
+	convergeAmongRecruits(t, groups, 0, line, partitionOf)
+}
+
+// convergeAmongRecruits has each operation that enrols a volunteer enrol so many other recruits too.
+func convergeAmongRecruits(t *testing.T, groups, recruits int, line simnet.Line, partitionOf placement) {
 	w := newGroupWorld(1, simnet.FieldPath, line)
 	defer w.close()
 	w.costs = LaptopCosts
@@ -46,6 +62,10 @@ func convergeInGroups(t *testing.T, groups int, line simnet.Line, partitionOf pl
 	var own [2][]op.Verified // each volunteer's grants
 	for i := range volunteers {
 		coordinator, volunteer := ledgertest.Signer("coordinator", i), ledgertest.Signer("volunteer", i)
+		keys := []op.Key{volunteer.Key()}
+		for r := range recruits {
+			keys = append(keys, ledgertest.Signer("recruit", r).Key())
+		}
 		var grants op.Grants
 		for g := range groups {
 			grants = append(grants, op.Grant{Key: coordinator.Key(), Role: "coordinator", Scope: fmt.Sprint(g)})
@@ -58,7 +78,11 @@ func convergeInGroups(t *testing.T, groups int, line simnet.Line, partitionOf pl
 				by = ledgertest.Author{Signer: coordinator, DB: w.founder.DB, Partition: partition}
 			}
 			by.Uses = []op.GrantRef{ledgertest.Ref(large, g)}
-			own[i] = append(own[i], by.Next(op.Grants{{Key: volunteer.Key(), Role: "volunteer", Scope: grant.Scope}}, large))
+			var enrolment op.Grants
+			for _, key := range keys {
+				enrolment = append(enrolment, op.Grant{Key: key, Role: "volunteer", Scope: grant.Scope})
+			}
+			own[i] = append(own[i], by.Next(enrolment, large))
 		}
 		volunteers[i] = w.newNode(&ledgertest.Author{Signer: volunteer, DB: w.founder.DB})
 	}
