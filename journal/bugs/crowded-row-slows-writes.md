@@ -46,7 +46,24 @@ A further insert [needs no census](../crowds-of-lives.md) while all the row's li
 Most of those are cheap under rules 1, where an insert with ends takes up to 414 ms. A back-dated recount among 40,000 additions takes 4 to 6 ms under either rules. See `BenchmarkCrowdedRow` in internal/store/tables.
 
 **It also delays catching up,** since no share is enforced once the others have stopped writing. Each liar of the outside check's eclipse inserts one row again and again, and the victim catches up within 30 s.
-When those inserts were given ends, 4376b9f1 missed the 30 s in two runs of two, with three replicas on one core. The changes above should do the same under rules 2, and were not run.
+When those inserts were given ends, 4376b9f1 missed the 30 s in two runs of two, with three replicas on one core.
+
+The eclipse was then run under the later rules, with one change in twenty altered, and the victim was profiled. It had under a third of a core, on an overloaded machine, so the shares of its profile say more than the times.
+
+| the liars' changes | the fold's share | caught up after |
+| --- | --- | --- |
+| plain inserts | 11% | 30.4 and 30.9 s |
+| with reuses of the key, and orphans | 14% | not within 35 s, twice |
+| with back-dated deletes | 24% | not within 35 s, twice |
+
+So at that size most of the delay is [the liars' sheer number of writes](hasty-liars-take-processor.md). Batches grow while the tables are behind, so an honest write waits for two of the fold's steps at most, and each step reads each crowded row once.
+A back-dated delete among 40,000 lives takes 265 ms. By that figure, the rows alone break the 30 s once liars have crowded them with over two million inserts, which is about six volunteers' allowances.
+
+Two cures in admission were reasoned, and not built.
+- *Charging the share while nobody else writes.* That makes such steps rarer and no shorter, and liars who list each other's operations are never paced.
+- *Keeping such a change back as a costly one.* An honest write would wait for one row only. But nothing that descends from a costly operation is admitted before it shows, so a returning replica would take a census for each of a liar's thousands of deletes, where it now takes one for the batch.
+
+What is left is a census that can be brought up to date, or a rule that bounds the present lives of one key.
 
 **Test.** `TestBugOneInsertReadsAllOfACrowdedRow` in internal/core/merge, which is expected to fail.
 `TestAChangeThatRereadsACrowdedRowIsReported` in internal/store/tables and `TestASponsorPaysForRereadingOnlyItsOwnWrites` in internal/history hold the charge.

@@ -22,4 +22,5 @@ The quickest went from 3.7 to 3.4. So the fix shortens a meeting that loses noth
 
 **Test.** `TestARejoinsFirstOperationFitsInTCPsFirstWindow` in internal/sync/engine/foretaste_test.go, which is the test that was expected to fail.
 
-**What is still open.** `TestBugAMeetingThatLosesAPacketTakesOverFiveRoundTrips` in internal/sync/engine/bug_late_test.go is expected to fail. It has up to 60 meetings on a simulated path with 2% loss. Left to try: send the first operations with the foretaste, unasked, which saves one of the three exchanges.
+**What is still open.** `TestBugAMeetingThatLosesAPacketTakesOverFiveRoundTrips` in internal/sync/engine/bug_late_test.go is expected to fail. It has up to 60 meetings on a simulated path with 2% loss. Seven of the 60 miss the bar: three take 5.5 round trips, one 6, two 7.2 and one 7.5.
+Sending the first operations with the foretaste, unasked, would save one exchange. It was not built, since it would leave three of those seven. A cure must save two and a half round trips, or recover a lost packet sooner than TCP does.

@@ -45,6 +45,8 @@ The code, but for the last row's two lines, is in the history under "peering: tr
 
 The last would pass the test. But among 8,000 devices it cut off 22% and 20%, and with no liars it made 2.6 times as many dials. So it was not kept. A device still cannot reach a hub of which it knows only the key.
 
+A fourth attempt changed only which known hub a device picks, on the same ten networks. Hubs from different sources cut off 26% and 19%. Asking on, and picking the hubs that the fewest sources had named, cut off 14% and 11%. Neither was kept.
+
 **Test.** `TestBugLiarsCutOffManyDevicesOfSmallGroups` in internal/transport/peering/bug_lying_hubs_cut_off_groups_test.go is expected to fail.
 
 **Cost.** None.

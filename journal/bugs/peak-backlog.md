@@ -30,6 +30,10 @@ But all three builds that asked for every stripe at once missed (31, 31.5 and 32
 In the run that misses, one replica serves three quarters of what the other side pulls. Its answers fill its uplink, its own pulls take over a second, and its processor has too little to do for ten seconds.
 A smaller window for the holder of the upload slot while `Uplink.Interleaved` is set changed nothing, since that run never sets it. A smaller window on any fast uplink with a queue was not tried.
 
+**Giving way little by little** was built: a full window showed whole chains only until it had room again. The test's replica then showed 1,428 heads after 180,000 writes, in place of 10,000, and 4,843 after 300,000.
+That is still more than a write can name, so it only softens the collapse, and was not kept. The simulated writers have no window, so they cannot show whether it would help a network recover.
+While writes outrun the processors the backlog grows without bound, and so does the time to converge. Only slowing the writers would bound that. It was not built, since a device's writes now never wait for its peers, and a liar can claim a backlog.
+
 **Test.** `TestBugALongSurgeShowsMoreHeadsThanAWriteCanName` in internal/history/bug_peak_backlog_test.go is expected to fail, with "after 180000 writes it shows 10000 heads".
 The reproductions are in internal/testing/sim/peak_test.go, and need `-peak-backlog`. Without the changes they took 68 s and 42 s.
 `TestABacklogOfHeldOperationsDoesNotFillTheWindow` and `TestTheFrontierWidensSoonAfterABacklog` in internal/history/paging_test.go, and `TestNamesSeldomMeanAChainThatOnlyTheReaderKnows`

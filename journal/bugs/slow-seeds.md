@@ -23,6 +23,11 @@ In a seventh all six are honest, and the uplink needs 66 s.
 **At 74a559d5** four of the eleven seeds take 56 to 142 s, and one of those misses the loosened bound too. The other seven take under 9 s. Of 300 fresh seeds, from 9200000, 31 took over 30 s, all on phones' lines.
 The slowest took three minutes, and seed 9200282 missed the loosened bound.
 
+**Serving first those who have given** was tried, as in BitTorrent. A reader from which any operation had been admitted went ten seconds up the line. Of 60 seeds on phones' lines, from 9300000, 11 took over 30 s in place of 13, and the total time fell by a quarter.
+That is no cure, a thief earns it with one write, and it puts newcomers last. It was not kept.
+Four of the eleven seeds then took 41 to 90 s. In each, the busiest of the compared replicas sent at least two thirds of its operations' bytes to other readers, and under a tenth were second copies.
+Counted from when a compared replica first had it, the slowest operation of each took 31, 33, 56 and 89 s. So they miss the bound by that measure too, and look like the phone with six readers.
+
 **Test.** `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s, is expected to fail. `TestEveryReaderOfACrowdedPhoneIsServedInTheEnd` in internal/sync/engine/stated_limits_test.go has the phone with six readers, which takes 84 s.
 
 **Cost.** None.
