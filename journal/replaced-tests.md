@@ -329,3 +329,8 @@ Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing
 Two revocations in `TestNoFailedOrInterruptedRead…` and one in replaced-grant.txt cancel the work of a [former member](bugs/cut-cancels-leaver.md), and now confirm that.
 `TestARevokerIsToldOfAConcurrentTopUp…` and the command line's script "partial" needed a concurrent grant that stays live. They now grant another role.
 `TestBugAHandoverMakesAThiefsValueLast` is the first story of `TestAThiefsValueThatAHandoverHasCopied…`, which also settles the conflict.
+
+## The test of a second link for credentials
+
+One link now takes the grants of 1,100 groups, so `TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge` is renamed `TestTwoMembersOfOverAThousandGroupsConverge`, and is otherwise unchanged.
+`TestTwoMembersWithMoreCredentialsThanOneLinkTakesConverge` holds the second link, and fails if the link is not renewed.

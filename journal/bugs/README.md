@@ -52,7 +52,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
-- [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 - [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 
@@ -1046,6 +1045,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [subscribe-shares-kept-rows](subscribe-shares-kept-rows.md): a Go subscriber that changed its answer spoiled the next difference
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
+- [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
 - [thousand-values-crash-tab](thousand-values-crash-tab.md): about a thousand erasable values crashed a tab at every start
 - [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [tie-undoes-concurrent-move](tie-undoes-concurrent-move.md): deleting an empty parent undid another device's move of a row
