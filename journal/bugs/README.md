@@ -848,6 +848,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
+- [container-ignores-time-zone](container-ignores-time-zone.md): in the container, `revoke --since 14:00` is UTC whatever `TZ` says
 - [contents-null-until-it-comes](contents-null-until-it-comes.md): `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`
 - [copy-forgets-absent-keeper](copy-forgets-absent-keeper.md): a copy did not wait for a peer that had been away for ten minutes when the copy was made
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits

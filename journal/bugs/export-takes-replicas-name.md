@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/backup_is_kept.txtar.
 
 **Cost.** None.
+
+**What a later check showed.** The name of an encryption's draft was still allowed, and the next command deleted the export. Those names are now refused too.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAnExportListsWhatAPlainSQLiteCannotUse` in internal/testing/acceptance/schemas.
+
+**What a later check showed.** A trigger that calls `author()` was not listed. The export now lists each table whose writes SQLite cannot compile.

@@ -35,4 +35,6 @@ func wholeNames(patterns ...string) *regexp.Regexp {
 func IsOwnFile(name string) bool { return ownFiles.MatchString(name) }
 
 // IsReserved reports whether a replica may use a file of this name in its folder.
-func IsReserved(name string) bool { return ownFiles.MatchString(name) || plainFiles.MatchString(name) }
+func IsReserved(name string) bool {
+	return ownFiles.MatchString(name) || plainFiles.MatchString(name) || draftName.MatchString(name)
+}

@@ -85,13 +85,16 @@ func (s *Snapshot) WriteSQLite(ctx context.Context, scratch disk.FS, lack string
 	return db.Exec("COMMIT")
 }
 
-// beyondSQLite lists what an export holds and a plain SQLite cannot use: the handles of values, and views that need a replica's own functions or tables.
+// beyondSQLite lists what an export holds and a plain SQLite cannot use: the handles of values, and views and triggers that need a replica's own functions or tables.
 func beyondSQLite(db *sqlite3.Conn, catalog *schema.Catalog) (omissions []schema.Omission) {
 	for _, t := range catalog.Tables {
 		for _, c := range t.Columns {
 			if value.IsErasable(c) {
 				omissions = append(omissions, schema.Omission{Definition: schema.Definition{Name: t.Name + "." + c.Name}, Reason: "it has the handles of erasable values, and not the values"})
 			}
+		}
+		if err := tryWrites(db, t); err != nil {
+			omissions = append(omissions, schema.Omission{Definition: schema.Definition{Name: t.Name}, Reason: "only a replica can write it: " + err.Error()})
 		}
 	}
 	for _, v := range catalog.Views {
@@ -102,6 +105,22 @@ func beyondSQLite(db *sqlite3.Conn, catalog *schema.Catalog) (omissions []schema
 		}
 	}
 	return omissions
+}
+
+// tryWrites compiles each kind of write to a table, and so its triggers.
+func tryWrites(db *sqlite3.Conn, t *schema.Table) error {
+	var columns []string
+	for _, c := range t.Columns {
+		columns = append(columns, sandbox.Quote(c.Name))
+	}
+	for _, format := range []string{"INSERT INTO %s (%s) SELECT %[2]s FROM %[1]s", "UPDATE %s SET (%s) = (%[2]s)", "DELETE FROM %[1]s"} {
+		write, _, err := db.Prepare(fmt.Sprintf(format, sandbox.Quote(t.Name), strings.Join(columns, ", ")))
+		_ = write.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeOmissions lists in the file what it lacks, if it lacks anything.

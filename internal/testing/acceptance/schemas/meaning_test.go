@@ -89,7 +89,8 @@ func TestAnUpsertMustSayThatWhatASelectGaveIsJSON(t *testing.T) {
 
 func TestAnExportListsWhatAPlainSQLiteCannotUse(t *testing.T) {
 	t.Parallel()
-	db := Found(t, `CREATE TABLE t (who TEXT, photo ERASABLE TEXT); CREATE VIEW mine AS SELECT * FROM t WHERE who = author(); CREATE VIEW every AS SELECT * FROM t`)
+	db := Found(t, `CREATE TABLE t (who TEXT, photo ERASABLE TEXT); CREATE VIEW mine AS SELECT * FROM t WHERE who = author(); CREATE VIEW every AS SELECT * FROM t;
+		CREATE TRIGGER sign AFTER UPDATE OF photo ON t BEGIN UPDATE t SET who = author(); END`)
 	file := must(os.Create(filepath.Join(t.TempDir(), "export.db")))
 	defer file.Close()
 	must(0, db.ExportSQLite(t.Context(), file))
@@ -100,7 +101,7 @@ func TestAnExportListsWhatAPlainSQLiteCannotUse(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listing.Close()
-	if !listing.Step() || listing.ColumnText(0) != "mine,t.photo" {
+	if !listing.Step() || listing.ColumnText(0) != "mine,t,t.photo" {
 		t.Errorf("the export lists %q", listing.ColumnText(0))
 	}
 }
