@@ -4,216 +4,181 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/bitmap"
-	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// No replica may hold an operation that descends from an invalid one. A device that has signed such operations expels them
-// from its log, and signs each again: with the same time, grants, receipt and body, on the valid part of what it had seen.
-// A new operation depends only on the Reissue and on the acts that take the place of expelled ones. So a second try, even
-// from a copy of the folder, gives the same id, and nothing is written twice.
+// A Reissuer carries out a Reissue, as far as the log allows at each step. A new operation depends only on the Reissue and on
+// the operations that it waits for. So a second try, even from a copy of the folder, gives the same id, and nothing is written twice.
+//
+// The operations that wait go on a branch of their own, so that each keeps the schema and the past that it had. The device
+// does not take that branch for its own, and so forks its key at most once, however often it writes in between.
+type Reissuer struct {
+	a      *Author
+	signer *op.Signer
+	plan   *Reissue
+	names  *renaming
 
-// A Reissue is all that a device needs in order to sign its expelled operations again. It is saved as JSON.
-type Reissue struct {
-	Own  []expelledOp  `json:"own"`  // in the order of the old log
-	Acts []expelledAct `json:"acts"` // the grants, revocations and schema changes of others
-	// Earlier has the last valid operation, or zero, before each expelled one by which Own names the end of a branch.
-	Earlier map[op.ID]op.Mark `json:"earlier"`
-	// Done takes the place of all the above once nothing waits.
-	Done *Reissued `json:"done,omitempty"`
+	awaited map[op.ID][]*awaitedOp // by likeness
+	met     map[op.ID]int          // how many with each of those likenesses the log has
+	authors map[op.Key]bool        // of the awaited operations
+	back    map[op.ID]returnedOp   // by the id that each had
+	isDue   map[op.ID]bool         // the same for those that are lacking
+	scanned Pos
 
-	turns map[op.ID]turn // of what needs each expelled act; only while the Reissue is being made
+	next int // in the plan's Own
+	done Reissued
 }
 
-// A turn orders the operations, so that one which waits for another author, perhaps for ever, holds up as few as may be.
-type turn int
-
-const (
-	atOnce      turn = iota
-	afterOthers      // it needs another author's grant or schema change
-	atLast           // it revokes or withdraws something that is not there at once
-)
-
-type expelledOp struct {
-	Encoded []byte `json:"op"`
-	// Parents is the valid heads that the device had when it signed, and the expelled schema changes that it had seen.
-	Parents []op.ID `json:"parents"`
-	Turn    turn    `json:"turn"`
-	// Only, unless it is empty, is the grants that a revocation ends in this turn. A later entry ends the rest.
-	Only []op.GrantRef `json:"only,omitempty"`
-}
-
-type expelledAct struct {
-	ID op.ID `json:"id"`
-	likeness
-}
-
-// A likeness is what an act has in common with the one that takes its place. The founders
-// must propose a schema change afresh, so that has only its text in common.
-type likeness struct {
-	Kind   op.Kind `json:"kind"`
-	Author op.Key  `json:"author"`
-	Time   int64   `json:"time"`
-	Text   string  `json:"text,omitempty"`
-}
-
-func likenessOf(o *op.Op) likeness {
-	change, _ := o.Body.(op.Schema)
-	return likeness{o.Body.Kind(), o.Author, o.Time, change.Text}
-}
-
-func (old likeness) fits(other likeness) bool {
-	return old == other || old.Kind == op.KindSchema && old.Text == other.Text && old.Time <= other.Time
-}
-
-// AddOthers takes in an expelled operation that the device cannot sign again.
-func (r *Reissue) AddOthers(o *op.Op) {
-	if kind := o.Body.Kind(); kind == op.KindGrants || kind == op.KindRevocation || kind == op.KindSchema {
-		r.Acts = append(r.Acts, expelledAct{o.ID, likenessOf(o)})
-		r.setTurn(o.ID, afterOthers)
-	}
-}
-
-func (r *Reissue) setTurn(id op.ID, t turn) {
-	if r.turns == nil {
-		r.turns = map[op.ID]turn{}
-	}
-	r.turns[id] = t
-}
-
-// enqueue gives an operation its turn.
-func (r *Reissue) enqueue(o *op.Op, parents []op.ID) {
-	entry := expelledOp{Encoded: o.Encode(), Parents: parents}
-	isLate := func(id op.ID) bool { return r.turns[id] > atOnce }
-	if slices.ContainsFunc(op.Draft{Parents: parents, Uses: o.Uses}.AllParents(), isLate) {
-		entry.Turn = afterOthers
-	}
-	if slices.ContainsFunc(op.Draft{Body: o.Body}.AllParents(), isLate) {
-		revocation, _ := o.Body.(op.Revocation)
-		entry.Only = slices.DeleteFunc(slices.Clone(revocation.Grants), func(g op.GrantRef) bool { return isLate(g.Op) })
-		if len(entry.Only) > 0 {
-			r.Own = append(r.Own, entry)
-		}
-		entry.Turn, entry.Only = atLast, nil
-	}
-	r.Own = append(r.Own, entry)
-	r.setTurn(o.ID, entry.Turn)
-}
-
-// AddOwn takes in one of the device's own operations, which is among those that are expelled from an old ledger.
-// The fresh ledger must have just the valid operations that came before that one.
-func (r *Reissue) AddOwn(o *op.Op, expelled bitmap.Set, old, fresh ledger.Desk) {
-	isExpelled := func(id op.ID) bool { return expelled.Has(old.Log().Find(id)) }
-	d := op.Draft{Partition: o.Partition, Uses: slices.DeleteFunc(slices.Clone(o.Uses), func(g op.GrantRef) bool { return isExpelled(g.Op) })}
-	heads := fresh.HeadsIn(schema.Root, o.Partition)
-	named := op.Draft{Seq: o.Seq, Prev: o.Prev, Uses: o.Uses, Body: o.Body}.AllParents()
-	parents := fresh.Log().AppendIDs(nil, fresh.MentionedBy(&d))
-	for _, id := range o.Parents { // An operation that opened a group may bear on what this one costs, or on its validity.
-		if p := fresh.Log().Find(id); p != 0 && fresh.Log().Entry(p).Kind == op.KindGrants && !slices.Contains(named, id) {
-			parents = fresh.Log().AppendIDs(parents, fresh.WithKeepers([]Pos{p}))
-		}
-	}
-	versions := old.Now().CatalogBefore(old.Log().Find(o.ID)).Versions()
-	fit := fresh.Fitting(heads, max(limit.Parents-len(named)-len(parents)-len(versions), 0))
-	for _, v := range versions {
-		if v.Op != o.ID && (fit < len(heads) || isExpelled(v.Op)) {
-			parents = append(parents, v.Op)
-		}
-	}
-	r.enqueue(o, fresh.Log().AppendIDs(parents, fresh.WithKeepers(heads[:fit])))
-
-	revocation, _ := o.Body.(op.Revocation)
-	ends := append([]op.ID{o.Prev}, revocation.Cut...)
-	for _, m := range op.MarksOf(o.Body) {
-		ends = append(ends, m.ID)
-	}
-	for _, id := range ends {
-		if isExpelled(id) {
-			r.noteEarlier(id, expelled, old)
-		}
-	}
-}
-
-func (r *Reissue) noteEarlier(id op.ID, expelled bitmap.Set, old ledger.Desk) {
-	if r.Earlier == nil {
-		r.Earlier = map[op.ID]op.Mark{}
-	}
-	var earlier op.Mark
-	isKnown := false
-	for p := old.Log().Find(id); p != 0 && !isKnown; p = old.Log().Entry(p).Prev {
-		if earlier, isKnown = r.Earlier[old.Log().ID(p)]; !expelled.Has(p) {
-			earlier, isKnown = old.Mark(p), true
-		}
-	}
-	r.Earlier[id] = earlier
+type returnedOp struct {
+	*awaitedOp
+	now *op.Op
 }
 
 // Reissued is how far a Reissue has come.
 type Reissued struct {
 	Expelled map[op.ID]bool `json:"expelled"` // the ids that the device's operations used to have
-	Waiting  int            `json:"-"`        // for an act of another's, or for a parent
+	Waiting  int            `json:"-"`        // for other authors
 	Refused  int            `json:"refused"`  // since they are invalid without the rest of their pasts
 }
 
-// Reissue stages those of the operations that the log lacks, up to the first that has to wait.
-func (a *Author) Reissue(s *op.Signer, r *Reissue) (Reissued, error) {
-	slices.SortStableFunc(r.Own, func(x, y expelledOp) int { return cmp.Compare(x.Turn, y.Turn) })
-	done := Reissued{Expelled: map[op.ID]bool{}}
-	names, err := a.renamingOf(r)
-	if err != nil {
-		return done, err
+// NewReissuer begins or resumes a Reissue. The result is of no use once a save of what it has staged has failed.
+func (a *Author) NewReissuer(s *op.Signer, plan *Reissue) (*Reissuer, error) {
+	r := &Reissuer{
+		a: a, signer: s, plan: plan, names: newRenaming(plan.Earlier), scanned: a.log.Find(plan.LastValid),
+		awaited: map[op.ID][]*awaitedOp{}, authors: map[op.Key]bool{}, back: map[op.ID]returnedOp{}, isDue: map[op.ID]bool{},
+		met: map[op.ID]int{}, done: Reissued{Expelled: map[op.ID]bool{}},
 	}
-	for _, expelled := range r.Own {
-		o, err := op.Parse(expelled.Encoded)
+	slices.SortStableFunc(plan.Own, func(x, y expelledOp) int { return cmp.Compare(x.Turn, y.Turn) })
+	for _, entry := range plan.Own {
+		o, err := op.Parse(entry.Encoded)
 		if err == nil {
 			_, err = op.Verify(o) // The file has no checksum.
 		}
 		if err != nil {
-			return done, err
+			return nil, err
 		}
-		if o.Author != s.Key() {
-			continue // The folder has been given another key.
-		}
-		done.Expelled[o.ID] = true
-		if revocation, _ := o.Body.(op.Revocation); len(expelled.Only) > 0 {
-			revocation.Grants = expelled.Only
-			o.Body = revocation
-		}
-		d := names.draft(o, expelled.Parents)
-		var parents []Pos
-		for _, id := range d.AllParents() {
-			parents = append(parents, a.log.Find(id))
-		}
-		slices.Sort(parents)
-		if done.Waiting > 0 || parents[0] == 0 {
-			done.Waiting++
-		} else if p, err := a.desk.StageOn(s, d, parents); err == nil {
-			names.add(o, a.desk.Mark(p), a.log.Entry(p).Depth)
-		} else {
-			done.Refused++
+		if r.done.Expelled[o.ID] = true; o.Author != s.Key() { // The folder has been given another key.
+			r.next, r.done.Refused = len(plan.Own), len(plan.Own)
 		}
 	}
-	return done, a.desk.Err()
+	for i := range plan.Awaited {
+		if awaited := &plan.Awaited[i]; !awaited.IsGivenUp {
+			r.awaited[awaited.Likeness] = append(r.awaited[awaited.Likeness], awaited)
+			r.authors[awaited.Author], r.isDue[awaited.ID] = true, true
+		}
+	}
+	return r, nil
 }
 
-// renamingOf finds the acts in the log that have taken the place of others' expelled acts.
-func (a *Author) renamingOf(r *Reissue) (*renaming, error) {
-	names, lacking := newRenaming(r.Earlier), slices.Clone(r.Acts)
-	for _, p := range a.log.ControlOps() {
-		if len(lacking) == 0 {
+// WithoutLacking is the plan, but gives up the awaited operations that the log lacks.
+func (r *Reissuer) WithoutLacking() (Reissue, error) {
+	err := r.scan()
+	plan := *r.plan
+	plan.Awaited = slices.Clone(plan.Awaited)
+	for i, awaited := range plan.Awaited {
+		plan.Awaited[i].IsGivenUp = awaited.IsGivenUp || r.isDue[awaited.ID]
+	}
+	return plan, err
+}
+
+// Stage stages those of the operations that the log lacks, up to the first that has to wait.
+func (r *Reissuer) Stage() (Reissued, error) {
+	if err := r.scan(); err != nil {
+		return r.done, err
+	}
+	for ; r.next < len(r.plan.Own); r.next++ {
+		entry := &r.plan.Own[r.next]
+		o, err := op.Parse(entry.Encoded)
+		if err != nil {
+			return r.done, err
+		}
+		needed := entry.restore(o)
+		if slices.ContainsFunc(needed, func(id op.ID) bool { return r.isDue[id] }) {
 			break
 		}
-		o, err := a.log.Op(p)
-		if err != nil {
-			return nil, cmp.Or(a.desk.Err(), err)
+		for _, id := range needed { // No sooner, or a new id would depend on when its author's peers were upgraded.
+			if returned, isBack := r.back[id]; isBack {
+				r.names.add(id, returned.Depth, returned.now.Mark(), returned.now.Depth, returned.now.ChangeCount())
+			}
 		}
-		if at := slices.IndexFunc(lacking, func(old expelledAct) bool { return old.fits(likenessOf(o)) }); at >= 0 {
-			names.ops[lacking[at].ID] = o.ID
-			lacking = slices.Delete(lacking, at, at+1)
+		r.sign(entry, o)
+	}
+	r.done.Waiting = len(r.plan.Own) - r.next
+	return r.done, r.a.desk.Err()
+}
+
+// restore gives an operation the body that its entry plans, and lists the operations that it may have to wait for.
+func (entry *expelledOp) restore(o *op.Op) []op.ID {
+	needed := op.Draft{Parents: slices.Concat(entry.Parents, entry.Follows, entry.Spares), Uses: o.Uses, Body: o.Body}
+	switch body := o.Body.(type) {
+	case op.Revocation:
+		if len(entry.Only) > 0 {
+			body.Grants = entry.Only
+		}
+		o.Body, needed.Body = body, op.Revocation{Grants: body.Grants}
+	case op.Schema:
+		body.Spares, body.Marks = append(body.Spares, entry.Spares...), append(body.Marks, entry.Marks...)
+		o.Body = body
+	}
+	return needed.AllParents()
+}
+
+func (r *Reissuer) sign(entry *expelledOp, o *op.Op) {
+	log, desk := r.a.log, r.a.desk
+	if entry.Turn != atOnce && r.next > 0 && r.plan.Own[r.next-1].Turn == atOnce {
+		clear(r.names.tips)
+	}
+	d := r.names.draft(o, entry.Parents)
+	var parents []Pos
+	for _, id := range d.AllParents() {
+		parents = append(parents, log.Find(id))
+	}
+	for _, id := range entry.Follows {
+		p := log.Find(r.names.id(id))
+		if p == 0 || desk.PartitionAt(p) != schema.Root && desk.PartitionAt(p) != d.Partition {
+			continue
+		}
+		if len(parents) < limit.Parents {
+			parents = append(parents, p)
 		}
 	}
-	return names, nil
+	slices.Sort(parents)
+	if parents[0] == 0 {
+		r.done.Refused++
+	} else if p, err := desk.StageOn(r.signer, d, slices.Compact(parents), entry.Turn == atOnce); err != nil {
+		r.done.Refused++
+	} else {
+		r.names.addOwn(o, desk.Mark(p), log.Entry(p).Depth)
+	}
+}
+
+// scan looks for the awaited operations in what is new in the log.
+func (r *Reissuer) scan() error {
+	log := r.a.log
+	for p, e := range log.Entries(r.scanned+1, log.Len()) {
+		if len(r.isDue) == 0 {
+			break
+		}
+		if e.Kind != op.KindSchema && !r.authors[log.KeyOf(e.Author)] {
+			continue
+		}
+		o, err := log.Op(p)
+		if err != nil {
+			return err
+		}
+		likeness := likenessOf(o)
+		for _, awaited := range r.awaited[likeness] {
+			if awaited.Twins == r.met[likeness] {
+				r.back[awaited.ID] = returnedOp{awaited, o}
+				delete(r.isDue, awaited.ID)
+			}
+		}
+		if r.awaited[likeness] != nil {
+			r.met[likeness]++
+		}
+	}
+	r.scanned = log.Len()
+	return log.Err()
 }

@@ -27,16 +27,26 @@ func newRenaming(ends map[op.ID]op.Mark) *renaming {
 	return r
 }
 
-// add takes in that an operation has been signed again, at a depth.
-func (r *renaming) add(old *op.Op, now op.Mark, depth uint32) {
-	r.ops[old.ID], r.ends[old.ID], r.tips[now.Partition] = now.ID, now, now
-	r.traces[old.ID.Trace()] = now.ID.Trace()
-	for place := range op.RowsOf(old.Body) {
-		r.lives[op.LifeOf(old.ID, place)] = op.LifeOf(now.ID, place)
+// dotOf is the dot by which a writer names an author's insert at a depth.
+func dotOf(author op.Key, depth uint32) op.Dot {
+	return op.Dot{Tag: op.OriginOf(author, op.ID{}, depth).Author, Depth: depth}
+}
+
+// add takes in that an operation with so many changes has been signed again, at another depth.
+func (r *renaming) add(old op.ID, oldDepth uint32, now op.Mark, depth uint32, changes int) {
+	r.ops[old] = now.ID
+	for place := range changes {
+		r.lives[op.LifeOf(old, place)] = op.LifeOf(now.ID, place)
 	}
-	byDepth := op.Dot{Tag: op.OriginOf(old.Author, old.ID, old.Depth).Author, Depth: old.Depth}
-	r.dots[byDepth] = op.Dot{Tag: byDepth.Tag, Depth: max(depth, r.dots[byDepth].Depth)}
-	r.dots[op.Dot{Tag: old.ID.Word()}] = op.Dot{Tag: now.ID.Word()}
+	byDepth := dotOf(now.Author, oldDepth)
+	r.dots[byDepth] = dotOf(now.Author, max(depth, r.dots[byDepth].Depth))
+	r.dots[op.Dot{Tag: old.Word()}] = op.Dot{Tag: now.ID.Word()}
+}
+
+// addOwn is add for one of the device's operations.
+func (r *renaming) addOwn(old *op.Op, now op.Mark, depth uint32) {
+	r.add(old.ID, old.Depth, now, depth, old.ChangeCount())
+	r.ends[old.ID], r.tips[now.Partition], r.traces[old.ID.Trace()] = now, now, now.ID.Trace()
 }
 
 func (r *renaming) id(old op.ID) op.ID       { return cmp.Or(r.ops[old], old) }

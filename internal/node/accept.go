@@ -60,6 +60,7 @@ func (c *catchUp) accept() {
 func (c *catchUp) giveUp() {
 	c.floor.GiveUp()
 	c.node.replica.Author.WaiveMarks()
+	c.node.replica.GiveUpExpelled()
 }
 
 // whyWordIsStale ends the reason of a replica that waits though it was started with the owner's word. It is otherwise empty.

@@ -102,7 +102,7 @@ func (r *reporter) refresh(wanted replica.Pos) <-chan struct{} {
 			for _, d := range r.replica.OpenDisputes() {
 				report.Add(alert.Disputed(d.Key, d.SinceMs, len(d.Ops)))
 			}
-			if done := r.replica.Reissued; done != nil {
+			if done := r.replica.Reissued(); done != nil {
 				report.Add(alert.Expelled(r.key, done.Waiting, done.Refused))
 			}
 			return report, r.replica.Log.Err()

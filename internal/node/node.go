@@ -315,6 +315,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.saver)
 	n.busy.Go(n.speculator.showCostly)
 	n.busy.Go(n.scrub)
+	n.busy.Go(func() { keepReissuing(n) })
 	n.busy.Go(n.values.watch)
 	n.busy.Go(n.alerts.logAlerts)
 	n.busy.Go(n.floor.keepSaved)

@@ -1000,6 +1000,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [regained-group-saves-half-transaction](regained-group-saves-half-transaction.md): a transaction that ran while its device was revoked is saved without its `UPDATE`
 - [regrant-stays-overruled](regrant-stays-overruled.md): a member who was granted a role again by a granter who had not been renewed never synced
 - [reinstated-values-never-fetched](reinstated-values-never-fetched.md): after a revocation was withdrawn, a linked peer never took the values of the device
+- [reissue-forgets-others-work](reissue-forgets-others-work.md): work that built on another author's expelled work left the tables
+- [reissued-policy-cancels-seen-work](reissued-policy-cancels-seen-work.md): a policy change that was signed again cancelled the writes that it had seen
 - [rejoined-life-takes-offline-writes](rejoined-life-takes-offline-writes.md): an offline recount of a removed row replaced another row's count
 - [release-spoils-upgraded-folder](release-spoils-upgraded-folder.md): d1b82ab3 did not refuse a later build's folder, and damaged it
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before

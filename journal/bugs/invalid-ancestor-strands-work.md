@@ -13,7 +13,7 @@ The device then signs its own among them again, with the same time, grants, rece
 
 - A new operation is a function of `reissue.json`, so a crash, or a restored copy of the old folder, gives the same id and doubles no count.
 - An update to a row that another author inserted names a life that is gone. It is then an orphan, and so belongs to that row once the row is back.
-- An operation that needs another author's grant or schema change waits for that, and is signed at a later start. A revocation ends at once the grants that are there, and the rest last of all, so a liar's grant that never comes back holds up no row.
+- An operation that needs another author's grant, schema change or [rows](reissue-forgets-others-work.md) waits for that, as does [a policy change](reissued-policy-cancels-seen-work.md). An independent check found the last two missing. A revocation ends at once the grants that are there, and the rest last of all, so a liar's grant that never comes back holds up no row.
 - The floor takes the old ids for present. Otherwise a peer on the old release proves that the folder lacks its own write, and it waits for ever.
 
 **What else was weighed.**

@@ -122,6 +122,11 @@ func (desk Desk) Endangered(v *schema.Version) bitmap.Set {
 	return l.endangeredAmong(l.now.Leftover.Minus(l.now.barredForGood()), v, versionSet{first: desk.Versions()})
 }
 
+// EndangeredAmong is those of some operations that a version would bar, if it were concurrent with them and nothing spared them.
+func (desk Desk) EndangeredAmong(ps bitmap.Set, v *schema.Version) bitmap.Set {
+	return desk.l.endangeredAmong(ps, v, versionSet{})
+}
+
 // AwaitingRaise is the operations that a new version must list, so that its raises of allowances reach every grant.
 func (desk Desk) AwaitingRaise(v *schema.Version) bitmap.Set {
 	return desk.l.awaitingRaise(v, versionSet{first: desk.Versions()})

@@ -171,6 +171,10 @@ func (desk Desk) complete(d *op.Draft, parents []Pos, numbering *schema.Catalog)
 
 // Stage signs d, and takes it down the same path as a peer's operation.
 func (desk Desk) Stage(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
+	return desk.stage(s, d, parents, true)
+}
+
+func (desk Desk) stage(s *op.Signer, d op.Draft, parents []Pos, isLocal bool) (Pos, error) {
 	signed, err := s.Sign(d)
 	if err != nil {
 		return 0, err
@@ -181,11 +185,13 @@ func (desk Desk) Stage(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	return desk.l.AppendLocal(valid), nil
+	valid.local = isLocal
+	return desk.l.Append(valid), nil
 }
 
 // StageOn is Complete and Stage for a draft whose parents may have an earlier schema than the log. If the log has the operation already, it stages nothing.
-func (desk Desk) StageOn(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
+// Unless isLocal is set, the device does not take the operation's branch for its own.
+func (desk Desk) StageOn(s *op.Signer, d op.Draft, parents []Pos, isLocal bool) (Pos, error) {
 	l := desk.l
 	catalog := l.source.schemas.under(l.summarize(d.Partition, oplog.NoAuthor, parents, nil).versions)
 	if rows, isRows := d.Body.(op.Rows); isRows {
@@ -201,7 +207,7 @@ func (desk Desk) StageOn(s *op.Signer, d op.Draft, parents []Pos) (Pos, error) {
 	if p := l.log.Find(unsigned.ID()); p != 0 {
 		return p, nil
 	}
-	return desk.Stage(s, d, parents)
+	return desk.stage(s, d, parents, isLocal)
 }
 
 // CheckProposal checks a proposal as Stage would, but for its founders' signatures. It stages nothing.

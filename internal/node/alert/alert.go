@@ -84,10 +84,10 @@ func Expelled(own op.Key, waiting, refused int) apitype.Alert {
 	}
 	state += ". Once every device is upgraded, delete reissue.json and restart"
 	if waiting > 0 {
-		state = fmt.Sprintf("%d of this device's wait for another author's; restart it once it has synced with that author", waiting)
+		state = fmt.Sprintf("%d of this device's wait for other authors'. If those are gone for good, give --give-up-lost-work once", waiting)
 	}
 	return apitype.Alert{Kind: ExpelledWork, Key: own, Message: "had saved an invalid operation under an earlier release, and has moved that and all that followed it to expelled.*.ops. " +
-		"Each author's operations come back when its device is upgraded, and the founders must make their proposals again. " + state}
+		"Each author's operations come back when its device is upgraded, and the founders must then make their proposals again. " + state}
 }
 
 // Unsaved is the alert for this device while its last save has failed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -74,7 +75,7 @@ func (r *Replica) audit() (invalid []Pos, expelled bitmap.Set, err error) {
 func expel(folder disk.FS, own op.Key, invalid []Pos, expelled bitmap.Set, o oplog.Options) error {
 	return rewriteLog(folder, own, o, func(from, to *ledger.Ledger) error {
 		log := from.Log()
-		var plan author.Reissue
+		expulsion, liars := author.NewExpulsion(expelled, from.Desk(), to.Desk()), mapped(invalid, from.Roster().AuthorAt)
 		var copied Pos
 		for p := range expelled.All() {
 			o, err := log.Op(p)
@@ -82,51 +83,118 @@ func expel(folder disk.FS, own op.Key, invalid []Pos, expelled bitmap.Set, o opl
 				return err
 			}
 			if o.Author != own || !ledger.IsOnOwnBranch(log.Entry(p).Mark) || slices.Contains(invalid, p) {
-				plan.AddOthers(o)
+				expulsion.AddOthers(o, p, slices.Contains(liars, o.Author))
 				continue
 			}
 			if err := from.Copy(copied+1, p, expelled.Has, to); err != nil {
 				return err
 			}
 			copied = p
-			plan.AddOwn(o, expelled, from.Desk(), to.Desk())
+			expulsion.AddOwn(o, p)
 		}
-		if err := cmp.Or(from.Copy(copied+1, log.Len(), expelled.Has, to), to.Desk().Err()); err != nil {
+		if err := cmp.Or(from.Copy(copied+1, log.Len(), expelled.Has, to), from.Desk().Err(), to.Desk().Err()); err != nil {
 			return err
 		}
 		if err := setAside(folder, expelledFormat, log, slices.Collect(expelled.All())); err != nil {
 			return err
 		}
-		if err := disk.WriteJSON(folder, reissueFile, plan); err != nil {
+		if err := disk.WriteJSON(folder, reissueFile, expulsion.Plan()); err != nil {
 			return err
 		}
 		return keepAnswers(log, expelled.Has)
 	})
 }
 
+// reissuing is how far the device has come with signing its expelled operations again.
+type reissuing struct {
+	progress atomic.Pointer[author.Reissued] // nil unless operations have been expelled
+	isOver   atomic.Bool                     // all are saved, and the file says so
+	givesUp  atomic.Bool                     // see GiveUpExpelled
+	reissuer *author.Reissuer                // nil until it is needed
+	last     op.ID                           // in the log, when the reissuer had last staged
+}
+
+// Reissued is nil unless operations have been expelled from the log. It is safe on any goroutine, as are the next two.
+func (r *Replica) Reissued() *author.Reissued { return r.reissuing.progress.Load() }
+
+// WasExpelled reports whether one of the device's own operations had that id before it was expelled.
+func (r *Replica) WasExpelled(id op.ID) bool {
+	done := r.Reissued()
+	return done != nil && done.Expelled[id]
+}
+
+// IsReissuing reports whether StageReissue may have more to do.
+func (r *Replica) IsReissuing() bool { return r.Reissued() != nil && !r.reissuing.isOver.Load() }
+
 // reissue signs and saves whatever can be signed of the device's expelled operations, if it has any.
 func (r *Replica) reissue(nowMs int64) error {
-	var plan author.Reissue
-	if err := disk.ReadJSON(r.folder, reissueFile, &plan); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("reading %s: %w", reissueFile, err)
-	}
-	if r.Reissued = plan.Done; plan.Done != nil {
+	err := r.StageReissue()
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	done, err := r.Author.Reissue(r.Signer, &plan)
 	if err == nil {
 		_, err = r.Ledger.Commit(nowMs)
+	}
+	if err == nil {
+		err = r.StageReissue()
 	}
 	if err != nil {
 		return fmt.Errorf("signing the operations of %s again: %w", reissueFile, err)
 	}
-	if r.Reissued = &done; done.Waiting > 0 {
-		return nil
-	}
-	return disk.WriteJSON(r.folder, reissueFile, author.Reissue{Done: &done})
+	return nil
 }
 
-// WasExpelled reports whether one of the device's own operations had that id before it was expelled.
-func (r *Replica) WasExpelled(id op.ID) bool { return r.Reissued != nil && r.Reissued.Expelled[id] }
+// StageReissue stages whatever can be signed now of the device's expelled operations. Once all are saved, it puts the plan away.
+func (r *Replica) StageReissue() (err error) {
+	state := &r.reissuing
+	if state.reissuer == nil || r.Log.Find(state.last) == 0 { // The save has failed.
+		var plan author.Reissue
+		if err := disk.ReadJSON(r.folder, reissueFile, &plan); err != nil {
+			return err
+		}
+		if plan.Done != nil {
+			state.progress.Store(plan.Done)
+			state.isOver.Store(true)
+			return nil
+		}
+		if state.reissuer, err = r.Author.NewReissuer(r.Signer, &plan); err != nil {
+			return err
+		}
+	}
+	if state.givesUp.Load() {
+		if err := r.saveGivenUp(); err != nil {
+			return err
+		}
+		return r.StageReissue()
+	}
+	before := r.Log.Len()
+	done, err := state.reissuer.Stage()
+	if err != nil {
+		state.reissuer = nil
+		r.Ledger.Abort()
+		return err
+	}
+	state.last = r.Log.ID(r.Log.Len())
+	state.progress.Store(&done)
+	if done.Waiting > 0 || r.Log.Len() > before {
+		return nil
+	}
+	err = disk.WriteJSON(r.folder, reissueFile, author.Reissue{Done: &done})
+	state.reissuer = nil
+	state.isOver.Store(err == nil)
+	return err
+}
+
+// GiveUpExpelled has the next StageReissue wait no more for the operations of others that the log then lacks. It is safe on any goroutine.
+func (r *Replica) GiveUpExpelled() { r.reissuing.givesUp.Store(true) }
+
+// saveGivenUp makes that durable, and then has the plan read again.
+func (r *Replica) saveGivenUp() error {
+	plan, err := r.reissuing.reissuer.WithoutLacking()
+	if err == nil {
+		err = disk.WriteJSON(r.folder, reissueFile, plan)
+	}
+	r.reissuing.reissuer = nil
+	r.reissuing.givesUp.Store(err != nil)
+	return err
+}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,13 +10,16 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 const ranksSchema = `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk GRANTED BY lead;
 CREATE TABLE stock (item TEXT PRIMARY KEY, n COUNTER NOT NULL DEFAULT 0);
-CREATE POLICY own ON stock USING (has_role('clerk'));`
+CREATE POLICY own ON stock USING (has_role('clerk'));
+CREATE TABLE loans (id TEXT PRIMARY KEY, item TEXT REFERENCES stock ON DELETE CASCADE, shelf TEXT UNIQUE);
+CREATE POLICY own ON loans USING (has_role('clerk'));`
 
 var liar = ledgertest.Signer("liar")
 
@@ -127,8 +132,8 @@ func TestWorkThatIsSignedAgainWaitsForTheSchemaChangeThatItFollowed(t *testing.T
 
 	b.upgrade()
 	b.wantStockEverywhere(`[["cot" 1]]`)
-	if b.Reissued.Waiting != 1 {
-		t.Fatalf("%+v", b.Reissued)
+	if b.Reissued().Waiting != 1 {
+		t.Fatalf("%+v", b.Reissued())
 	}
 	b.exec(`UPDATE stock SET n = n + 4`)
 	a.upgrade()
@@ -156,9 +161,92 @@ func TestARevocationThatIsSignedAgainWaitsForNoExpelledGrantOfAnothers(t *testin
 	b.upgrade()
 	a.pull(b)
 	a.upgrade()
-	if a.Ledger.HoldsGrant(liar.Key()) || a.Reissued.Waiting+b.Reissued.Waiting > 0 {
-		t.Fatalf("the liar's second grant is not revoked: %+v, %+v", a.Reissued, b.Reissued)
+	if a.Ledger.HoldsGrant(liar.Key()) || a.Reissued().Waiting+b.Reissued().Waiting > 0 {
+		t.Fatalf("the liar's second grant is not revoked: %+v, %+v", a.Reissued(), b.Reissued())
 	}
+}
+
+// trade has two devices sync, and sign what they then can, a few times over.
+func trade(a, b *device) {
+	for range 4 {
+		a.pull(b)
+		must(0, errors.Join(a.StageReissue(), a.commit()))
+		a, b = b, a
+	}
+}
+
+func (d *device) wantRows(sql, want string) {
+	d.t.Helper()
+	result, _, err := d.latest.Query(d.t.Context(), sandbox.Statement{SQL: sql})
+	if got := fmt.Sprint(must(result, err).Rows); got != want {
+		d.t.Fatalf("%s gives %s, want %s", sql, got, want)
+	}
+}
+
+func TestAPolicyThatIsSignedAgainBarsNothingThatItHadSeen(t *testing.T) {
+	a, b := misjudgingPair(t)
+	b.exec(`INSERT INTO stock VALUES ('cot', 1)`)
+	a.pull(b)
+	a.exec(`DROP POLICY own ON stock`)
+	b.exec(`INSERT INTO stock VALUES ('too late', 1)`)
+	a.upgrade()
+	b.upgrade()
+	trade(a, b)
+	a.wantStockEverywhere(`[["cot" 1]]`)
+}
+
+func TestWorkThatRestsOnAnothersExpelledWorkKeepsItsMeaning(t *testing.T) {
+	a, b := misjudgingPair(t)
+	for range 5 {
+		b.exec(`DELETE FROM stock WHERE item = 'cot'`)
+		b.exec(`INSERT INTO stock VALUES ('cot', 1)`)
+	}
+	b.exec(`INSERT INTO loans VALUES ('ann', NULL, 'top')`)
+	b.exec(`UPDATE loans SET shelf = 'bottom'`)
+	a.pull(b)
+	a.exec(`INSERT INTO loans VALUES ('bob', NULL, 'top')`)
+	a.exec(`INSERT INTO loans VALUES ('child', 'cot', NULL)`)
+	a.exec(`INSERT INTO stock VALUES ('tent', 8)`)
+	a.upgrade()
+	a.wantStockEverywhere(`[["tent" 8]]`)
+	b.upgrade()
+	trade(a, b)
+	b.wantRows(`SELECT id FROM loans ORDER BY id`, `[["ann"] ["bob"] ["child"]]`)
+}
+
+func TestADeviceThatWritesWhileItsExpelledWorkComesBackForksOnceAndRepeatsNothing(t *testing.T) {
+	a, b := misjudgingPair(t)
+	const turns = 12
+	for turn := range turns {
+		a.pull(b)
+		a.exec(fmt.Sprintf(`INSERT INTO loans SELECT %d, max(item), NULL FROM stock WHERE item <> 'invalid'; INSERT INTO stock VALUES ('%02[1]d', 1)`, turn))
+		a, b = b, a
+	}
+	for range turns + 1 {
+		a.upgrade()
+		a.exec(`INSERT INTO stock VALUES ('cot', 1) ON CONFLICT DO UPDATE SET n = n + 1`)
+		b.upgrade()
+		b.pull(a)
+		a, b = b, a
+	}
+	trade(a, b)
+	a.wantRows(`SELECT sum(n), (SELECT count(*) FROM loans), (SELECT max(branches) FROM tidewatch_forks WHERE key = author()) FROM stock`, `[[25 12 2]]`)
+}
+
+func TestWorkThatWaitsForAnAuthorWhoIsGivenUpIsSignedWithoutThat(t *testing.T) {
+	a, b := misjudgingPair(t)
+	b.exec(`INSERT INTO loans VALUES ('ann', NULL, 'top'); INSERT INTO stock VALUES ('cot', 1)`)
+	b.exec(`DELETE FROM loans`)
+	a.pull(b)
+	a.exec(`INSERT INTO loans VALUES ('bob', NULL, 'top'); INSERT INTO stock VALUES ('tent', 8)`)
+	a.upgrade()
+	a.wantStock(`[]`)
+	a.GiveUpExpelled()
+	must(0, errors.Join(a.StageReissue(), a.commit()))
+	b.upgrade()
+	a.pull(b)
+	a.upgrade()
+	a.wantStockEverywhere(`[["cot" 1] ["tent" 8]]`)
 }
 
 func TestACrashWhileAnInvalidOperationIsExpelledLosesAndRepeatsNothing(t *testing.T) {

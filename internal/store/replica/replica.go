@@ -81,15 +81,14 @@ type Replica struct {
 
 	// Postpones lets StageAction, StageProposal and DryRun return a *PostponedError.
 	Postpones bool
-	// Reissued is nil unless operations have been expelled from the log: see expel.go. Only Open sets it.
-	Reissued *author.Reissued
 
-	folder   disk.FS
-	choices  choices
-	tickets  []op.ID // see NoteTicket
-	receipts keptReceipts
-	heads    []Pos // of the saved log
-	headsAt  Pos   // its length then
+	folder    disk.FS
+	choices   choices
+	tickets   []op.ID // see NoteTicket
+	receipts  keptReceipts
+	reissuing reissuing
+	heads     []Pos // of the saved log
+	headsAt   Pos   // its length then
 
 	tables *tables.Tables
 	box    *sqlRunner
