@@ -137,6 +137,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
 - [the-floor.md](the-floor.md): the floor: a replica records what it lacks
 - [one-rule-for-old-disks.md](one-rule-for-old-disks.md): only arrival or the owner ends a wait for what a folder had
+- [keepers-at-the-peers.md](keepers-at-the-peers.md): how a restored device learns whom to ask
+- [answering-for-whole-groups.md](answering-for-whole-groups.md): what a replica runs while it waits for one group
 - [roll-call.md](roll-call.md): one roll call in place of the rounds and the doubt
 - [stories-of-real-nodes.md](stories-of-real-nodes.md): a seeded search of faults and lies over real nodes
 

@@ -2,29 +2,31 @@
 
 ## The problem
 
-Every keeper may have a write in the root. So one absent member of the south kept a restored hub from answering for the north, whose members were all back.
+A replica that lacked something in one group answered for none. A hub whose own write in the south had decayed refused the north. So did a restored hub whose south [had no member left](bugs/retired-group-stops-restored-hub.md).
 
 ## The rule
 
-A group is whole once the keepers who may read it have been asked. While an old or damaged folder waits for anything else, it runs a statement only if the statement plainly names whole groups.
-It is not `ready` or `synced` meanwhile, and refuses every other call. If the root is known to lack something, it runs nothing.
+Once the root is whole, a statement runs if it plainly names whole groups. If the folder still waits for another group, it is not `ready` or `synced`, and refuses every other call.
 
 ## The options
 
 | option | result |
 | --- | --- |
-| Answer everything, and name the unsynced groups | Most calls cannot name them, and none can name the root: see [old-hub-answers-unmarked](bugs/old-hub-answers-unmarked.md) |
+| Answer everything, and name the unsynced groups | Most calls cannot name them: see [old-hub-answers-unmarked](bugs/old-hub-answers-unmarked.md) |
 | Watch which rows a statement reads | Not built. The rows that matter are the missing ones |
 | Read the ranges from SQLite's program | Not built. It would allow joins, but would rest on the planner's choices |
 | **Go by the text: one table, and the partition column equal to literals or parameters** | Anything that is not plainly so is refused. The same reading already finds a query's sole row |
 
 The fence goes by the positions of snapshots. With a flag, a transaction that began before a group came back would have read the group as empty once the flag was cleared.
 
-An address that has not answered, and whose key is not known, holds back every group, since a member whom no list names may be there.
+## A wrong guess
+
+The first form also answered for the north while a keeper of the south was away. I knew that the root might lack a later write, and took that for a small price. An independent try at breaking it showed two wrong answers within twenty minutes:
+[whole-group-misses-own-root-write](bugs/whole-group-misses-own-root-write.md) and [widened-keeper-goes-unasked](bugs/widened-keeper-goes-unasked.md). So that part was taken back.
+
+No rule can have both. Take two histories from one backup. In one, the hub deletes a shelter while only the south is linked. In the other it does nothing. With the south away, the restored hub gets the same bytes in both,
+and the north's right rows differ. So while any keeper is away, no group is known to be whole.
 
 ## What it costs
 
-The absent member may alone have a later write of the device's in the root. If that is a revocation, or a delete that cascades, the whole groups' rows do not show its effect until the member is back.
-No rule avoids that and also answers: the replica gets the same bytes whether or not there was such a write. A write in a whole group forks nothing, since a key has one chain in each partition.
-
-Each statement reads one atomic pointer, as before.
+A restored hub answers nothing until every past peer is back, or its owner speaks. Each statement reads one atomic pointer, as before.

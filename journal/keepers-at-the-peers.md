@@ -14,7 +14,7 @@
 | **Leave the signed list with every peer** | It names only real peers, and is as new as the last link to anyone within reach. A liar can withhold it, but can add nobody |
 | **Ask every member, if the folder has no list and is given no address** | Such a folder would otherwise rest on whoever calls first, who may be a liar or an earlier build. It also replaces the wait that only an owner could end, after over 256 peers |
 
-A folder that waits leaves no list, since its own may be the shorter. A list of over 64 keys is replaced by the one key that means "everyone", so a device sends at most 65 different lists, of up to 2 KB.
+A folder that waits leaves no list, since its own may be the shorter. A list has at most the latest 64 keys, or 2 KB, and says if there were more. A folder that lacks those asks every member. [The first form](bugs/revoked-peers-overflow-keepers.md) did so too readily.
 
 ## A wrong guess
 

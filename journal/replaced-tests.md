@@ -301,7 +301,7 @@ These have had no second reader.
 | test | change |
 | --- | --- |
 | `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` | The member that waits is now the log's real one, so every member is linked, as in the bug's story. With a member away, the old form demanded [a wrong answer](bugs/copy-goes-by-waiting-relay.md) |
-| `TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup` | The south's member trades by files. The old form demanded answers from the root while a past peer was away. `TestAnOldHubAnswersForItsWholeGroupsWhileAPeerIsAway` has that story, with a write in the root that only that peer has |
+| `TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup` | The south's member trades by files. The old form demanded answers from the root while a past peer was away. `TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot` has that story, with a write in the root that only that peer has |
 | `TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers` | The write that must be refused is in the south, which lacks the device's write. It was in the north, which is whole |
 | Helpers that ask whether a replica holds an operation, in internal/node, acceptance, released and check/agent | They use the stale form of the call, which answers as the plain form did |
 

@@ -12,7 +12,7 @@
 // what it lacks.
 //
 // The folder's own evidence, or a superior's word, stops answers until the operations arrive or the owner accepts the loss.
-// So does being old, until every keeper that may read the partition has been asked. No timer and no third party ends those waits. Any other member's word
+// So does being old, until every keeper has been asked. No timer and no third party ends those waits. Any other member's word
 // becomes a doubt once a whole follower is level with the replica. A doubt only keeps the replica from saying that it is synced.
 //
 // # Where to look

@@ -42,14 +42,10 @@ func (r *running) IsSuperior(k op.Key, _ string) bool {
 	return !r.IsRevoked(k) && r.world.outranks(deviceOf(k), r.device.id)
 }
 
-func (r *running) MayHold(k op.Key, partition string) bool {
-	return granted[deviceOf(k)].has(numberOf(partition))
-}
-
 func (r *running) Readers(partition string) iter.Seq[op.Key] {
 	var keys []op.Key
 	for other := range devices {
-		if k := keyOf(other); other != r.device.id && r.IsMember(k) && r.MayHold(k, partition) {
+		if k := keyOf(other); other != r.device.id && r.IsMember(k) && granted[other].has(numberOf(partition)) {
 			keys = append(keys, k)
 		}
 	}

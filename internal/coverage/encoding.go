@@ -39,7 +39,7 @@ func (f *Floor) Encode() []byte {
 		b = f.rows[partition].append(codec.AppendBytes(b, partition))
 	}
 	b = codec.AppendInt(append(b, byte(f.spent)), len(f.keepers))
-	for _, k := range slices.SortedFunc(maps.Keys(f.keepers), op.Key.Compare) {
+	for _, k := range f.meetings {
 		b = append(append(b, k[:]...), byte(f.keepers[k].saved()))
 	}
 	return b
@@ -133,6 +133,7 @@ func (f *Floor) readWordsAndKeepers(r *codec.Reader) {
 		var k op.Key
 		r.Fill(k[:])
 		f.keepers[k] = inquiry(r.AtMost(uint64(met), "an inquiry"))
+		f.meetings = append(f.meetings, k)
 	}
 }
 

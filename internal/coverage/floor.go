@@ -25,8 +25,6 @@ type Log interface {
 	IsMember(k op.Key) bool
 	// IsSuperior reports whether a key could alone revoke all this device's grants in a partition.
 	IsSuperior(k op.Key, partition string) bool
-	// MayHold reports whether a key may ever have been let read a partition.
-	MayHold(k op.Key, partition string) bool
 	// Readers yields the other members that may read a partition, and Unlisted if the log may not show them all.
 	Readers(partition string) iter.Seq[op.Key]
 }
@@ -71,6 +69,8 @@ type Floor struct {
 	generation uint64
 	// keepers has at most limit.AwaitedPeers members, and Unlisted if there have been more.
 	keepers map[op.Key]inquiry
+	// meetings has the same keys, in the order in which the folder came to know them.
+	meetings []op.Key
 	// hasLostKeepers is set from when the folder is found to have lost that list, until it answers again.
 	hasLostKeepers bool
 	// spent is the owner's words that have been acted on, and given at every start since.

@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -9,7 +8,7 @@ import (
 )
 
 // A keeper is a member that has ever been linked to this device, and so may be the only one to have a later write
-// of the device's. A partition stays old until each keeper that may read it has been asked. No timer and no other member stands in for one.
+// of the device's. An old folder stays old until it has asked each keeper. No timer and no other member stands in for one.
 // The device leaves its list of keepers with its peers, since an old folder lacks the keepers that came later.
 
 // Unlisted stands for the keepers that the list lacks. Any member may be among those, so the folder asks every member.
@@ -43,13 +42,22 @@ func (f *Floor) NoteKeeper(member op.Key) {
 		return
 	}
 	if len(f.keepers) == limit.AwaitedPeers && !f.isKeeper(Unlisted) {
-		maps.DeleteFunc(f.keepers, func(k op.Key, _ inquiry) bool { return f.log.IsRevoked(k) })
+		f.forgetRevokedKeepers()
 		if len(f.keepers) == limit.AwaitedPeers {
 			member = Unlisted
 		}
 	}
-	f.keepers[member] = met
+	f.keepers[member], f.meetings = met, append(f.meetings, member)
 	f.revision++
+}
+
+func (f *Floor) forgetRevokedKeepers() {
+	for _, k := range f.meetings {
+		if f.log.IsRevoked(k) {
+			delete(f.keepers, k)
+		}
+	}
+	f.meetings = slices.DeleteFunc(f.meetings, func(k op.Key) bool { return !f.isKeeper(k) })
 }
 
 func (f *Floor) isKeeper(k op.Key) bool {
@@ -64,25 +72,35 @@ func (f *Floor) InheritKeepers(members []op.Key) {
 	}
 }
 
-// RecallKeepers takes in a list of keepers that the device has provably had.
+// RecallKeepers takes in a list that Keepers has provably given on this device.
+// A folder that knew the earliest key of a shortened list also knew those before, and so lacks none.
 func (f *Floor) RecallKeepers(members []op.Key) {
+	isShortened := len(members) > 1 && members[0] == Unlisted
+	if isShortened && f.isKeeper(members[1]) && (f.keepers[members[1]] != met || f.IsOpen()) {
+		members = members[1:]
+	}
 	for _, member := range members {
 		if f.NoteKeeper(member); !f.isKeeper(member) {
 			member = Unlisted
 		}
-		if f.keepers[member] == met && !f.IsOpen() {
+		if f.keepers[member] == met && !f.IsOpen() && !f.consulted[member] {
 			f.keepers[member] = unasked
 			f.revision++
 		}
 	}
 }
 
-// Keepers is the list to leave with the peers, ascending.
+// Keepers is the list to leave with the peers: the keepers that are not revoked, the latest last. If those are too many, Unlisted takes the place of the earliest.
 func (f *Floor) Keepers() []op.Key {
-	if len(f.keepers) > MaxListed {
+	if f.isKeeper(Unlisted) {
 		return []op.Key{Unlisted}
 	}
-	return slices.SortedFunc(maps.Keys(f.keepers), op.Key.Compare)
+	keys := slices.DeleteFunc(slices.Clone(f.meetings), f.log.IsRevoked)
+	if len(keys) > MaxListed {
+		keys = keys[len(keys)-MaxListed:]
+		keys[0] = Unlisted
+	}
+	return keys
 }
 
 // SetOnlyCalled says whether a key that has been used is given no address in this run. If its folder has lost the
@@ -106,7 +124,7 @@ func (f *Floor) NoteAsked(peer op.Key) {
 	if f.log.IsMember(peer) {
 		f.consulted[peer] = true
 	}
-	if state := f.keepers[peer]; state != unasked && state != met {
+	if f.keepers[peer] != unasked {
 		return
 	}
 	f.keepers[peer] = asked
@@ -116,16 +134,16 @@ func (f *Floor) NoteAsked(peer op.Key) {
 	f.revision++
 }
 
-// Unasked lists the keepers that may have a partition, have yet to be asked and are not revoked, ascending.
+// Unasked lists the keepers that have yet to be asked and are not revoked, ascending.
 // Of the members that are asked in the place of Unlisted, it lists only so many.
-func (f *Floor) Unasked(partition string) (keys []op.Key) {
+func (f *Floor) Unasked() (keys []op.Key) {
 	for k, state := range f.keepers {
-		if state == unasked && k != Unlisted && !f.log.IsRevoked(k) && f.log.MayHold(k, partition) {
+		if state == unasked && k != Unlisted && !f.log.IsRevoked(k) {
 			keys = append(keys, k)
 		}
 	}
 	if f.keepers[Unlisted] == unasked || f.hasLostKeepers && f.isOnlyCalled {
-		for k := range f.log.Readers(partition) {
+		for k := range f.log.Readers(Root) {
 			if len(keys) >= limit.AwaitedPeers {
 				break
 			}

@@ -4,7 +4,7 @@ import "tidewatch.example/tidewatch/internal/core/op"
 
 // Settle takes in that the log has saved all that a member listed together with a part of its statement.
 //
-// A whole follower fills the partition, turns all that is not firm into doubts, and ends its being old once its keepers have been asked.
+// A whole follower fills the partition, turns all that is not firm into doubts, and ends its being old once every keeper has been asked.
 func (f *Floor) Settle(source op.Key, p Part) {
 	if p.IsWhole {
 		f.retractDoubts(source, p)
@@ -28,7 +28,7 @@ func (f *Floor) Settle(source op.Key, p Part) {
 }
 
 func (f *Floor) awaitsKeepers(partition string) bool {
-	return f.rowOf(partition).isOld && len(f.Unasked(partition)) > 0
+	return f.rowOf(partition).isOld && len(f.Unasked()) > 0
 }
 
 // NoteLevel is Settle for a member whose word may not end a wait yet.

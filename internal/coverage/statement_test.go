@@ -22,7 +22,6 @@ func (aLog) Holds(string) bool                  { return true }
 func (aLog) IsRevoked(op.Key) bool              { return false }
 func (aLog) IsOpened(string) bool               { return true }
 func (aLog) IsMember(op.Key) bool               { return true }
-func (aLog) MayHold(op.Key, string) bool        { return true }
 func (aLog) Readers(string) iter.Seq[op.Key]    { return slices.Values([]op.Key{superior, equal}) }
 func (aLog) IsSuperior(k op.Key, _ string) bool { return k == superior }
 

@@ -24,10 +24,10 @@ func TestAcceptingOneRestoreExcusesNoKeeperFromTheNext(t *testing.T) {
 	f := coverage.New(aLog{})
 	f.NoteKeeper(equal)
 	f = restore(t, f)
-	if f.Accept(); len(f.Unasked(coverage.Root)) > 0 {
+	if f.Accept(); len(f.Unasked()) > 0 {
 		t.Fatal("the accepted copy still waits")
 	}
-	if unasked := restore(t, f).Unasked(coverage.Root); !slices.Equal(unasked, []op.Key{equal}) {
+	if unasked := restore(t, f).Unasked(); !slices.Equal(unasked, []op.Key{equal}) {
 		t.Errorf("the next copy waits for %v", unasked)
 	}
 }
@@ -73,5 +73,20 @@ func TestAReplicaDoesNotDoubtTheEchoOfItsOwnLoss(t *testing.T) {
 	f.Hear(equal, []coverage.Part{{Partition: "south", Follows: true, IsWhole: true, Lacks: lost}})
 	if f.IsDoubted("south") {
 		t.Error("it blames the peer")
+	}
+}
+
+func TestOnlyACopyThatIsOlderThanAShortenedListAsksEveryMember(t *testing.T) {
+	f := coverage.New(aLog{})
+	var copies []*coverage.Floor
+	for _, id := range manyIDs(7, 100) {
+		f.NoteKeeper(op.Key(id))
+		copies = append(copies, restore(t, f))
+	}
+	for known, wantsAll := range map[int]bool{10: true, 50: false, 99: false} {
+		copies[known].RecallKeepers(f.Keepers())
+		if unasked := copies[known].Unasked(); slices.Contains(unasked, superior) != wantsAll || !wantsAll && len(unasked) != 100 {
+			t.Errorf("a copy with %d keepers asks %d", known+1, len(unasked))
+		}
 	}
 }

@@ -179,7 +179,7 @@ func (c *catchUp) callRoll(peers []engine.PeerStatus) (unreached int) {
 	if roll.setOld(c.waitsAsCopy(unreachedGiven > 0 && len(given) > 0)); roll.isOver() {
 		return 0
 	}
-	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(schema.Root), given...)
+	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(), given...)
 	roll.hasHeardAll = len(roll.needed) > 0 && c.hasHeardEveryMember(peers)
 	if !c.floor.IsOld() && c.floor.MayOpen() { // A hub whose log was cut knows what it lacks, and in which groups.
 		roll.needed = nil
@@ -208,7 +208,7 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 	for _, p := range peers {
 		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
 		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || c.roll.hasHeardAll)
-		hasGivenAll = hasGivenAll && !c.hasDropped(p)
+		hasGivenAll = hasGivenAll && !c.hasDropped(p) && !p.OffersMore
 		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor
 		if !hasGivenAll && !hasNothing {
 			continue
@@ -251,10 +251,10 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	deliveringUntil := c.deliveries.until(now)
 	isQuiet, isSure := !roll.isStarting() && deliveringUntil.IsZero(), !roll.holdsBack()
 	c.seeker.review(peers, isQuiet, isSure)
-	isCalm := isQuiet && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
+	mayGiveWay := isQuiet && isSure && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
 
-	isPending := c.settle(peers, isCalm, isSure)
-	again = c.open(now, peers, isCalm && isSure)
+	isPending := c.settle(peers, mayGiveWay)
+	again = c.open(now, peers, mayGiveWay)
 	if c.revision != k.Revision() {
 		k.refresh()
 		k.noteLackedGroups()
@@ -279,9 +279,8 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 }
 
 // settle takes each member at its word of the partitions in which the log has saved all that it had. A word that would excuse
-// something, or end a first download that others may have more of, counts only once nothing is arriving and no absent peer may have more.
-// It reports whether a save is awaited.
-func (c *catchUp) settle(peers []engine.PeerStatus, isCalm, isSure bool) (isPending bool) {
+// something, or end a first download that others may have more of, counts only if mayExcuse is set. It reports whether a save is awaited.
+func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending bool) {
 	n, k := c.node, c.floor
 	for _, p := range peers {
 		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) {
@@ -300,13 +299,12 @@ func (c *catchUp) settle(peers []engine.PeerStatus, isCalm, isSure bool) (isPend
 				continue
 			}
 			k.NoteLevel(p.Key, part)
-			mayExcuse := isCalm && (isSure || c.isSureOf(name, peers))
 			if !p.IsBusy && (mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name))) {
 				k.Settle(p.Key, part)
 			}
 		}
 	}
-	if isCalm && isSure {
+	if mayExcuse {
 		k.SettleDeserted()
 	}
 	return isPending
@@ -456,7 +454,7 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 		return ""
 	}
 	o, awaitsPeers := c.floor.ToOpening(), c.roll.isOld && c.roll.absence > 0
-	unasked, absent := c.floor.Unasked(schema.Root), c.roll.absent(peers)
+	unasked, absent := c.floor.Unasked(), c.roll.absent(peers)
 	named := slices.DeleteFunc(slices.Clone(absent), func(k op.Key) bool { return k == op.Key{} })
 	switch dropper := slices.IndexFunc(peers, c.hasDropped); {
 	case o.Cause == coverage.Proved:

@@ -2,29 +2,13 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/sync/engine"
-	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // This file has how an old or damaged folder answers for the groups that are whole, while it waits for the rest.
-
-// isSureOf reports whether none of the peers for which the roll call waits can have a group.
-func (c *catchUp) isSureOf(group string, peers []engine.PeerStatus) bool {
-	k := c.floor
-	mayHold := func(peer op.Key) bool { return k.MayHold(peer, group) }
-	mayGetMore := func(p engine.PeerStatus) bool {
-		return p.Member && (!isLevel(p) || p.Absence >= wire.MaxAbsence) && mayHold(p.Key)
-	}
-	root := k.ToSyncing(schema.Root).Cause
-	hasGrants := root == coverage.None || root == coverage.Old
-	return group != schema.Root && hasGrants && !slices.ContainsFunc(c.roll.needed, mayHold) && !slices.ContainsFunc(peers, mayGetMore)
-}
 
 // moveFence fences off what the replica may have shown more of. It reports whether a replica that waits answers for some group.
 func (c *catchUp) moveFence(s readyState) (answersInPart bool) {
@@ -41,11 +25,12 @@ func (c *catchUp) moveFence(s readyState) (answersInPart bool) {
 	}
 	next := replica.Fence{Waits: startOf(waits, was.Waits), From: map[string]replica.Pos{}, Refusal: errBehind}
 	next.AllFrom = next.Waits
-	root := k.ToSyncing(schema.Root).Cause
+	// Every group rests on the root, whose grants say who may have the group, and whose revocations and deletes change its rows.
+	hasRoot := k.IsWhole(schema.Root) && !c.roll.isStarting() && c.seeker.hasTriedSalvage()
 	for _, group := range k.following.Groups {
 		isFenced := k.ToReading(group).Cause != coverage.None
-		if waits { // What the root is known to lack may be a revocation, which bears on every group.
-			isFenced = !k.IsWhole(group) || root != coverage.None && root != coverage.Old || c.roll.isStarting() || !c.seeker.hasTriedSalvage()
+		if waits {
+			isFenced = !hasRoot || !k.IsWhole(group)
 			answersInPart = answersInPart || !isFenced
 		}
 		next.From[group] = startOf(isFenced, was.StartOf(group))

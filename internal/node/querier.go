@@ -34,7 +34,7 @@ type querier struct {
 
 // run answers q, and says which later snapshots might answer otherwise.
 func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replica.Snapshot) bool, error) {
-	wasBehind := r.catchingUp() != nil
+	wasBehind := q.Stale && r.catchingUp() != nil
 	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
 	switch {
 	case wasBehind && mayNeedLaterSchema(q.Statement, err):

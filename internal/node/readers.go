@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -12,17 +11,6 @@ import (
 )
 
 // This file tells the floor who else may have a partition.
-
-// MayHold goes by revoked grants too. Under rules 1 a key may have a grant in a group that the log has yet to fetch.
-func (k *floorKeeper) MayHold(key op.Key, partition string) bool {
-	roster := k.node.replica.Ledger.Roster()
-	if partition == schema.Root || roster.IsFounder(key) || roster.MayHaveGrantsInGroups() {
-		return true
-	}
-	grants := roster.Authority().MadeGrants(key)
-	covers := func(g authority.Grant) bool { return g.Scope == partition || g.Scope == schema.EveryScope }
-	return len(grants) == 0 || slices.ContainsFunc(grants, covers)
-}
 
 // Readers goes through every grant, once in each generation of the ledger in which it is called.
 func (k *floorKeeper) Readers(partition string) iter.Seq[op.Key] {

@@ -17,8 +17,9 @@ const keepersSaveGap = 5 * time.Second
 // A registrar signs the device's list of keepers, and keeps its peers' lists: see coverage.Floor.Keepers. The step's lock guards it.
 type registrar struct {
 	*deposits[wire.KeeperList]
-	own      wire.KeeperList // the last that was signed
-	revision uint64          // the floor's, when own was last compared with it
+	own wire.KeeperList // the last that was signed
+	// revision is the floor's, and generation the ledger's, when own was last brought up to date.
+	revision, generation uint64
 }
 
 func newRegistrar(n *Node) *registrar {
@@ -45,8 +46,8 @@ func (r *registrar) Own() (wire.KeeperList, bool) {
 	if !floor.IsOpen() {
 		return wire.KeeperList{}, false
 	}
-	if r.revision != floor.Revision() {
-		r.revision = floor.Revision()
+	if r.revision != floor.Revision() || r.generation != floor.generation {
+		r.revision, r.generation = floor.Revision(), floor.generation
 		if keys := floor.Keepers(); !slices.Equal(keys, r.own.Keys) {
 			r.own.Keys = keys
 			r.own.Sig = r.node.replica.Signer.Attest(r.attestation(r.own))

@@ -23,24 +23,20 @@ func (n *Node) Execute(ctx context.Context, statements []sandbox.Statement, afte
 }
 
 // ExecuteStale is Execute, but is also taken while the replica is catching up, once it is
-// known that the write will not fork this device's chain.
+// known that the write will not fork this device's chain. Until the replica has caught up,
+// a lack of rights or of a table is not final, since the grant or the schema change may be among what has yet to arrive.
 func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error) {
-	return n.execute(ctx, statements, after, requestID, n.mayWriteStale)
-}
-
-// putOffIfEarly takes the failure of a write that began before the replica had caught up. A lack of
-// rights or of a table is not final, since the grant or the schema change may be among what has yet to arrive.
-func putOffIfEarly(statements []sandbox.Statement, err error) error {
+	wasBehind := n.CatchingUp() != nil
+	result, err := n.execute(ctx, statements, after, requestID, n.mayWriteStale)
 	lacksRights := errors.Is(err, schema.ErrForbidden) || errors.Is(err, ledger.ErrAllowanceSpent)
 	isAhead := func(st sandbox.Statement) bool { return mayNeedLaterSchema(st, err) }
-	if lacksRights || slices.ContainsFunc(statements, isAhead) {
-		return fmt.Errorf("%w: what has arrived so far does not allow this write (%v); try again", ErrCatchingUp, err)
+	if wasBehind && (lacksRights || slices.ContainsFunc(statements, isAhead)) {
+		return result, fmt.Errorf("%w: what has arrived so far does not allow this write (%v); try again", ErrCatchingUp, err)
 	}
-	return err
+	return result, err
 }
 
 func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string, may func() error) (replica.Result, error) {
-	wasBehind := !n.readiness.get().waited
 	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
@@ -53,9 +49,6 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 		}
 		return result, err
 	})
-	if err != nil && wasBehind {
-		err = putOffIfEarly(statements, err)
-	}
 	if err != nil {
 		return replica.Result{}, err
 	}

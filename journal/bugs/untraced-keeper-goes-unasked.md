@@ -7,6 +7,7 @@
 **How it showed.** A phone went away. The hub then enrolled a second phone, gave it a write, and lost its disk. With only the first phone back, the hub answered without the write.
 
 **Cause.** The folder, the lists that are handed back and the log all date from before the second phone.
+An independent check showed the same for a peer that is revoked in all of those, and was reinstated later (reinstated-keeper-goes-unasked).
 
 **Why no rule can tell.** Take a second history, in which the hub loses its disk just after the first phone has left. The hub then gets the same bytes, every member is back, and its wait has to end.
 Only a rule under which every restore needs its owner's word tells the two apart.

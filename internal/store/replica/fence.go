@@ -2,8 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -81,13 +79,4 @@ func (d *Draft) CheckFence(ctx context.Context, st sandbox.Statement) error {
 		return err
 	}
 	return f.Refusal
-}
-
-// putOffIfEarly takes a statement's failure. While the replica waits, the root may lack the column or the parent row that the statement needs.
-func (d *Draft) putOffIfEarly(err error) error {
-	f := d.base.fence()
-	if f != nil && d.base.Position() < f.Waits && (errors.Is(err, sandbox.ErrSyntax) || sandbox.IsForeignKeyRefusal(err)) {
-		return fmt.Errorf("%w; so far the statement fails: %v", f.Refusal, err)
-	}
-	return err
 }

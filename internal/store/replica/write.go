@@ -284,7 +284,7 @@ func (d *Draft) Run(ctx context.Context, st sandbox.Statement) (sandbox.Result, 
 	}
 	result, err := d.scratch.Run(ctx, st)
 	d.rowsAffected += result.RowsAffected
-	return result, d.putOffIfEarly(err)
+	return result, err
 }
 
 // RunAll runs statements until one fails, and keeps their results for Stage.

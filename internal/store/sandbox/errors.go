@@ -51,8 +51,7 @@ func (r *Refusal) Code() string {
 	return cmp.Or(codeNames[r.code], codeNames[r.code.Code().ExtendedCode()], "SQLITE_ERROR")
 }
 
-// IsForeignKeyRefusal reports whether a statement has failed by a foreign key.
-func IsForeignKeyRefusal(err error) bool {
+func isForeignKeyRefusal(err error) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.code == sqlite3.CONSTRAINT_FOREIGNKEY
 }

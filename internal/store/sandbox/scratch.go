@@ -228,7 +228,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	isWrite := s.running != nil && s.running.kind == Write
 	s.spoiled = s.spoiled || isWrite && err != nil && (errors.Is(err, ErrResultTooLarge) || ctx.Err() != nil)
 	// SQLite may be unable to take back a cascade that RAISE(FAIL) has stopped halfway.
-	s.spoiled = s.spoiled || isWrite && IsForeignKeyRefusal(err) && s.changes.mark() != before
+	s.spoiled = s.spoiled || isWrite && isForeignKeyRefusal(err) && s.changes.mark() != before
 	s.running, s.frames = nil, s.frames[:0]
 	clear(s.deleted)
 	if err != nil {

@@ -37,6 +37,9 @@ type handing struct {
 	kept wire.Scope
 	// offered is the peer's question, until it is answered.
 	offered []op.ID
+	// owed is what we lacked of the last offer of which we lacked anything, and owedAt is when we said so.
+	owed   []op.ID
+	owedAt time.Time
 
 	// heads has our heads in the groups that we have left and the peer follows, and whether it has
 	// saved each. They are listed again before the next pass if headsStale is set.
@@ -297,5 +300,17 @@ func (l *link) answerOffer(now time.Time) {
 			return isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
 		})
 	}
+	if len(ids) > 0 {
+		l.owed, l.owedAt = ids, now
+	}
 	l.out.add(&wire.Lacking{IDs: ids})
+}
+
+// offerMemory is how long an offer counts. A peer repeats its offer until that is taken, unless the operations have been cancelled.
+const offerMemory = 30 * handoverGap
+
+// offersMore reports whether the peer has yet to hand over something of a group that it has left.
+func (l *link) offersMore() bool {
+	isAbsent := func(id op.ID) bool { return l.engine.history.Find(id) == 0 }
+	return len(l.offered) > 0 || l.engine.flushedAt.Sub(l.owedAt) < offerMemory && slices.ContainsFunc(l.owed, isAbsent)
 }

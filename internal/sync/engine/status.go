@@ -46,6 +46,8 @@ type PeerStatus struct {
 	CaughtUpIn wire.Scope
 	// Handed is the groups that the peer has left, and in which the peer has confirmed that we hold all its operations.
 	Handed wire.Scope
+	// OffersMore is set while the peer has operations of such groups that we lack.
+	OffersMore bool
 	// Waits and WaitsIn say where the peer's floor kept it from being synced, by the time that CaughtUp speaks of. See SetWaiting.
 	Waits   bool
 	WaitsIn wire.Scope
@@ -89,7 +91,7 @@ func (l *link) status() PeerStatus {
 		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
-		Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
+		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
 		Statement: l.statement, StatedUpTo: l.statedUpTo,
 	}
 	if l.permit.member {

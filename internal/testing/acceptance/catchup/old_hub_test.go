@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -139,8 +141,8 @@ func TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites(t *testing.T) {
 	must(hub.Exec(t.Context(), `DELETE FROM tasks`))
 }
 
-// The south's member is away, and alone has the hub's last writes in the south and the root.
-func TestAnOldHubAnswersForItsWholeGroupsWhileAPeerIsAway(t *testing.T) {
+// The south's member is away, and alone has a delete in the root that has taken a task of the north with it.
+func TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot(t *testing.T) {
 	for name, restore := range map[string]func(*testing.T, string) string{"a copy": BackUp, "the key alone": keyOnly} {
 		t.Run(name, func(t *testing.T) {
 			c, ctx := newHub(t, sheltersAndTasks), t.Context()
@@ -149,45 +151,75 @@ func TestAnOldHubAnswersForItsWholeGroupsWhileAPeerIsAway(t *testing.T) {
 			c.Hub = c.Open(c.Dir, tidewatch.Options{})
 			south, _ := c.Enrol("clerk", "south")
 			north, _ := c.Enrol("clerk", "north")
-			Await(t, north, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'boats', NULL)`)))
-			must(0, north.Pause())
 			must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('hall')`))
-			Await(t, south, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('south', 'insulin', 'hall')`)))
+			Await(t, north, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'boats', 'hall')`)))
+			must(0, north.Pause())
+			Await(t, south, must(c.Hub.Exec(ctx, `DELETE FROM shelters`)))
 			must(0, errors.Join(south.Pause(), c.Hub.Close(), north.Resume()))
 
 			hub := c.Open(restored, tidewatch.Options{Copied: true, Peers: must(north.Status()).Addrs})
-			const ofGroup = `SELECT id FROM tasks WHERE org = ?`
-			Eventually(t, "it answers for the north", func() bool { return second(hub.Query(ctx, ofGroup, "north")) == nil })
-			if rows := must(hub.Query(ctx, ofGroup, "north")); len(rows.Rows) != 1 || rows.Synced || hub.CatchingUp() == nil {
-				t.Errorf("it answers %+v, and is catching up: %v", rows, hub.CatchingUp())
-			}
-			session := hub.Session()
-			defer session.Close()
-			for _, sql := range []string{`BEGIN`, `INSERT INTO tasks VALUES ('north', 'cots', NULL)`, `DELETE FROM tasks WHERE org = 'north' AND id = 'boats'`, `COMMIT`} {
-				must(session.Run(ctx, sql))
-			}
-			Await(t, north, session.Saved())
-			refused := []string{
-				`SELECT 1`, `SELECT * FROM shelters`, `SELECT * FROM tasks`, `SELECT * FROM tasks WHERE org = 'south'`,
-				`INSERT INTO tasks VALUES ('south', 'a fork', NULL)`, `INSERT INTO tasks VALUES ('north', 'water', 'hall')`, `INSERT INTO shelters VALUES ('gym')`,
-			}
-			for _, sql := range refused {
-				if strings.HasPrefix(sql, "SELECT") {
-					WantCode(t, tidewatch.ErrCatchingUp, second(hub.Query(ctx, sql)))
-				}
-				WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, sql)))
-				WantCode(t, tidewatch.ErrCatchingUp, second(session.Run(ctx, sql)))
-			}
-
+			const count = `SELECT count(*) FROM tasks WHERE org = 'north'`
+			wantNoAnswer(t, hub, limit.StartPatience+2*time.Second)
+			WantCode(t, tidewatch.ErrCatchingUp, second(hub.Query(ctx, count)))
+			WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'cots', 'hall')`)))
 			Link(south, hub)
 			wantAnswer(t, hub)
-			for _, sql := range refused {
-				must(session.Run(ctx, sql))
-			}
-			WantRows(t, `[["north" 2] ["south" 2]]`, TasksOf(t, hub))
-			if forked := must(hub.Status()).Forked; len(forked) > 0 {
-				t.Errorf("%v have forked", forked)
-			}
+			WantRows(t, `[[0]]`, must(hub.Query(ctx, count)))
 		})
 	}
+}
+
+// The hub's own task in the south decays, while the south's member is away.
+func TestADamagedHubAnswersForItsWholeGroupsWhileItWaits(t *testing.T) {
+	c, ctx := newHub(t, sheltersAndTasks), t.Context()
+	south, _ := c.Enrol("clerk", "south")
+	north, _ := c.Enrol("clerk", "north")
+	Await(t, north, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'boats', NULL)`)))
+	Await(t, south, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('south', ?, NULL)`, decaying)))
+	must(0, errors.Join(south.Pause(), c.Hub.Close()))
+	decay(c.Dir, decaying)
+
+	hub := c.Open(c.Dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	const ofGroup = `SELECT id FROM tasks WHERE org = ?`
+	Eventually(t, "it answers for the north", func() bool { return second(hub.Query(ctx, ofGroup, "north")) == nil })
+	if rows := must(hub.Query(ctx, ofGroup, "north")); len(rows.Rows) != 1 || rows.Synced || hub.CatchingUp() == nil {
+		t.Errorf("it answers %+v, and is catching up: %v", rows, hub.CatchingUp())
+	}
+	session := hub.Session()
+	defer session.Close()
+	for _, sql := range []string{`BEGIN`, `INSERT INTO tasks VALUES ('north', 'cots', NULL)`, `DELETE FROM tasks WHERE org = 'north' AND id = 'boats'`, `COMMIT`} {
+		must(session.Run(ctx, sql))
+	}
+	Await(t, north, session.Saved())
+	refused := []string{`SELECT 1`, `SELECT * FROM tasks`, `SELECT * FROM tasks WHERE org = 'south'`, `INSERT INTO tasks VALUES ('south', 'a fork', NULL)`}
+	for _, sql := range refused {
+		if strings.HasPrefix(sql, "SELECT") {
+			WantCode(t, tidewatch.ErrCatchingUp, second(hub.Query(ctx, sql)))
+		}
+		WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, sql)))
+		WantCode(t, tidewatch.ErrCatchingUp, second(session.Run(ctx, sql)))
+	}
+
+	Link(south, hub)
+	wantAnswer(t, hub)
+	for _, sql := range refused {
+		must(session.Run(ctx, sql))
+	}
+	WantRows(t, `[["north" 1] ["south" 2]]`, TasksOf(t, hub))
+}
+
+// Only the laptop has the hub's second task, and it has since left the north out.
+func TestAnEmptiedHubWaitsForWhatANarrowedKeeperHandsOver(t *testing.T) {
+	c, ctx := newHub(t, sheltersAndTasks), t.Context()
+	stale, _ := c.Enrol("clerk", "north")
+	laptop, laptopDir := c.Enrol("lead", "*")
+	Await(t, stale, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'earlier', NULL)`)))
+	must(0, stale.Pause())
+	Await(t, laptop, must(c.Hub.Exec(ctx, `INSERT INTO tasks VALUES ('north', 'later', NULL)`)))
+	must(0, errors.Join(laptop.Close(), c.Hub.Close(), stale.Resume()))
+
+	laptop = c.Open(laptopDir, tidewatch.Options{Follow: []string{"south"}})
+	hub := c.Open(keyOnly(t, c.Dir), tidewatch.Options{Peers: slices.Concat(must(stale.Status()).Addrs, must(laptop.Status()).Addrs)})
+	wantAnswer(t, hub)
+	WantRows(t, `[["north" 2]]`, TasksOf(t, hub))
 }

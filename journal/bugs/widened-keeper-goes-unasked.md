@@ -1,0 +1,13 @@
+# widened-keeper-goes-unasked: a restored hub did not wait, in the north, for a peer that had gained the north since the backup
+
+**Status:** fixed.
+
+**Found by.** An independent try at breaking the fixes for old disks, on real processes.
+
+**How it showed.** The hub read the north without its own write, and forked its key.
+
+**Cause.** The first form of [answering for whole groups](../answering-for-whole-groups.md) took from an old root which keepers may read a group.
+
+**Fix.** No partition stops being old until every keeper has been asked, as before.
+
+**Test.** `TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot` in internal/testing/acceptance/catchup demands the same refusal.
