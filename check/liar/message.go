@@ -62,7 +62,7 @@ const (
 )
 
 // These are added messages, so their fields come as bytes.
-const tagStalled, tagHint = 128, 129
+const tagStalled, tagHint, tagKeepers = 128, 129, 130
 
 // The protocol's limits.
 const (
@@ -129,6 +129,7 @@ var layouts = map[byte]string{
 	tagLacking:       "[i]",
 	tagStalled:       "b",
 	tagHint:          "b",
+	tagKeepers:       "b",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

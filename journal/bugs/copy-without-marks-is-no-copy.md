@@ -13,3 +13,5 @@
 **Test.** `TestACopyThatLacksItsMarksIsKnownForOne` in internal/testing/acceptance/catchup.
 
 **Cost.** An intact folder whose stamp is deleted waits as a copy. A backup of a folder that only an earlier build has opened has no such record.
+
+**An independent try at breaking it.** A copy whose `origin` was empty still passed (copy-with-empty-mark-is-no-copy), so an empty mark now counts as a missing one. A backup with no marks, copied over the folder without its times, leaves the folder's own marks, and belongs under [rollback-unnoticed](rollback-unnoticed.md).

@@ -80,14 +80,14 @@ func markOf(identity string) string {
 func IsCopy(dir string) bool {
 	marked, err := os.ReadFile(filepath.Join(dir, originFile))
 	present := origin(dir)
-	if errors.Is(err, fs.ErrNotExist) { // A restore that keeps no times shows in the pulse.
+	if errors.Is(err, fs.ErrNotExist) || err == nil && strings.TrimSpace(string(marked)) == "" { // A restore that keeps no times shows in the pulse.
 		stamp, hasStamp := factsOf(filepath.Join(dir, stampFile))
 		return hasStamp && (stamp.hasEarlierTime() || isPulseRewritten(dir))
 	}
 	if err != nil { // A mark that cannot be read may be a copy's.
 		return present != ""
 	}
-	return strings.TrimSpace(string(marked)) != "" && present != "" && string(marked) != present && string(marked) != hostMark()
+	return present != "" && string(marked) != present && string(marked) != hostMark()
 }
 
 // NoteRestore has a folder count as a copy if its log has been put back since it was last marked. A restore that
@@ -127,7 +127,7 @@ func MarkAsCopy(dir string) {
 }
 
 // MarkOrigin notes that a folder is in use here. If it is cut off part of the way, the folder is
-// left unmarked, and so is not taken for a copy.
+// left unmarked, and is taken for a copy only if its other files show a restore.
 func MarkOrigin(dir string) {
 	folder, err := disk.Dir(dir)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 
 // A Registrar keeps the lists of a replica and of its peers.
 type Registrar interface {
-	// Meet takes in a member's link, before the member is sent any operation.
+	// Meet takes in a member that keeps a log. Such a member begins a link by leaving its list, or else by asking for statements.
 	Meet(member op.Key)
 	// Own is this device's latest list, or false if there is none to leave yet.
 	Own() (wire.KeeperList, bool)
@@ -53,7 +53,7 @@ func (l *link) tradeKeepers() {
 	if registrar == nil || !l.permit.member {
 		return
 	}
-	if !l.hasMet {
+	if isReplica := l.peersKeepers != nil || l.listened.IsOn; isReplica && !l.hasMet {
 		l.hasMet = true
 		registrar.Meet(l.peer.Key)
 	}

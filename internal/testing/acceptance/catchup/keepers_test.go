@@ -258,9 +258,12 @@ func TestACopyThatLacksItsMarksIsKnownForOne(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	must(0, errors.Join(phone.Close(), c.Hub.Close()))
-	for _, leftOut := range []string{"origin*", "origin", "origin-stamp"} {
+	for _, leftOut := range []string{"origin*", "origin", "origin-stamp", "the contents of origin"} {
 		backup := t.TempDir()
 		must(0, os.CopyFS(backup, os.DirFS(dir)))
+		if leftOut == "the contents of origin" {
+			must(0, os.Truncate(filepath.Join(backup, "origin"), 0))
+		}
 		for _, path := range must(filepath.Glob(filepath.Join(backup, leftOut))) {
 			must(0, os.Remove(path))
 		}
