@@ -969,6 +969,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [narrowed-followers-never-refill](narrowed-followers-never-refill.md): a group stays unsynced if every follower has once left it out
 - [narrowed-hub-revokes-namesake](narrowed-hub-revokes-namesake.md): on a hub that left a group out, a name meant the wrong device
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
+- [narrowed-keeper-counts-as-asked](narrowed-keeper-counts-as-asked.md): an emptied hub answered before a keeper had handed over a group that it leaves out
 - [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
 - [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md): a hub took a group for complete on the word of a phone that had fetched it from that hub
 - [newcomers-free-leavers-copy](newcomers-free-leavers-copy.md): a device that had dropped a group deleted a live photo on the word of members who lacked its row
@@ -1024,6 +1025,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
+- [revoked-peers-overflow-keepers](revoked-peers-overflow-keepers.md): after 65 peers, even revoked ones, a fresh copy waited for every member
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes
 - [room-above-capacity](room-above-capacity.md): a shelter for 40 had "42 places"
@@ -1065,4 +1067,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [vacuumed-dump-cannot-load](vacuumed-dump-cannot-load.md): the dump of a vacuumed database with a full-text index fails
 - [values-lag-on-lossy-links](values-lag-on-lossy-links.md): thousands of small values spread slowly on busy links that lose packets
 - [waiting-member-holds-restored-founder](waiting-member-holds-restored-founder.md): a member's word that it missed a peer stopped a restored founder
+- [whole-group-misses-own-root-write](whole-group-misses-own-root-write.md): a restored hub answered for the north without its own delete in the root
+- [widened-keeper-goes-unasked](widened-keeper-goes-unasked.md): a restored hub did not wait, in the north, for a peer that had gained the north since the backup
 - [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole
