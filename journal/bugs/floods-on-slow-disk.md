@@ -22,6 +22,6 @@ Each is one run on a busy machine. This time the build without the fix came just
 Two other ways were reasoned, and not built. Saving the loans with the journal spares one fsync in three, and changes what a folder stores. Admitting for longer under the step's lock silences the replica meanwhile, and still costs a save for each request for ancestors.
 
 **Test.** `TestNestedForksConvergeOnSlowDisks` in internal/testing/sim/slow_disk_test.go, which was expected to fail, and now takes 18 simulated seconds. Its fsyncs take 2 s, since the simulator makes fewer saves and has no file of loans.
-The simulator shares the rule with the node, but has its own loop for a save. Only the run above shows that the node's loop helps.
+The simulator shares the rule with the node, but has its own loop for a save. `TestASaveOnASlowDiskGathersAncestorsOnlyForAWhile` in internal/node/gather_test.go holds the node's, and that a liar who withholds an ancestor cannot keep the save open.
 
 **Cost.** While a replica on a slow disk takes a flood of forks or a backlog with grants, a local write may wait for two more saves' time, up to 2 s.
