@@ -334,3 +334,7 @@ Two revocations in `TestNoFailedOrInterruptedRead…` and one in replaced-grant.
 
 One link now takes the grants of 1,100 groups, so `TestTwoMembersOfMoreGroupsThanOneLinkTakesGrantsForConverge` is renamed `TestTwoMembersOfOverAThousandGroupsConverge`, and is otherwise unchanged.
 `TestTwoMembersWithMoreCredentialsThanOneLinkTakesConverge` holds the second link, and fails if the link is not renewed.
+
+## The reserve
+
+`TestACoordinatorWhoseReserveIsSpentRevokesTheRestAfterATopUp` is gone, since [that reserve is no longer spent](bugs/reserve-too-small.md). The test beside it asks for 1,000 revocations, where this one asked for 700.

@@ -130,7 +130,11 @@ func (a *Author) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error
 		if left == schema.Unlimited {
 			return math.MaxInt, nil
 		}
-		times += int(min(left/p.cost, limit.TicketUses*limit.Tickets))
+		times += sort.Search(int(min(left/p.cost, limit.TicketUses*limit.Tickets)), func(before int) bool {
+			all := p
+			all.cost, all.enrolling = p.cost*uint64(before+1), p.enrolling*(before+1)
+			return all.isShort(g)
+		})
 	}
 	return times, cmp.Or(err, a.desk.Err())
 }
@@ -139,14 +143,16 @@ func (a *Author) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error
 type purse struct {
 	a *Author
 	ledger.Account
-	tip      Pos
-	cost     uint64
-	revoking bool
+	tip       Pos
+	cost      uint64
+	revoking  bool
+	enrolling int // how many grants the write makes
 }
 
 func (a *Author) purseFor(k op.Key, d *ledger.Draft, heads int) purse {
 	paying, cost := a.desk.Price(d, heads)
-	return purse{a, paying, a.desk.Own().Tip(k, d.Partition), cost, d.Body.Kind() == op.KindRevocation}
+	grants, _ := d.Body.(op.Grants)
+	return purse{a, paying, a.desk.Own().Tip(k, d.Partition), cost, d.Body.Kind() == op.KindRevocation, len(grants)}
 }
 
 // left is what a grant can still spend on this write, and what it keeps back. A role that can
@@ -157,7 +163,7 @@ func (p *purse) left(g authority.Grant) (left, reserve uint64) {
 		return allowance, 0
 	}
 	if !p.revoking {
-		reserve = ledger.Reserve(p.a.desk.Catalog(), g.Role, allowance)
+		reserve = p.a.desk.Reserve(g.ID, g.Role, p.Account, allowance, p.enrolling)
 	}
 	return allowance - min(allowance, reserve+spent), reserve
 }

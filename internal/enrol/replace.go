@@ -25,7 +25,12 @@ func (in *Inviter) Renewals(ctx context.Context, request author.RenewalRequest) 
 // OfferToReplace is what a ticket for a lost device's successor is good for: the same roles and name. It warns of any roles that it leaves out.
 func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalRequest) (_ invite.Offer, warning string, _ error) {
 	offer := invite.Offer{Label: "replaces " + lost.Target.Short(), Replaces: lost.Target}
-	lost.Replacing = true
+	tickets, err := in.Tickets()
+	if err != nil {
+		return offer, "", err
+	}
+	hasSuccessor := slices.ContainsFunc(tickets, func(t invite.Listing) bool { return t.Replaces == lost.Target && len(t.Joined) > 0 })
+	lost.Replacing = !hasSuccessor
 	grants, warning, err := in.Renewals(ctx, lost)
 	if err != nil {
 		return offer, "", err

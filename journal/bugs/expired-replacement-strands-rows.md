@@ -8,7 +8,7 @@
 
 **Cause.** A replacement took its roles from the key's live grants.
 
-**Fix.** If the key has none, it takes the one role that the key has ever held. Of several, one may be a thief's or have been taken away long before, so the replacer must name it.
+**Fix.** If the key has none, it takes the one role that the key has ever held. Of several, one may be a thief's or have been taken away long before, so the replacer must name it. A key whose successor has joined here is still refused.
 
 **Test.** `TestADeviceThatIsRevokedAlreadyCanStillBeReplaced` and the test after it, in internal/testing/acceptance/members.
 

@@ -91,6 +91,7 @@ func (s *State) putGrant(g Grant, maker op.ID, made bool) {
 // putLive counts a grant among the live ones, or stops doing so.
 func (s *State) putLive(g Grant, maker op.ID, live bool) {
 	s.putHolding(g, live)
+	s.enrolled.set(g.Under, s.enrolled.get(g.Under)+sign(live))
 	if !s.sums.paused {
 		s.sums.put(g.Partition, op.GrantRef{Op: maker, Index: uint32(g.ID.Index())}.ID(), live)
 	}

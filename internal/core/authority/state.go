@@ -22,6 +22,7 @@ type State struct {
 	holdings holdings           // the same grants, by key
 	groups   table[string, int] // how many that were made in the root have each scope
 	terms    termsTable
+	enrolled table[GrantID, int] // how many live grants were made under each grant
 	topUps   topUps
 
 	revocations table[Pos, revocationState]
@@ -94,10 +95,10 @@ type arrival struct {
 func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
 
 // journals is an array so that it needs no allocation: a start commits after each act.
-func (s *State) journals() [20]journal {
+func (s *State) journals() [21]journal {
 	h := &s.holdings
 	return [...]journal{
-		&s.grants, &s.makers, &s.groups, &s.topUps.bases, &s.topUps.byBase.first, &s.topUps.byBase.links,
+		&s.grants, &s.makers, &s.groups, &s.enrolled, &s.topUps.bases, &s.topUps.byBase.first, &s.topUps.byBase.links,
 		&h.live.first, &h.live.links, &h.firsts.first, &h.firsts.links, &h.ended.first, &h.ended.links,
 		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs, &s.reaches,
 		&s.accounts.byChain, &s.accounts.latest,
@@ -296,6 +297,9 @@ func (s *State) MadeGrants(k op.Key) (grants []Grant) {
 	}
 	return grants
 }
+
+// Enrolled is how many live grants were made under a grant, and under no other.
+func (s *State) Enrolled(under GrantID) int { return s.enrolled.get(under) }
 
 // HasGroup reports whether a live operation in the root has made a grant with that scope.
 func (s *State) HasGroup(name string) bool { return s.groups.get(name) > 0 }

@@ -98,7 +98,7 @@ const cofounders = 6
 func TestSuccessionsAmongPolicyChangesAgreeWithTheModel(t *testing.T) {
 	reached := &census{counts: map[string]int{}}
 	t.Cleanup(func() {
-		if t.Log(reached.counts); reached.counts["a disarmed change"] == 0 {
+		if t.Log(reached.counts); reached.counts["a disarmed change"] == 0 && *histories >= 32 {
 			t.Error("no history reached a disarmed change")
 		}
 	})

@@ -140,12 +140,20 @@ func (desk Desk) Balance(g authority.Grant, paying Account, tip Pos) (allowance,
 	return allowance, desk.l.spentThrough(tip, g.ID, paying.Counter)
 }
 
-// Reserve is the part of an allowance that a holder of a role spends only on revocations.
-func Reserve(c *schema.Catalog, role schema.RoleID, allowance uint64) uint64 {
+// Reserve is the part of a grant's allowance on an account that its holder spends only on revocations: a fixed share.
+// On the membership counter, which pays for no rows, it is also enough to revoke one by one all the live grants that were made under it, and some more.
+func (r Roster) Reserve(g authority.GrantID, role schema.RoleID, paying Account, allowance uint64, more int) uint64 {
+	c := r.l.catalog()
 	if !canGrant(c, role) {
 		return 0
 	}
-	return allowance / limit.ReserveShare
+	var needed uint64
+	if paying.Counter == authority.Membership && hasMembershipInRoot(c) {
+		const bodyAndParents = 150 // for a cut, a mark in one group, and a few dozen heads
+		each := weighed(paying.Counter, limit.OpCost+limit.GrantCost+bodyAndParents) + limit.RevocationCost
+		needed = each * uint64(r.l.authority.Enrolled(g)+more)
+	}
+	return min(max(allowance/limit.ReserveShare, needed), allowance)
 }
 
 // Complete fills in what follows from a draft's parents, which are ascending. It lowers the

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -285,12 +286,18 @@ func (s *survey) budget(key op.Key) (least *Budget) {
 		if each == schema.Unlimited || each == 0 {
 			continue
 		}
-		var total uint64
+		var paying ledger.Account
+		if a.partition == schema.AnyGroup {
+			paying.Counter = authority.Membership
+		}
+		var total, reserve uint64
 		for _, g := range grants[a.Held] {
-			total += s.ledger.Roster().AllowanceIn(g, a.partition)
+			allowance := s.ledger.Roster().AllowanceIn(g, a.partition)
+			total += allowance
+			reserve += s.ledger.Roster().Reserve(g.Local, a.Role, paying, allowance, 0)
 		}
 		left := total - min(total, bytes)
-		b := &Budget{left, each, min(left, ledger.Reserve(catalog, a.Role, total)), a.Held}
+		b := &Budget{left, each, min(left, reserve), a.Held}
 		if least == nil || cmp.Or(cmp.Compare(b.share(), least.share()), cmp.Compare(b.Each, least.Each)) < 0 {
 			least = b
 		}

@@ -1,6 +1,7 @@
 package groups_test
 
 import (
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -8,9 +9,8 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-// The root reaches the north's phone by way of the south's.
-func TestBugAWriteToTheRootShowsBeforeItsAuthorsEarlierWriteToAGroup(t *testing.T) {
-	knownbug.Expect(t, "root-not-after-group")
+// readRootAheadOfGroup asks the north's phone for a state that the hub never had. The root has reached that phone by way of the south's.
+func readRootAheadOfGroup(t *testing.T) tidewatch.Rows {
 	c := NewCounty(t)
 	south, _ := c.Enrol("volunteer", "south")
 	north, dir := c.Enrol("volunteer", "north")
@@ -18,8 +18,19 @@ func TestBugAWriteToTheRootShowsBeforeItsAuthorsEarlierWriteToAGroup(t *testing.
 	must(AddTask(t, c.Hub, "north", "evacuate"))
 	Spread(c, must(c.Hub.Exec(t.Context(), `UPDATE shelters SET name = 'Evacuated'`)), south)
 	Carry(t, south, north)
-	WantRows(t, `[]`, must(north.Query(t.Context(),
-		`SELECT name FROM shelters WHERE name = 'Evacuated' AND NOT EXISTS (SELECT 1 FROM tasks WHERE id = 'evacuate')`)))
+	return must(north.Query(t.Context(),
+		`SELECT name FROM shelters WHERE name = 'Evacuated' AND NOT EXISTS (SELECT 1 FROM tasks WHERE id = 'evacuate')`))
+}
+
+func TestBugAWriteToTheRootShowsBeforeItsAuthorsEarlierWriteToAGroup(t *testing.T) {
+	knownbug.Expect(t, "root-not-after-group")
+	WantRows(t, `[]`, readRootAheadOfGroup(t))
+}
+
+func TestAnAnswerWhoseRootIsAheadOfAGroupNamesThatGroupAsUnsynced(t *testing.T) {
+	if rows := readRootAheadOfGroup(t); !slices.Contains(rows.UnsyncedGroups, "north") {
+		t.Errorf("the answer is %+v", rows)
+	}
 }
 
 func TestBugADeviceLearnsTheVolunteersOfAnotherGroup(t *testing.T) {
