@@ -35,7 +35,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
-- [reserve-too-small](reserve-too-small.md): a granter's reserve does not pay to revoke everyone whom it can enrol
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
@@ -1013,6 +1012,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [replace-hides-left-out-row](replace-hides-left-out-row.md): after `REPLACE` removes one left-out row, a search in that transaction misses the others
 - [replace-launders-thiefs-write](replace-launders-thiefs-write.md): after `replace`, a tighter cut left the thief's values in the rows that were handed over, with no sign
 - [replay-invents-overwrite](replay-invents-overwrite.md): once a row is deleted, a replay tells the winner of a clash that it was overwritten
+- [reserve-too-small](reserve-too-small.md): a granter's reserve did not pay to revoke everyone whom it could enrol
 - [restore-adopts-others-values](restore-adopts-others-values.md): a device that was restored after a drop took others' values for its own, and never erased them
 - [restore-after-drop-loses-own-photos](restore-after-drop-loses-own-photos.md): a restore skipped the own photos of a dropped group
 - [restore-erases-waiting-values](restore-erases-waiting-values.md): a restore dropped the values of rows that had just been deleted, and the next export replaced their last backup

@@ -29,4 +29,4 @@ Nor may a device show a lifter just because it is concurrent with its peer's rev
 
 **Attempts to break it.** An independent check found, by reading, that it broke the promise, and undid it.
 
-**What is still open.** `TestBugTwoReinstatedDevicesThatCannotJudgeEachOtherNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail. It passes if both devices hold the cuts. Left to try: let credentials carry the cut of a lifting revocation.
+**What is still open.** `TestBugTwoReinstatedDevicesThatCannotJudgeEachOtherNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail. It passes if both devices hold the cuts. Left to try: let credentials carry the cut of a lifting revocation, as signed headers back to an operation that the peer holds. Whole operations will not do, since credentials go to any key, and those have rows. That takes a new message.

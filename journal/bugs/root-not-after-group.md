@@ -8,6 +8,14 @@
 
 **Cause.** An operation of the root has no parent in a group, since devices that may not read the group must validate it.
 
-**Fix.** None has been built. Left to try: have such a write mention its author's heads in the group, and have the group's followers name the group as unsynced until they hold those. To hide the write meanwhile would let a liar stop the root with a head that does not exist.
+**Fix.** None is possible while a group's operations go only to its followers (P128). The answer names the group as unsynced, unless the device is level with another follower that lacks the task too.
 
-**Test.** `TestBugAWriteToTheRootShowsBeforeItsAuthorsEarlierWriteToAGroup` in internal/testing/acceptance/groups/bug_root_test.go is expected to fail.
+**Proof.** Let the root's write W say that its author had written T in the north, in any form. The south cannot check that, takes W, and writes X after it. The north's phone gets W and X from the south, and has no other peer.
+In one history W's author is honest, and T is on its way. In the other the author lies, and no T exists, or none is ever sent. The phone sees the same in both, for as long as T is delayed.
+In the second, writes have stopped and the two phones are linked, so the north's must show X within 30 s, and with it X's ancestor W. So it shows W without T in the first. To hide W until T comes lets any writer to the root split a group from the rest for good.
+
+The writer could wait until every follower of the north has T, but then one absent phone stops the hub's writes. Every device could carry every group's operations in encrypted form, which is the load that groups exist to avoid.
+
+Left to try, as a warning only: have W mention its author's heads in the group, so that the group stays unsynced until those have come.
+
+**Test.** `TestBugAWriteToTheRootShowsBeforeItsAuthorsEarlierWriteToAGroup` in internal/testing/acceptance/groups/bug_root_test.go is expected to fail. The test after it holds the warning.

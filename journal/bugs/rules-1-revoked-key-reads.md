@@ -8,7 +8,11 @@
 
 **Cause.** The revocation is in the group, and nothing in the root tells of it. The coordinator holds the same operations whether or not the phone was revoked.
 
-**Fix.** None under rules 1, which are frozen. [shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md) has the designs that were tried, and why none can work. Raising the rules and renewing the group ends it for later revocations.
+**Fix.** None is possible for a revocation that was made under rules 1. Raising the rules and renewing the group ends it for later revocations.
+
+**Proof.** In one history the phone has been revoked in the group, by a device that the coordinator cannot reach. In the other it is an honest member. The coordinator holds the same operations in both, and the phone says the same.
+In the second the two are honest and linked, so the phone must have the root within 30 s. So it gets the root in the first too. Waiting for a hub breaks that promise for every group that is out of a hub's reach. No later rule helps, since the revoker may run the first release, and write nothing in the root.
+[shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md) has the designs that were tried. A renewal that has not heard of such a revocation lets the key back in for the same reason: no verdict in the root may depend on a group.
 
 **Test.** `TestBugUnderRules1AFollowerThatHearsOnlyTheRootShutsOutARevokedKey`, in internal/access.
 

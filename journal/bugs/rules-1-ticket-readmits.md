@@ -8,7 +8,10 @@
 
 **Cause.** The inviter cannot see the other group's revocation, so the key looks new. A new key with that ticket would be admitted too.
 
-**Fix.** None under rules 1, which are frozen. [ticket-readmits-unused-key](ticket-readmits-unused-key.md) has the designs that were tried, and why none can work. Raising the rules and renewing the group ends it for later revocations.
+**Fix.** None is possible for a revocation that was made under rules 1. Raising the rules and renewing the group ends it for later revocations.
+
+**Proof.** The grant and its revocation are both in the south, which the north's inviter may not read. So the inviter holds the same operations whether the key was revoked there or is new, and the thief says what a new device would.
+A new device must be admitted, even with no hub in reach. [ticket-readmits-unused-key](ticket-readmits-unused-key.md) has the designs that were tried.
 
 **Test.** `TestBugUnderRules1AnotherGroupsInviterKnowsOfARevokedKey`, in internal/access.
 
