@@ -113,23 +113,26 @@ func (m *Model) showingLives(r *row) (lives []showing) {
 		r.fold = m.newFold(r)
 	}
 	var leaders map[*life][][]*life
-	yields := func(l *life, columns ...int) bool {
-		lists := r.fold.leaders(l, columns...)
-		if len(lists) > 0 {
-			leaders[l] = append(leaders[l], lists...)
+	// mayPass reports whether a life passes a constraint or may be excused, and notes the lives that it then relies on.
+	mayPass := func(l *life, passes bool, columns ...int) bool {
+		all, lists := r.fold.leaders(l, columns...)
+		if len(all) == 0 {
+			return passes
 		}
-		return len(lists) > 0
+		if !passes {
+			lists = append(lists, all)
+		}
+		leaders[l] = append(leaders[l], lists...)
+		return true
 	}
 	if len(r.fold.ties) > 0 {
 		leaders = map[*life][][]*life{}
 	}
 	for _, l := range r.fold.lives {
-		s, shows := showing{life: l}, yields(l, r.table.Unique) || !m.hasLostValue(r, l)
+		s, shows := showing{life: l}, mayPass(l, !m.hasLostValue(r, l), r.table.Unique)
 		for i, fk := range r.table.Foreign {
-			if fk.OnDelete != app.SetNull && yields(l, fk.Columns...) {
-				continue
-			}
-			if !shows || l.parents[i] == "" || m.referenceHolds(fk, m.rows[l.parents[i]], l.names[i]) {
+			holds := !shows || l.parents[i] == "" || m.referenceHolds(fk, m.rows[l.parents[i]], l.names[i])
+			if fk.OnDelete != app.SetNull && mayPass(l, holds, fk.Columns...) || holds {
 				continue
 			}
 			shows = fk.OnDelete == app.SetNull

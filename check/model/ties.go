@@ -8,8 +8,8 @@ import (
 
 // This file follows "Ties and partings" in docs/protocol/tables.md. The app's schema loses no constraint, so no parting hides a life.
 
-// leaders lists, for each tie by which a life yields in a constraint on some columns, the lives that it yields to.
-func (f *fold) leaders(l *life, columns ...int) (lists [][]*life) {
+// leaders lists the lives to which a life yields in a constraint on some columns: all of them, and those of each tie that binds.
+func (f *fold) leaders(l *life, columns ...int) (all []*life, binding [][]*life) {
 	lastSet := func(l *life) (place int) {
 		for _, column := range columns {
 			place = max(place, l.setAt[column])
@@ -23,10 +23,12 @@ func (f *fold) leaders(l *life, columns ...int) (lists [][]*life) {
 		}
 		isNoLeader := func(other *life) bool { return !slices.Contains(w.lives, other.name) || lastSet(other) <= lastSet(l) }
 		if leaders := slices.DeleteFunc(slices.Clone(f.lives), isNoLeader); len(leaders) > 0 {
-			lists = append(lists, leaders)
+			if all = append(all, leaders...); w.Tie.Binds {
+				binding = append(binding, leaders)
+			}
 		}
 	}
-	return lists
+	return all, binding
 }
 
 // withoutFollowers takes away each life that yields only to lives which do not show, until there is none.

@@ -226,7 +226,12 @@ func (r *Reader) flagged(c *Change) {
 		c.Settles = [8]byte(r.Take(8))
 	}
 	if flags&tieBit != 0 {
-		c.Tie = &Tie{List(r, r.Uint), List(r, func() Life { return Life(r.Take(8)) })}
+		header := r.Uint()
+		c.Tie = &Tie{Binds: header%2 == 1}
+		for i := uint64(0); i < header/2 && !r.Failed; i++ {
+			c.Tie.Columns = append(c.Tie.Columns, r.Uint())
+		}
+		c.Tie.Yielding = List(r, func() Life { return Life(r.Take(8)) })
 	}
 	if flags&partingsBit != 0 {
 		c.Partings = List(r, func() [16]byte { return [16]byte(r.Take(16)) })

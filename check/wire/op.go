@@ -144,6 +144,7 @@ type Change struct {
 type Tie struct {
 	Columns  []uint64
 	Yielding []Life
+	Binds    bool
 }
 
 // A Life is the name of the change that began a life. Zeros name a key's old life, which has the changes of rules 1.
@@ -590,7 +591,11 @@ func (c Change) flagged() (flags byte, b Buffer) {
 		flags, b = flags+settlesBit, append(b, c.Settles[:]...)
 	}
 	if c.Tie != nil {
-		flags, b = flags+tieBit, b.Count(len(c.Tie.Columns))
+		header := 2 * len(c.Tie.Columns)
+		if c.Tie.Binds {
+			header++
+		}
+		flags, b = flags+tieBit, b.Count(header)
 		for _, column := range c.Tie.Columns {
 			b = b.Uint(column)
 		}

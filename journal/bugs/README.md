@@ -938,6 +938,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
+- [late-parting-hides-shown-life](late-parting-hides-shown-life.md): an offline insert took a count out of its row after a constraint had changed
 - [late-submit-cancels-bystander](late-submit-cancels-bystander.md): submitting a thief's revocation cancelled a member's work that no signer had seen
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
 - [late-submit-cancels-leaver](late-submit-cancels-leaver.md): submitting a thief's revocation cancelled a leaver's work that no signer had seen
@@ -989,6 +990,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [plain-column-value-stays-home](plain-column-value-stays-home.md): once the last erasable column was dropped, a new device fetched no value that a plain column named
 - [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [pool-hides-abandoned-transaction](pool-hides-abandoned-transaction.md): half of a transaction that SQL left open on a pool was saved alone
+- [prudent-tie-hides-moved-row](prudent-tie-hides-moved-row.md): deleting an empty parent let another device's cascade take a count that it never had
 - [quick-taps-dropped](quick-taps-dropped.md): quick taps on "10 arrived" were dropped in silence
 - [race-detector-crashes-in-bubble](race-detector-crashes-in-bubble.md): the tests of values sometimes crashed in Go's runtime under the race detector
 - [race-detector-slows-sqlite](race-detector-slows-sqlite.md): under the race detector, a statement of 7,000 rows passed the product's ten seconds

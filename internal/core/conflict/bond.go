@@ -3,7 +3,10 @@ package conflict
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // This file says what the ties and partings of a view make of its lives.
@@ -21,48 +24,120 @@ func (t *trail) addBonds(w *Write) {
 	if w.Tie == nil {
 		return
 	}
-	bound := w.Tie.Yielding
-	if len(w.Tie.Columns) == 0 {
-		bound = w.Hosts
-	}
-	for life := range bound.All() {
+	for life := range w.Tie.Yielding.All() {
 		add(life)
 	}
 }
 
-// isParted reports whether an insert has parted from the life on a ground that the view's catalog lacks.
+// isParted reports whether an insert has parted from the life on a ground that the view's catalog lacks, and that would still hide the life.
 func (l *life) isParted() bool {
-	k := l.key
-	var partedAt, keptAt uint32
+	k, v := l.key, l.key.view
 	for _, w := range k.bonds[l.name] {
-		switch {
-		case !k.view.has(w):
-		case w.Tie != nil && len(w.Tie.Columns) == 0:
-			keptAt = max(keptAt, w.Depth)
-		case w.follows(k.deleted):
-			for parting := range w.Partings.All() {
-				if parting.Life == l.name && !k.view.hasGround(parting.Ground) {
-					partedAt = max(partedAt, w.Depth)
-				}
+		for parting := range w.Partings.All() {
+			isDue := parting.Life == l.name && !v.scan.hasGround(v.catalog, parting.Ground) && v.has(w) && w.follows(k.deleted)
+			if isDue && (v.isFormer || v.former(w.Catalog, parting.Ground).hides(l)) {
+				return true
 			}
 		}
 	}
-	return partedAt != 0 && partedAt >= keptAt
+	return false
 }
 
-func (v *view) hasGround(ground op.Ground) bool {
-	if v.grounds == nil {
-		v.grounds = v.catalog.Grounds()
+func (s *Scan) hasGround(c *schema.Catalog, ground op.Ground) bool {
+	if s.grounds == nil {
+		s.grounds = map[*schema.Catalog]map[op.Ground]bool{}
 	}
-	return v.grounds[ground]
+	if s.grounds[c] == nil {
+		s.grounds[c] = c.Grounds()
+	}
+	return s.grounds[c][ground]
 }
 
-// leaders lists, for each tie that spares the life a constraint on some columns, the lives that have later values there.
-func (l *life) leaders(columns []int) (lists [][]*life) {
+type formerName struct {
+	catalog *schema.Catalog
+	ground  op.Ground
+}
+
+// former is the view under another catalog, of just the operations that had not heard of the loss of one of its grounds.
+func (v *view) former(catalog *schema.Catalog, ground op.Ground) *view {
+	name := formerName{catalog, ground}
+	if v.formers == nil {
+		v.formers = map[formerName]*view{}
+	}
+	if v.formers[name] == nil {
+		v.formers[name] = &view{scan: v.scan, catalog: catalog, held: beforeLoss{v, name, map[*schema.Catalog]bool{}}, isFormer: true}
+	}
+	return v.formers[name]
+}
+
+// hides is for a life of another view.
+func (v *view) hides(l *life) bool {
+	own := v.at(l.key.table.ID, l.key.key).life(l.name)
+	return own == nil || !own.shows()
+}
+
+// A beforeLoss is a view's operations, less the row changes whose catalogs lack a ground and have a version that a former catalog lacks.
+type beforeLoss struct {
+	view *view
+	formerName
+	admitted map[*schema.Catalog]bool
+}
+
+func (u beforeLoss) Has(p bitmap.Pos) bool {
+	if !u.view.hasOperation(p) {
+		return false
+	}
+	own := u.view.scan.source.CatalogOf(p)
+	if _, isKnown := u.admitted[own]; !isKnown {
+		u.admitted[own] = own == nil || own.IsWithin(u.catalog) || u.view.scan.hasGround(own, u.ground)
+	}
+	return u.admitted[own]
+}
+
+func (u beforeLoss) Horizon(partition string) bitmap.Pos {
+	return max(u.view.held.Horizon(partition), u.view.own)
+}
+
+// Parted is the lives of a key that partings hide at present.
+func (s *Scan) Parted(table schema.TableID, key []op.Value) op.Lives {
+	if s.present == nil {
+		s.present = &view{scan: s, catalog: s.catalog, held: s.source}
+	}
+	k := s.present.at(table, key)
+	var parted []op.Life
+	for name := range k.bonds {
+		if l := k.life(name); l != nil && l.isParted() {
+			parted = append(parted, name)
+		}
+	}
+	return op.MakeLives(parted...)
+}
+
+// A Support names a row or a UNIQUE value under any catalog.
+type Support string
+
+// RowSupport takes an encoded primary key.
+func RowSupport(table schema.TableID, key string) Support { return Support(string(table[:]) + key) }
+
+// restsOn tells the scan's owner that whether the key's lives show depends on a support.
+func (k *viewedKey) restsOn(support func() Support) {
+	if note := k.view.scan.NoteSupport; note != nil {
+		note(RowSupport(k.table.ID, encode(k.key)), support())
+	}
+}
+
+// valueSupport is the claim to the value that a row has under a constraint.
+func valueSupport(u *schema.Unique, values []op.Value) Support {
+	claim, _ := merge.ClaimOf(u, values)
+	return Support(claim[:])
+}
+
+// leaders lists, for each tie by which the life yields in a constraint on some columns, the lives that have later values there.
+func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 	k := l.key
 	for _, w := range k.bonds[l.name] {
 		isRead := func(tied int) bool { return slices.Contains(columns, k.table.ColumnByID(w.Own.Columns[tied].ID)) }
-		if w.Tie == nil || !slices.ContainsFunc(w.Tie.Columns, isRead) || !k.view.has(w) {
+		if w.Tie == nil || onlyBinding && !w.Tie.Binds || !slices.ContainsFunc(w.Tie.Columns, isRead) || !k.view.has(w) {
 			continue
 		}
 		var leaders []*life
@@ -79,7 +154,14 @@ func (l *life) leaders(columns []int) (lists [][]*life) {
 	return lists
 }
 
-func (l *life) yields(columns []int) bool { return len(l.leaders(columns)) > 0 }
+func (l *life) yields(columns []int) bool { return len(l.leaders(columns, false)) > 0 }
+
+// isExcused reports whether the life need not pass a constraint on some columns.
+func (l *life) isExcused(columns []int) bool {
+	return slices.ContainsFunc(l.leaders(columns, false), anyShows)
+}
+
+func anyShows(lives []*life) bool { return slices.ContainsFunc(lives, (*life).shows) }
 
 func (l *life) lastToSet(columns []int) (last *Write) {
 	for _, column := range columns {
@@ -90,11 +172,11 @@ func (l *life) lastToSet(columns []int) (last *Write) {
 	return last
 }
 
-// hasLostLeaders reports whether the life has yielded to lives of which none shows.
+// hasLostLeaders reports whether the life is bound to lives of which none shows.
 func (l *life) hasLostLeaders() bool {
 	t := l.key.table
 	areLost := func(columns []int) bool {
-		return slices.ContainsFunc(l.leaders(columns), func(leaders []*life) bool { return !slices.ContainsFunc(leaders, (*life).shows) })
+		return slices.ContainsFunc(l.leaders(columns, true), func(leaders []*life) bool { return !anyShows(leaders) })
 	}
-	return len(l.key.bonds[l.name]) > 0 && slices.ContainsFunc(t.HidingColumns(), areLost)
+	return slices.ContainsFunc(t.HidingColumns(), areLost)
 }

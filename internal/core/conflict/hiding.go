@@ -42,17 +42,18 @@ func (l *life) isUpheld() bool {
 	if l.isParted() {
 		return false
 	}
-	if l.hidesItself() {
+	if l.hidesItself(l.yields) {
 		return k.view.restores != nil && k.view.restores(k.trail)
 	}
-	hides := func(fk schema.ForeignKey) bool { return !fk.Nulls() && !l.yields(fk.Columns) && l.isBroken(&fk) }
-	return !slices.ContainsFunc(k.table.ForeignKeys, hides) && !l.hasLostLeaders()
+	hides := func(fk schema.ForeignKey) bool { return !fk.Nulls() && l.isBroken(&fk) && !l.isExcused(fk.Columns) }
+	return !slices.ContainsFunc(k.table.ForeignKeys, hides) && (len(k.bonds[l.name]) == 0 || !l.hidesItself(l.isExcused) && !l.hasLostLeaders())
 }
 
-func (l *life) hidesItself() bool {
+// hidesItself reports whether the life fails a filter or has lost a value, in a constraint that it is not spared.
+func (l *life) hidesItself(isSpared func(columns []int) bool) bool {
 	t := l.key.table
-	fails := func(f schema.Filter) bool { return !f.Admits(l.values(f.Columns)) && !l.yields(f.Columns) }
-	hides := func(u schema.Unique) bool { return !t.GivesWay(&u) && l.hasLost(&u) && !l.yields(u.Columns) }
+	fails := func(f schema.Filter) bool { return !f.Admits(l.values(f.Columns)) && !isSpared(f.Columns) }
+	hides := func(u schema.Unique) bool { return !t.GivesWay(&u) && l.hasLost(&u) && !isSpared(u.Columns) }
 	return slices.ContainsFunc(t.Filters, fails) || slices.ContainsFunc(t.Uniques, hides)
 }
 
@@ -62,6 +63,7 @@ func (l *life) hasLost(u *schema.Unique) bool {
 	if claims == nil {
 		return false
 	}
+	k.restsOn(func() Support { return valueSupport(u, l.values(u.Columns)) })
 	for _, claim := range claims.backward(k.horizon) {
 		if !k.view.has(claim) {
 			continue
@@ -79,6 +81,7 @@ func (l *life) isBroken(fk *schema.ForeignKey) bool {
 	if key == nil {
 		return false
 	}
+	l.key.restsOn(func() Support { return RowSupport(fk.Parent, encode(key)) })
 	parent := l.key.view.at(fk.Parent, key)
 	admitsAny := func(named op.Seen) bool {
 		return parent.hasLife(func(p *life) bool { return p.hasStanding(named, fk) && p.shows() })

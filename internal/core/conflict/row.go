@@ -32,6 +32,8 @@ type Source interface {
 	HasSeen(later, earlier bitmap.Pos) bool
 	// KnownTo is what the writer of an operation held, and took for live.
 	KnownTo(bitmap.Pos) Knowledge
+	// CatalogOf is the catalog of an operation's row changes, or nil if it has none.
+	CatalogOf(bitmap.Pos) *schema.Catalog
 	// CatalogBefore is the catalog of an operation's past.
 	CatalogBefore(bitmap.Pos) *schema.Catalog
 	// Find is the position of an operation that is in the root or in a partition, or else 0.

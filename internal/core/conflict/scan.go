@@ -10,6 +10,9 @@ import (
 
 // A Scan finds the conflicts of one row after another, and keeps what it has read. It is good until its source changes.
 type Scan struct {
+	// NoteSupport, unless it is nil, is told of each parent and each UNIQUE value by which a row is judged.
+	NoteSupport func(row, support Support)
+
 	source  Source
 	catalog *schema.Catalog
 
@@ -20,6 +23,8 @@ type Scan struct {
 	lastRemover *remover
 	// restored is the present, had every hidden conflict been applied. It is nil until it is needed.
 	restored *view
+	present  *view // nil until it is needed
+	grounds  map[*schema.Catalog]map[op.Ground]bool
 	// listed is the same, but leaves out the conflicts that have been settled.
 	listed *view
 	size   int

@@ -20,7 +20,7 @@ type trail struct {
 	lives                     map[op.Life]*lifeTrail
 	// enders are the inserts of rules 1 that have causes.
 	enders []*Write
-	// bonds has, for each life, the ties in which it yields, those without columns that name it, and the inserts that part from it.
+	// bonds has, for each life, the ties in which it yields, and the inserts that part from it.
 	bonds map[op.Life][]*Write
 	// anchored are the writes whose places in the order depend on the view.
 	anchored []*Write

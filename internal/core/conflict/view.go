@@ -19,8 +19,11 @@ type view struct {
 	// restores, unless it is nil, reports whether a key's lives that hide themselves are to count as showing.
 	restores func(*trail) bool
 
-	grounds map[op.Ground]bool // the catalog's; nil until they are needed
-	keys    map[*trail]*viewedKey
+	// isFormer says that the view judges a parting of another view. Its own partings hold without being judged.
+	isFormer bool
+	formers  map[formerName]*view
+
+	keys map[*trail]*viewedKey
 	// presumed has the lives that are being judged, and those that have been found to show meanwhile. See shows.
 	presumed []*life
 }

@@ -16,7 +16,8 @@ const bonds = deletes
 
 // A bond's note begins with its kind.
 const (
-	tieNote = iota
+	sparingNote = iota
+	bindingNote
 	partingNote
 )
 
@@ -28,7 +29,10 @@ func AppendBonds(items []Item, c *op.RawChange, slots []int) []Item {
 	if c.Tie == nil {
 		return items
 	}
-	note := codec.AppendBytes([]byte{tieNote}, c.Tie.Yielding)
+	note := codec.AppendBytes([]byte{sparingNote}, c.Tie.Yielding)
+	if c.Tie.Binds {
+		note[0] = bindingNote
+	}
 	for _, column := range c.Tie.Columns {
 		note = codec.AppendInt(note, slots[column])
 	}
@@ -42,14 +46,15 @@ func (r *Row) HasBonds() bool { return r.bonded }
 
 // Bonds is the ties and partings that bear on a key's present lives. The zero Bonds has none.
 type Bonds struct {
-	ties    []tie
-	grounds map[op.Life][]op.Ground // of the partings that no tie overrules
-	log     Log
+	ties     []tie
+	partings map[op.Parting]bool
+	log      Log
 }
 
 type tie struct {
 	slots           []int
 	named, yielding []*Life
+	binds           bool
 }
 
 // Bonds reads the key's live ties, and the partings of its present inserts.
@@ -57,29 +62,22 @@ func (c *Census) Bonds() (Bonds, error) {
 	if !c.row.bonded {
 		return Bonds{}, nil
 	}
-	b := Bonds{grounds: map[op.Life][]op.Ground{}, log: c.log}
-	partedAt, keptAt := map[op.Parting]uint32{}, map[op.Life]uint32{} // the greatest depths
+	b := Bonds{partings: map[op.Parting]bool{}, log: c.log}
 	var damage error
 	err := c.row.walk(c.archive, c.log, laneOf(bonds, Note), &Stamp{}, func(write Stamp, it Item) {
-		switch in := codec.NewReader([]byte(it.Note)); {
+		in := codec.NewReader([]byte(it.Note))
+		switch kind := in.Byte(); {
 		case !c.log.Live(write.Pos):
-		case in.Byte() == tieNote:
+		case kind != partingNote:
 			t := c.readTie(&in, c.row.livesOf(it))
+			t.binds = kind == bindingNote
 			b.ties, damage = append(b.ties, t), cmp.Or(damage, in.Err())
-			for i := 0; i < len(t.named) && len(t.slots) == 0; i++ {
-				keptAt[t.named[i].Name] = max(keptAt[t.named[i].Name], write.Depth)
-			}
 		case write.After(c.row.Winner(deletes), c.log):
 			for parting := range op.Partings(in.Take(in.Len())).All() {
-				partedAt[parting] = max(partedAt[parting], write.Depth)
+				b.partings[parting] = true
 			}
 		}
 	})
-	for parting, depth := range partedAt {
-		if depth >= keptAt[parting.Life] {
-			b.grounds[parting.Life] = append(b.grounds[parting.Life], parting.Ground)
-		}
-	}
 	return b, cmp.Or(err, damage)
 }
 
@@ -100,18 +98,15 @@ func (c *Census) presentAmong(names op.Lives) (lives []*Life) {
 	return lives
 }
 
-// IsParted reports whether an insert has parted from a life on a ground that is not among those of a catalog.
-func (b Bonds) IsParted(life op.Life, grounds map[op.Ground]bool) bool {
-	return slices.ContainsFunc(b.grounds[life], func(ground op.Ground) bool { return !grounds[ground] })
-}
+// Has reports whether a present insert has a parting.
+func (b Bonds) Has(p op.Parting) bool { return b.partings[p] }
 
-// Has reports whether a parting is in force.
-func (b Bonds) Has(p op.Parting) bool { return slices.Contains(b.grounds[p.Life], p.Ground) }
-
-// A Yield says that one constraint does not judge a life, which instead shows only if one of its leaders does.
+// A Yield says that a life need not pass one constraint while one of its leaders shows.
 type Yield struct {
 	Life    *Life
 	Leaders []*Life // never empty
+	// Binds says that the life shows only then.
+	Binds bool
 }
 
 // Yields lists what the ties make of a constraint that reads some elected slots.
@@ -128,7 +123,7 @@ func (b Bonds) Yields(slots []int) (yields []Yield) {
 		named := slices.SortedFunc(slices.Values(t.named), byValue)
 		for _, life := range t.yielding {
 			if i := slices.IndexFunc(named, func(other *Life) bool { return byValue(other, life) > 0 }); i >= 0 {
-				yields = append(yields, Yield{life, named[i:]})
+				yields = append(yields, Yield{life, named[i:], t.binds})
 			}
 		}
 	}
@@ -150,15 +145,23 @@ func (l *Life) IsRewritten(slots []int) bool {
 	return l.lastToSet(slots).After(l.present[0].Stamp, l.census.log)
 }
 
-// HideFollowers adds to the hidden lives each that has yielded to only hidden lives, until there is none.
-func HideFollowers(yields []Yield, isHidden map[*Life]bool) {
-	watching := map[*Life][]Yield{} // by the first leader that was not hidden
-	for todo := slices.Clone(yields); len(todo) > 0; todo = todo[1:] {
-		y := todo[0]
-		if i := slices.IndexFunc(y.Leaders, func(leader *Life) bool { return !isHidden[leader] }); i >= 0 {
-			watching[y.Leaders[i]] = append(watching[y.Leaders[i]], Yield{y.Life, y.Leaders[i:]})
-		} else if !isHidden[y.Life] {
-			isHidden[y.Life], todo = true, append(todo, watching[y.Life]...)
+// A Reliance is some yields of one life, which shows only if a leader in any of them does.
+type Reliance []Yield
+
+// HideFollowers adds to the hidden lives each that relies on only hidden lives, until there is none.
+func HideFollowers(reliances []Reliance, isHidden map[*Life]bool) {
+	watching := map[*Life][]Reliance{} // by a leader that was not hidden
+	shows := func(leader *Life) bool { return !isHidden[leader] }
+	for todo := slices.Clone(reliances); len(todo) > 0; todo = todo[1:] {
+		r, life := todo[0], todo[0][0].Life
+		for len(r) > 0 && !slices.ContainsFunc(r[0].Leaders, shows) {
+			r = r[1:]
+		}
+		if len(r) > 0 {
+			leader := r[0].Leaders[slices.IndexFunc(r[0].Leaders, shows)]
+			watching[leader] = append(watching[leader], r)
+		} else if !isHidden[life] {
+			isHidden[life], todo = true, append(todo, watching[life]...)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // The encoding is local to a replica, and is no part of the protocol.
 //
-//	row  = flags  tail  trails  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored  depth]  [first life]  [lives]  chunk  count  {slot}
+//	row  = flags  tail  trails  [endedReach  birth  count  {arrived}]  last  ceiling - last.Time  [anchored  depth]  [parted]  [first life]  [lives]  chunk  count  {slot}
 //	lives = entered  count  {name  birth}
 //	slot = flags  [winner, relative to the one before]  [value]  [sum  sum - after]
 //	trails = length  {lane trail}
@@ -34,6 +34,7 @@ const (
 	isUnited
 	hasOrphanedCells
 	isBonded
+	hasParted
 )
 
 // A slot's flags, which fit one byte.
@@ -58,6 +59,7 @@ func (r *Row) Append(b []byte) []byte {
 	flags := flag(r.Shown, isShown) | flag(r.reused, isReused) | flag(r.replaced, isReplaced) | flag(r.anchored != 0, hasAnchors)
 	flags |= flag(r.movedIn, isMovedIn) | flag(r.first != op.OldLife, hasNewLife) | flag(r.divided, isDivided) | flag(r.unjoined, isUnjoined)
 	flags |= flag(r.hasOthers, hasOtherLives) | flag(r.united, isUnited) | flag(r.hasOrphans, hasOrphanedCells) | flag(r.bonded, isBonded)
+	flags |= flag(r.Parted != "", hasParted)
 	flags |= flag(r.endedReach != 0 || r.birth.Pos != 0 || len(r.arrived) > 0, hasEndings)
 	b = codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(b, flags), r.tail), r.trails)
 	if flags&hasEndings != 0 {
@@ -71,6 +73,9 @@ func (r *Row) Append(b []byte) []byte {
 	b = binary.AppendVarint(b, r.ceiling-r.last.Time)
 	if flags&hasAnchors != 0 {
 		b = codec.AppendInt(codec.AppendInt(b, r.anchored), r.anchoredDepth)
+	}
+	if flags&hasParted != 0 {
+		b = codec.AppendBytes(b, r.Parted)
 	}
 	if flags&hasNewLife != 0 {
 		b = binary.LittleEndian.AppendUint64(b, uint64(r.first))
@@ -134,6 +139,9 @@ func (r *Row) Decode(encoded []byte) error {
 	if flags&hasAnchors != 0 {
 		r.anchored = int64(in.AtMost(limit.Time, "time"))
 		r.anchoredDepth = uint32(in.AtMost(math.MaxUint32, "a depth"))
+	}
+	if flags&hasParted != 0 {
+		r.Parted = op.Lives(in.Bytes(in.Len(), "the length of a list of lives"))
 	}
 	if flags&hasNewLife != 0 {
 		r.first = op.Life(in.Uint64())

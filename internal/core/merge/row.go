@@ -129,6 +129,8 @@ type Log interface {
 type Row struct {
 	// Shown says whether the row is in its table.
 	Shown bool
+	// Parted has the lives that partings hide. The caller works those out.
+	Parted op.Lives
 
 	slots []slot
 

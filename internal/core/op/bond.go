@@ -15,14 +15,19 @@ import (
 
 // A Tie makes an update say that the lives which it names were one row. Such an update sets nothing.
 type Tie struct {
-	// Columns is ascending. A tie without columns overrules the shallower partings from its lives.
-	Columns []int
+	Columns []int // ascending
 	// Yielding has the lives whose values in those columns give way to the later values of the named lives.
 	Yielding Lives
+	// Binds says that those lives also go with the later ones. Otherwise the tie only spares them.
+	Binds bool
 }
 
 func (t *Tie) appendTo(b []byte) []byte {
-	b = codec.AppendInt(b, len(t.Columns))
+	head := 2 * len(t.Columns)
+	if t.Binds {
+		head++
+	}
+	b = codec.AppendInt(b, head)
 	for _, column := range t.Columns {
 		b = codec.AppendInt(b, column)
 	}
@@ -30,17 +35,18 @@ func (t *Tie) appendTo(b []byte) []byte {
 }
 
 func (d *decoder) tie() *Tie {
-	t := new(Tie)
-	for i := range d.Count(limit.Columns, 1, "the number of a tie's columns") {
+	head := int(d.AtMost(2*limit.Columns+1, "a tie's header"))
+	if head < 2 {
+		d.Failf("a tie has no columns")
+	}
+	t := &Tie{Binds: head%2 == 1}
+	for i := range head / 2 {
 		t.Columns = append(t.Columns, int(d.AtMost(limit.Columns-1, "a tie's column")))
 		if i > 0 && t.Columns[i-1] >= t.Columns[i] {
 			d.Failf("columns out of order")
 		}
 	}
-	t.Yielding = d.names(d.Count(limit.Lives, lifeBytes, "the number of lives that yield"))
-	if (len(t.Columns) == 0) != (t.Yielding == "") {
-		d.Failf("a tie has both columns and lives that yield, or neither")
-	}
+	t.Yielding = d.names(d.some(limit.Lives, lifeBytes, "the number of lives that yield"))
 	return t
 }
 

@@ -24,6 +24,25 @@ func (t *Table) Grounds() (grounds []op.Ground) {
 	return grounds
 }
 
+// groundsAbove is Grounds for the table, and all that its foreign keys lead to.
+func (t *Table) groundsAbove() (grounds []op.Ground) {
+	for tables, i := []*Table{t}, 0; i < len(tables); i++ {
+		grounds = append(grounds, tables[i].Grounds()...)
+		for _, fk := range tables[i].ForeignKeys {
+			if parent := t.catalog.TableByID(fk.Parent); parent != nil && !slices.Contains(tables, parent) {
+				tables = append(tables, parent)
+			}
+		}
+	}
+	return grounds
+}
+
+// KeepPartings leaves out those that an insert of the table may not have.
+func (t *Table) KeepPartings(partings []op.Parting) []op.Parting {
+	grounds := t.groundsAbove()
+	return slices.DeleteFunc(partings, func(p op.Parting) bool { return !slices.Contains(grounds, p.Ground) })
+}
+
 // Grounds has those of all the tables.
 func (c *Catalog) Grounds() map[op.Ground]bool {
 	grounds := map[op.Ground]bool{}
@@ -33,6 +52,17 @@ func (c *Catalog) Grounds() map[op.Ground]bool {
 		}
 	}
 	return grounds
+}
+
+// IsWithin reports whether another catalog has all of the catalog's versions.
+func (c *Catalog) IsWithin(other *Catalog) bool {
+	rest := c.versions
+	for _, v := range other.versions {
+		if len(rest) > 0 && rest[0].Op == v.Op {
+			rest = rest[1:]
+		}
+	}
+	return len(rest) == 0
 }
 
 // GivesWay reports whether a row that loses its value under one of the table's UNIQUE constraints reads NULL, and is not hidden.
@@ -68,8 +98,11 @@ func (t *Table) Reference(signed op.Seen) op.Seen {
 	return signed.WithoutLastResort()
 }
 
-// misfitTie says what is wrong with the columns of a tie, or is empty.
-func (t *Table) misfitTie(ch *op.Change) string {
+// misfitBonds says what is wrong with the columns of a tie or the grounds of partings, or is empty.
+func (t *Table) misfitBonds(ch *op.Change) string {
+	if ch.Partings != "" && op.MakePartings(t.KeepPartings(slices.Collect(ch.Partings.All()))...) != ch.Partings {
+		return "a parting names no constraint of the table, or of a table above it"
+	}
 	for _, column := range tiedColumns(ch) {
 		if column >= len(t.Columns) || t.Columns[column].Cell < 0 || t.Columns[column].Counter {
 			return fmt.Sprintf("column number %d cannot be tied", column)

@@ -18,7 +18,7 @@ func (c *Catalog) Validate(ch *op.Change) error {
 	if err != nil {
 		return err
 	}
-	problem := cmp.Or(c.misfitRules(ch), t.misfit(ch), t.misfitSaved(ch), t.misfitTie(ch))
+	problem := cmp.Or(c.misfitRules(ch), t.misfit(ch), t.misfitSaved(ch), t.misfitBonds(ch))
 	if problem == "" && t == c.Names {
 		problem = c.misfitName(ch)
 	}

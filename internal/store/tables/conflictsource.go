@@ -291,7 +291,7 @@ func (s *conflictSource) hiddenAt(t *table, key string) (hidden HiddenRow, taker
 				faults, takers = append(faults, u.Columns), s.appendTaker(takers, u, key, life.values)
 			}
 		}
-		if len(faults) == 0 && !slices.ContainsFunc(t.Filters, life.subject(key, row).fails) || family.bonds.IsParted(life.Name, f.grounds) {
+		if len(faults) == 0 && !slices.ContainsFunc(t.Filters, life.subject(key, row).fails) || row.Parted.Has(life.Name) {
 			continue
 		}
 		for _, fk := range t.parents {

@@ -65,6 +65,7 @@ type fold struct {
 	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
 
 	settlements  settlements
+	parted       partedLives
 	disturbances Disturbances
 	cleared      *clearedKeys
 

@@ -63,12 +63,13 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 			return
 		}
 		slices.SortFunc(suspects, func(a, b lsm.Entry) int { return bytes.Compare(a.Key, b.Key) })
-		former, grounds := maps.Clone(f.numbered), f.grounds
+		former := maps.Clone(f.numbered)
 		f.db.begin()
 		f.adopt(next, forwards)
+		f.parted.review(f)
 		for _, suspect := range suspects {
 			t := former[tableNumber(suspect.Key)]
-			for _, c := range f.rejoined(suspect, grounds) {
+			for _, c := range f.rejoined(suspect) {
 				visit(t.Table, c)
 			}
 		}
@@ -79,8 +80,8 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 	return nil
 }
 
-// rejoined compares a row with the state that it had, and the grounds that there were, before the change. See Rejoining.
-func (f *fold) rejoined(was lsm.Entry, grounds map[op.Ground]bool) (found []merge.Conflict) {
+// rejoined compares a row with the state that it had before the change. See Rejoining.
+func (f *fold) rejoined(was lsm.Entry) (found []merge.Conflict) {
 	t, key := f.splitKey(string(was.Key))
 	row := f.own.decode(f.rows.peek(string(was.Key)))
 	var before merge.Row
@@ -90,7 +91,7 @@ func (f *fold) rejoined(was lsm.Entry, grounds map[op.Ground]bool) (found []merg
 	eras := map[int]bool{}
 	family := f.fetchedFamilyOf(t, key, row)
 	for _, life := range family.lives {
-		if row.IsMember(life.Name) || family.bonds.IsParted(life.Name, f.grounds) && !family.bonds.IsParted(life.Name, grounds) {
+		if row.IsMember(life.Name) || row.Parted.Has(life.Name) && !before.Parted.Has(life.Name) {
 			eras[life.Era] = true
 		}
 		if before.Shown && row.IsMember(life.Name) && !before.IsMember(life.Name) {
@@ -179,7 +180,7 @@ func (f *fold) breaches(t *table, s subject, isLost func(unique) bool) merge.Con
 	c := merge.Conflict{Values: s.values}
 	for _, fk := range t.parents {
 		parent, points := fk.parentKey(nil, s.values)
-		if !points || s.hasYielded(fk.ID) {
+		if !points || s.mayBeExcused(fk.ID) {
 			continue
 		}
 		if p := f.parentRow(string(parent)); !p.Shown || !f.admits(p, standingKey{row: string(parent), plain: fk.Plain()}, fk, s) {
@@ -187,7 +188,7 @@ func (f *fold) breaches(t *table, s subject, isLost func(unique) bool) merge.Con
 		}
 	}
 	for _, u := range t.uniques {
-		if !s.hasYielded(u.ID) && isLost(u) {
+		if !s.mayBeExcused(u.ID) && isLost(u) {
 			c.Lost = append(c.Lost, u.ID)
 		}
 	}

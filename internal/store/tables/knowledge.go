@@ -112,6 +112,20 @@ func (s *conflictSource) Has(p Pos) bool { return s.fold.own.IsJudgedLive(p) }
 
 func (s *conflictSource) Horizon(string) Pos { return s.fold.position }
 
+func (s *conflictSource) CatalogOf(p Pos) *schema.Catalog {
+	switch f := s.fold; f.log.Entry(p).Kind {
+	case op.KindRows:
+		catalog, err := f.view.CatalogOf(f.log, p)
+		f.db.ok(err)
+		return catalog
+	case op.KindSchema:
+		if o := s.read(p); o != nil && len(o.rows) > 0 {
+			return o.catalog
+		}
+	}
+	return nil
+}
+
 func (s *conflictSource) CatalogBefore(p Pos) *schema.Catalog { return s.fold.view.CatalogBefore(p) }
 
 func (s *conflictSource) Find(id op.ID, partition string) Pos {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -16,9 +17,9 @@ import (
 type layout struct {
 	ID      schema.TableID
 	Number  uint16
-	Slots   [][16]byte // the ids of columns and foreign keys, by slot from merge.FirstSlot on
-	Written bool       // some operation has written to it
-	Parted  bool       `json:",omitempty"` // some insert has had partings
+	Slots   [][16]byte  // the ids of columns and foreign keys, by slot from merge.FirstSlot on
+	Written bool        // some operation has written to it
+	Grounds []op.Ground `json:",omitempty"` // those of its partings, live or not
 
 	// These are of the catalog that the rows are shown under, and nil if that lacks the table.
 	Columns, Constraints [][16]byte
@@ -29,6 +30,7 @@ type layout struct {
 func (f *fold) describe(c *schema.Catalog) {
 	f.catalog, f.tables, f.parents = c, nil, map[schema.TableID]*table{}
 	f.grounds = c.Grounds()
+	f.parted.isDue = slices.ContainsFunc(f.layouts, f.hasLostGround)
 	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]*binding{}
 	for _, st := range c.Stored() {
 		l := f.layoutFor(st.ID)

@@ -27,16 +27,16 @@ const (
 type judgedLife struct {
 	*merge.Life
 	values []op.Value
-	// yielded has the ids of the constraints that do not judge the life, since it is tied to a later value.
-	yielded [][16]byte
+	// yielded has, by the id of a constraint, the ties by which the life yields to a later value.
+	yielded map[[16]byte]merge.Reliance
 }
 
 // A family is the present lives of one key.
 type family struct {
-	census *merge.Census
-	lives  []judgedLife
-	bonds  merge.Bonds
-	yields []merge.Yield
+	census  *merge.Census
+	lives   []judgedLife
+	bonds   merge.Bonds
+	binding []merge.Reliance // of the ties that bind
 	// claimants has the lives that keep each UNIQUE value that has been asked about.
 	claimants map[merge.Claim]map[op.Life]bool
 }
@@ -68,14 +68,19 @@ func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row, columns []int)
 
 // findYields works out what the ties make of each constraint that can hide a life.
 func (family *family) findYields(t *table) {
-	yielded := map[*merge.Life][][16]byte{}
+	yielded := map[*merge.Life]map[[16]byte]merge.Reliance{}
 	for _, h := range t.hiders() {
 		for _, y := range family.bonds.Yields(t.slotsOf(t.outsideKey(h.columns))) {
-			family.yields, yielded[y.Life] = append(family.yields, y), append(yielded[y.Life], h.id)
+			if yielded[y.Life] == nil {
+				yielded[y.Life] = map[[16]byte]merge.Reliance{}
+			}
+			if yielded[y.Life][h.id] = append(yielded[y.Life][h.id], y); y.Binds {
+				family.binding = append(family.binding, merge.Reliance{y})
+			}
 		}
 	}
 	for i := range family.lives {
-		family.lives[i].yielded = slices.Compact(yielded[family.lives[i].Life])
+		family.lives[i].yielded = yielded[family.lives[i].Life]
 	}
 }
 
@@ -157,14 +162,16 @@ func (f *fold) relinkLives(t *table, o *outcome, row *merge.Row) {
 
 // judgeLives lists those of a family's lives that show.
 func (f *fold) judgeLives(t *table, key string, row *merge.Row, family *family) (shown []judgedLife) {
-	isHidden := map[*merge.Life]bool{}
+	isHidden, reliances := map[*merge.Life]bool{}, slices.Clip(family.binding)
 	for _, life := range family.lives {
 		isLost := func(u unique) bool { return f.lifeHasLost(t, u, key, family, life) }
-		if family.bonds.IsParted(life.Name, f.grounds) || !f.judgeRow(t, life.subject(key, row), isLost) {
+		judged := life.subject(key, row)
+		judged.reliances = &reliances
+		if row.Parted.Has(life.Name) || !f.judgeRow(t, judged, isLost) {
 			isHidden[life.Life] = true
 		}
 	}
-	merge.HideFollowers(family.yields, isHidden)
+	merge.HideFollowers(reliances, isHidden)
 	return slices.DeleteFunc(slices.Clone(family.lives), func(life judgedLife) bool { return isHidden[life.Life] })
 }
 

@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -111,7 +110,7 @@ type migration struct {
 
 func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 	m := migration{refilled: map[*layout]bool{}, rejudged: map[*layout]bool{}}
-	hasOtherGrounds := f.differsInConstraints(c)
+	grounds := c.Grounds()
 	for _, l := range f.layouts {
 		t := c.TableByID(l.ID)
 		wasThere := l.Columns != nil
@@ -119,7 +118,7 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 		case !l.Written:
 		case t == nil:
 			m.rehash = m.rehash || wasThere && d == forwards
-		case !wasThere || !slices.Equal(l.Constraints, constraintIDs(t)) || l.Parted && hasOtherGrounds:
+		case !wasThere || !slices.Equal(l.Constraints, constraintIDs(t)) || f.differsInGrounds(l, grounds):
 			m.rejudged[l] = true
 		default:
 			columns := columnIDs(t)
@@ -132,11 +131,13 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 	return m
 }
 
-// differsInConstraints reports whether any table has other constraints in a catalog. A liar's parting may name any table's.
-func (f *fold) differsInConstraints(c *schema.Catalog) bool {
-	isLost := func(l *layout) bool { return len(l.Constraints) > 0 && c.TableByID(l.ID) == nil }
-	return slices.ContainsFunc(f.layouts, isLost) || slices.ContainsFunc(c.Tables, func(t *schema.Table) bool {
-		return !slices.Equal(cmp.Or(f.layoutOf(t.ID), &layout{}).Constraints, constraintIDs(t))
+// differsInGrounds reports whether the ground of one of a table's partings comes or goes, given those of the next catalog.
+func (f *fold) differsInGrounds(parted *layout, next map[op.Ground]bool) bool {
+	return slices.ContainsFunc(parted.Grounds, func(ground op.Ground) bool {
+		has := func(l *layout) bool {
+			return slices.ContainsFunc(l.Constraints, func(id [16]byte) bool { return op.GroundOf(id) == ground })
+		}
+		return next[ground] != slices.ContainsFunc(f.layouts, has)
 	})
 }
 
@@ -171,7 +172,7 @@ func constraintIDs(t *schema.Table) (ids [][16]byte) {
 	}
 	for _, filter := range t.Filters {
 		if ids = append(ids, filter.ID); t.HasBonds() {
-			ids = append(ids, [16]byte(binary.BigEndian.AppendUint64(make([]byte, 8), uint64(filter.Ground))))
+			ids = append(ids, [16]byte(binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(filter.Ground))[:16]))
 		}
 	}
 	return ids

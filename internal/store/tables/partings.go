@@ -10,8 +10,8 @@ import (
 )
 
 // A cascade is recorded nowhere, so only a constraint keeps a removed row out of the next row with its key. The insert of that
-// row therefore parts from each hidden life, and names the constraints that hide the life. Once the schema has lost one
-// of those, the life stays hidden. Until then the parting does nothing, so revoking a thief still brings back what the thief removed.
+// row therefore parts from each hidden life, and names the constraints that hide the life. Those go on judging
+// the life after the schema has lost them: see parted.go.
 
 // partings gives those of an insert that uses a key again.
 func (s *stamper) partings(k merge.RowKey, key []op.Value, known stagedRow) op.Partings {
@@ -28,6 +28,7 @@ func (s *stamper) partings(k merge.RowKey, key []op.Value, known stagedRow) op.P
 	if s.stored(k).Exists() {
 		partings = append(partings, s.adjuster().partingsFrom(t, key)...)
 	}
+	partings = s.tx.Catalog.TableByID(k.Table).KeepPartings(partings) // Its own schema change may drop a constraint.
 	return op.MakePartings(partings[:min(len(partings), limit.Lives)]...)
 }
 

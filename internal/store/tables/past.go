@@ -118,6 +118,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 		f.appendEach(live)
 	}
 	f.settle()
+	f.parted.review(f)
 	f.settlements.review(f)
 }
 

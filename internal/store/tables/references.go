@@ -6,6 +6,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -79,14 +80,23 @@ type subject struct {
 	child child
 	// values has nothing nulled.
 	values []op.Value
-	// yielded has the ids of the constraints that do not judge the subject.
-	yielded [][16]byte
+	// yielded has, by the id of a constraint, the ties that may excuse the subject from it.
+	yielded map[[16]byte]merge.Reliance
+	// reliances, unless it is nil, gathers those that the subject turns out to need.
+	reliances *[]merge.Reliance
 }
 
-func (s subject) hasYielded(constraint [16]byte) bool { return slices.Contains(s.yielded, constraint) }
+// mayBeExcused is for a constraint that the subject breaks.
+func (s subject) mayBeExcused(constraint [16]byte) bool {
+	reliance := s.yielded[constraint]
+	if reliance != nil && s.reliances != nil {
+		*s.reliances = append(*s.reliances, reliance)
+	}
+	return reliance != nil
+}
 
 func (s subject) fails(filter schema.Filter) bool {
-	return !s.hasYielded(filter.ID) && !filter.Admits(s.values)
+	return !filter.Admits(s.values) && !s.mayBeExcused(filter.ID)
 }
 
 // A child is the references of a subject.
@@ -114,7 +124,7 @@ func (f *fold) judgeRow(t *table, s subject, isLost func(unique) bool) bool {
 		return false
 	}
 	for _, fk := range t.parents {
-		switch holds := s.hasYielded(fk.ID) || f.follow(fk, s); {
+		switch holds := f.follow(fk, s) || s.mayBeExcused(fk.ID); {
 		case fk.Nulls():
 			s.child.SetNulled(fk.slot, !holds)
 		case !holds:
@@ -122,7 +132,7 @@ func (f *fold) judgeRow(t *table, s subject, isLost func(unique) bool) bool {
 		}
 	}
 	for _, u := range t.uniques {
-		switch lost := !s.hasYielded(u.ID) && isLost(u); {
+		switch lost := isLost(u) && !s.mayBeExcused(u.ID); {
 		case lost && u.nulls != nil:
 			s.child.SetNulled(u.nulls.slot, true)
 		case lost:
@@ -320,6 +330,9 @@ func (f *fold) wake(parent string, plain bool, floor uint32) {
 func (f *fold) recheck(key []byte) { f.revisit(touch{key: string(key), recheck: true}) }
 
 func (f *fold) revisit(row touch) {
+	if row.reconsider && f.parted.isDue {
+		f.parted.shake(conflict.RowSupport(f.layouts[tableNumber([]byte(row.key[:keyPrefix]))].ID, row.key[keyPrefix:]))
+	}
 	if t := f.numbered[tableNumber([]byte(row.key[:keyPrefix]))]; t != nil {
 		t.touched = append(t.touched, row)
 	}

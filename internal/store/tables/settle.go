@@ -105,7 +105,7 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 		from := len(f.sets)
 		f.sets = append(withRoom(f.sets, len(c.Sets)), c.Sets...)
 		t := b.table
-		t.layout.Parted = t.layout.Parted || c.Partings != ""
+		f.parted.note(f, o, b, c)
 		f.buf = append(t.layout.appendKey(f.buf[:0], nil), c.Key...)
 		var cause merge.Cause
 		if len(c.Cause) > 0 && a&record != 0 {
@@ -165,6 +165,7 @@ func (f *fold) settleTouched() {
 	}
 	f.workers.stop()
 	f.writeOutput()
+	f.parted.findShaken(f)
 	f.sets = f.sets[:0]
 	if cap(f.sets) > keptSets {
 		f.sets = nil
@@ -270,6 +271,7 @@ func (f *fold) commit(t *table, o *outcome) {
 		if o.links {
 			f.forgetStanding(o.key)
 			f.settlements.touch(o.key)
+			f.parted.touch(f, t, o.key, row)
 			delete(f.seen, o.key)
 			f.reviewNamed(o)
 			if f.relink(t, o, row); len(o.wanted) > 0 {

@@ -279,6 +279,7 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		f.replay(ctx, fresh.From)
 		f.appendFresh(fresh.Ops)
 		f.settle()
+		f.parted.review(f)
 		f.renumber(rowIDs)
 		f.settlements.review(f)
 	})
@@ -322,6 +323,7 @@ func (t *Tables) readyWorkers() {
 func (t *Tables) checkpointMidway() {
 	f := t.fold
 	f.settle()
+	f.parted.review(f)
 	f.flush()
 	t.commit()
 	if f.db.err == nil {

@@ -59,7 +59,9 @@ func (a *Adjuster) tieBeforeLosing(lost map[string]merge.Kinds, t *table, key []
 	return a.tie(t, key, t.outsideKey(h.columns), func(shown []op.Value, life judgedLife) need {
 		stays := !isLost(shown)
 		switch {
-		case isLost(life.values) == stays && !(stays && slices.Contains(life.yielded, h.id)):
+		case !stays && !isLost(life.values):
+			return bound
+		case stays && isLost(life.values) && life.yielded[h.id] == nil:
 			return necessary
 		case stays && (isLost(life.values) || life.IsRewritten(t.slotsOf(t.outsideKey(h.columns))) && former()[life.Name]):
 			return prudent
@@ -129,18 +131,16 @@ func (s *stamper) isRewritten(column schema.ColumnID, staged stagedRow, edits []
 }
 
 // TiesBefore lists the ties that must come before a schema change. It reads the merge state of every row for each table
-// that gains a filter or a UNIQUE constraint on columns that it has and, if any constraint is lost, for each that has partings.
+// that gains a filter or a UNIQUE constraint on columns that it has.
 func (a *Adjuster) TiesBefore(next *schema.Catalog) (ties Adjustments) {
-	grounds := next.Grounds()
-	losesGrounds := slices.ContainsFunc(slices.Collect(maps.Keys(a.fold.grounds)), func(g op.Ground) bool { return !grounds[g] })
 	for _, t := range a.fold.tables {
-		tests, mayPart := gainedTests(t.Table, next.TableByID(t.ID)), losesGrounds && t.layout.Parted && next.TableByID(t.ID) != nil
-		if len(tests) == 0 && !mayPart {
+		tests := gainedTests(t.Table, next.TableByID(t.ID))
+		if len(tests) == 0 {
 			continue
 		}
 		var keys []string
 		a.fold.scanRows(t, func(key []op.Value, row *merge.Row) {
-			if row.Shown && (row.HasSeveralMembers() || row.HasBonds()) && !a.fold.hides(t, key) {
+			if row.Shown && row.HasSeveralMembers() {
 				keys = append(keys, string(t.layout.appendKey(nil, key)))
 			}
 		})
@@ -150,27 +150,7 @@ func (a *Adjuster) TiesBefore(next *schema.Catalog) (ties Adjustments) {
 			for _, test := range tests {
 				ties.Add(a.tie(t, primary, test.columns, test.needOf))
 			}
-			if mayPart {
-				ties.Add(a.keepMembers(t, primary, grounds))
-			}
 		}
-	}
-	return ties
-}
-
-// keepMembers overrules the partings that would take lives out of a row, once only some grounds are left.
-// Such a life was hidden when its key was used again, and a revocation or a move has brought it back since.
-func (a *Adjuster) keepMembers(t *table, key []op.Value, grounds map[op.Ground]bool) (ties Adjustments) {
-	row := a.row(t, key)
-	family := a.familyOf(t, key, row)
-	var kept []op.Life
-	for _, life := range family.lives {
-		if row.IsMember(life.Name) && family.bonds.IsParted(life.Name, grounds) {
-			kept = append(kept, life.Name)
-		}
-	}
-	for some := range slices.Chunk(kept, limit.Lives) {
-		ties.Changes = append(ties.Changes, op.Change{Table: t.Number, Verb: op.Update, Key: key, Lives: op.MakeLives(some...), Tie: new(op.Tie)})
 	}
 	return ties
 }
@@ -233,9 +213,10 @@ func gainedTests(old, next *schema.Table) (tests []gainedTest) {
 type need uint8
 
 const (
-	needless need = iota
-	prudent       // only a revocation could part the life from its row
-	necessary
+	needless  need = iota
+	prudent        // only a revocation could part the life from its row
+	necessary      // the life would go, and its row stays
+	bound          // the life would stay, and its row goes
 )
 
 // tie has some of a row's lives yield in some columns. A tie that is only prudent is left out if the device cannot make it.
@@ -261,8 +242,8 @@ func (a *Adjuster) tie(t *table, key []op.Value, columns []int, needOf func(show
 	}
 	tie := op.Change{Table: t.Number, Verb: op.Update, Key: key, Lives: a.leadersAmong(members, t, columns)}
 	for some := range slices.Chunk(yielding, limit.Lives) {
-		tie.Tie = &op.Tie{Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Yielding: op.MakeLives(some...)}
-		if greatest == necessary || a.permits(&tie) {
+		tie.Tie = &op.Tie{Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Yielding: op.MakeLives(some...), Binds: greatest == bound}
+		if greatest != prudent || a.permits(&tie) {
 			ties.Changes = append(ties.Changes, tie)
 		}
 	}

@@ -4,14 +4,13 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // leaders lists, for each tie by which a life yields in a constraint on some columns, the lives that it yields to.
-func (l *life) leaders(columns []int) (lists [][]*life) {
+func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 	for _, w := range l.row.writes {
 		isRead := func(tied int) bool { return slices.Contains(columns, l.row.columnOf(w, op.Set{Column: tied})) }
-		if w.Tie == nil || !w.Tie.Yielding.Has(l.name) || !slices.ContainsFunc(w.Tie.Columns, isRead) {
+		if w.Tie == nil || onlyBinding && !w.Tie.Binds || !w.Tie.Yielding.Has(l.name) || !slices.ContainsFunc(w.Tie.Columns, isRead) {
 			continue
 		}
 		leaders := slices.DeleteFunc(slices.Clone(l.row.lives), func(other *life) bool {
@@ -24,16 +23,20 @@ func (l *life) leaders(columns []int) (lists [][]*life) {
 	return lists
 }
 
-func (l *life) yields(columns []int) bool { return len(l.leaders(columns)) > 0 }
+func (l *life) yields(columns []int) bool { return len(l.leaders(columns, false)) > 0 }
+
+func (l *life) isExcused(columns []int) bool {
+	return slices.ContainsFunc(slices.Concat(l.leaders(columns, false)...), func(leader *life) bool { return leader.shows })
+}
 
 func (l *life) lastToSet(columns []int) write {
 	return l.winners[slices.MaxFunc(columns, func(a, b int) int { return compareWrites(l.winners[a], l.winners[b]) })]
 }
 
-// hasLostLeaders holds if a tie has a life yield to lives of which none shows.
+// hasLostLeaders holds if a tie binds a life to lives of which none shows.
 func (l *life) hasLostLeaders() bool {
 	for _, columns := range l.row.table.HidingColumns() {
-		for _, leaders := range l.leaders(columns) {
+		for _, leaders := range l.leaders(columns, true) {
 			if !slices.ContainsFunc(leaders, func(leader *life) bool { return leader.shows }) {
 				return true
 			}
@@ -42,23 +45,38 @@ func (l *life) hasLostLeaders() bool {
 	return false
 }
 
-// isParted holds if a present insert has parted from a life on a ground that the catalog lacks, and no deeper tie overrules that.
+// findParted marks each life from which a present insert has parted, on a ground that the catalog lacks and that would still hide the life.
+func (db *database) findParted() {
+	for _, rows := range db.rows {
+		for _, r := range rows {
+			for _, l := range r.lives {
+				l.isParted = l.exists && db.isParted(l)
+			}
+		}
+	}
+}
+
 func (db *database) isParted(l *life) bool {
 	for _, w := range slices.Backward(l.row.writes) {
 		if w.Verb == op.Delete {
 			break
 		}
-		overrules := func(tie write) bool {
-			return tie.Tie != nil && len(tie.Tie.Columns) == 0 && tie.by.depth > w.by.depth && slices.Contains(tie.lives(), l.name)
-		}
 		for parting := range w.Partings.All() {
-			hasGround := func(t *schema.Table) bool { return slices.Contains(t.Grounds(), parting.Ground) }
-			if parting.Life == l.name && !slices.ContainsFunc(db.catalog.Tables, hasGround) && !slices.ContainsFunc(l.row.writes, overrules) {
+			if parting.Life == l.name && !db.catalog.Grounds()[parting.Ground] && (db.isFormer || db.formerlyHides(w, parting)) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// formerlyHides folds, under an insert's catalog, the operations that had not heard of the loss of a parting's ground.
+func (db *database) formerlyHides(insert write, parting op.Parting) bool {
+	former := &database{catalog: insert.by.catalog, isFormer: true}
+	former.playAll(slices.DeleteFunc(slices.Clone(db.live), func(n *node) bool {
+		return len(op.RowsOf(n.Body)) > 0 && !n.catalog.Grounds()[parting.Ground] && !n.catalog.IsWithin(former.catalog)
+	}))
+	return !slices.ContainsFunc(former.rowOf(insert).shownLives(), func(l *life) bool { return l.name == parting.Life })
 }
 
 // lastResorts has a dot for anyone in place of each last resort among some references, and no other dot.

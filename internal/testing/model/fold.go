@@ -88,10 +88,11 @@ type row struct {
 
 // A database has every row that was ever written, by table and spelt key.
 type database struct {
-	catalog *schema.Catalog
-	live    []*node
-	rows    map[schema.TableID]map[string]*row
-	markers []write // of the live settlements
+	catalog  *schema.Catalog
+	live     []*node
+	rows     map[schema.TableID]map[string]*row
+	markers  []write // of the live settlements
+	isFormer bool    // it judges a parting of another database, and takes its own to hold
 
 	// Only the conflicts need these.
 	history  *History
@@ -154,6 +155,7 @@ func (db *database) play(writes []write) {
 			}
 		}
 	}
+	db.findParted()
 	db.decideWhatShows(nil)
 }
 

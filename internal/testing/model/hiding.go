@@ -17,15 +17,15 @@ func (db *database) decideWhatShows(restored map[*life]bool) {
 		}
 	}
 	for _, l := range lives {
-		l.shows = restored[l] || l.exists && !db.isParted(l) && !db.hidesItself(l)
+		l.shows = restored[l] || l.exists && !l.isParted && !db.hidesItself(l)
 	}
 	for again := true; again; {
 		again = false
 		for _, l := range lives {
 			hides := func(fk schema.ForeignKey) bool {
-				return fk.OnDelete != schema.SetNull && !l.yields(fk.Columns) && db.isBroken(l, fk)
+				return fk.OnDelete != schema.SetNull && !l.isExcused(fk.Columns) && db.isBroken(l, fk)
 			}
-			if l.shows && !restored[l] && (slices.ContainsFunc(l.row.table.ForeignKeys, hides) || l.hasLostLeaders()) {
+			if l.shows && !restored[l] && (slices.ContainsFunc(l.row.table.ForeignKeys, hides) || db.hasLostExcuse(l) || l.hasLostLeaders()) {
 				l.shows, again = false, true
 			}
 		}
@@ -35,7 +35,17 @@ func (db *database) decideWhatShows(restored map[*life]bool) {
 // hidesItself holds if a life that is not parted fails a filter, or has lost a value for which no foreign key gives way.
 func (db *database) hidesItself(l *life) bool {
 	fails := func(f schema.Filter) bool { return !f.Admits(l.values) && !l.yields(f.Columns) }
-	return !db.isParted(l) && (slices.ContainsFunc(l.row.table.Filters, fails) || slices.Contains(db.lost(l), nil))
+	return !l.isParted && (slices.ContainsFunc(l.row.table.Filters, fails) || slices.Contains(db.lost(l), nil))
+}
+
+// hasLostExcuse holds if a life fails a filter or has lost a value, and yields there to no life that shows.
+func (db *database) hasLostExcuse(l *life) bool {
+	t := l.row.table
+	fails := func(f schema.Filter) bool { return !f.Admits(l.values) && !l.isExcused(f.Columns) }
+	return slices.ContainsFunc(t.Filters, fails) || slices.ContainsFunc(t.Uniques, func(u schema.Unique) bool {
+		value, has := u.Value(nil, l.values)
+		return has && l.yields(u.Columns) && !t.GivesWay(&u) && !db.keeps(l, u.ID, string(value)) && !l.isExcused(u.Columns)
+	})
 }
 
 // claims reports whether a write claims a value of the UNIQUE constraint with that id.

@@ -13,11 +13,12 @@ type life struct {
 	name   op.Life
 	shares []share // in order
 
-	exists  bool
-	shows   bool
-	values  []op.Value // by column, the key's too, but not the counters'
-	winners []write    // by column: the last write that gave it a value
-	counts  [][]count  // by column: a counter's writes since it last became 0
+	exists   bool
+	shows    bool
+	isParted bool
+	values   []op.Value // by column, the key's too, but not the counters'
+	winners  []write    // by column: the last write that gave it a value
+	counts   [][]count  // by column: a counter's writes since it last became 0
 	// named is what the last write to set each foreign key names, by the key's id. For one inside
 	// the primary key, it is what every insert names.
 	named map[[16]byte][]op.Seen

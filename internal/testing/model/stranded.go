@@ -59,18 +59,23 @@ func (j *judge) isBarredInHindsight(n *node) bool {
 
 // replay makes the tables of some operations. Every application counts there, unless it can hide.
 func (db *database) replay(catalog *schema.Catalog, has func(*node) bool) *database {
+	past := &database{catalog: catalog}
+	past.playAll(slices.DeleteFunc(slices.Clone(db.history.nodes), func(n *node) bool { return !has(n) }))
+	return past
+}
+
+func (db *database) playAll(live []*node) {
 	isLeftOut := func(w write) bool {
-		t := catalog.TableByID(w.table().ID)
+		t := db.catalog.TableByID(w.table().ID)
 		canHide := func(set op.Set) bool {
 			column := t.ColumnByID(w.table().Columns[set.Column].ID)
 			return column >= 0 && isConstrained(t, column)
 		}
-		return !has(w.by) || t == nil || w.isApplication() && slices.ContainsFunc(w.Sets, canHide)
+		return t == nil || w.isApplication() && slices.ContainsFunc(w.Sets, canHide)
 	}
-	past := &database{catalog: catalog, live: slices.DeleteFunc(slices.Clone(db.history.nodes), func(n *node) bool { return !has(n) })}
-	writes, _ := writesOf(past.live)
-	past.play(slices.DeleteFunc(writes, isLeftOut))
-	return past
+	db.live = live
+	writes, _ := writesOf(live)
+	db.play(slices.DeleteFunc(writes, isLeftOut))
 }
 
 // isInRow is for a write of any view, where it may have another time.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
@@ -19,26 +20,31 @@ func (t *turn) addBonds(c *op.Change) {
 			c.References[i] = op.MakeSeen(append(seen.AppendDots(nil), op.Dot{Tag: op.LastResort, Depth: pick(t.rng, t.past...).Depth})...)
 		}
 	}
+	table := t.catalog.TableByNumber(c.Table)
 	if c.Entry == op.Again {
-		grounds := append(slices.Sorted(maps.Keys(t.catalog.Grounds())), 1)
 		var partings []op.Parting
 		for life := range t.someLives(c).All() {
-			partings = append(partings, op.Parting{Life: life, Ground: pick(t.rng, grounds...)})
+			for _, ground := range slices.Sorted(maps.Keys(t.catalog.Grounds())) {
+				if t.chance(0.7) {
+					partings = append(partings, op.Parting{Life: life, Ground: ground})
+				}
+			}
 		}
-		c.Partings = op.MakePartings(partings...)
+		partings = table.KeepPartings(partings)
+		c.Partings = op.MakePartings(partings[:min(len(partings), limit.Lives)]...)
 	}
 	if c.Verb != op.Update || !c.NamesLives() || t.chance(0.5) {
 		return
 	}
-	c.Tie = new(op.Tie)
-	if yielding := t.someLives(c); yielding != "" && t.chance(0.8) {
-		for number, column := range t.catalog.TableByNumber(c.Table).Columns {
-			if column.Cell >= 0 && !column.Counter && t.chance(0.7) {
-				c.Tie.Columns, c.Tie.Yielding = append(c.Tie.Columns, number), yielding
-			}
+	tie := &op.Tie{Yielding: t.someLives(c), Binds: t.chance(0.5)}
+	for number, column := range table.Columns {
+		if column.Cell >= 0 && !column.Counter && t.chance(0.7) {
+			tie.Columns = append(tie.Columns, number)
 		}
 	}
-	c.Sets, c.Saved = nil, nil
+	if tie.Yielding != "" && tie.Columns != nil {
+		c.Tie, c.Sets, c.Saved = tie, nil, nil
+	}
 }
 
 // dropConstraint drops a foreign key or a UNIQUE constraint, of a table that has one.

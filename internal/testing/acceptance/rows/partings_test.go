@@ -93,3 +93,52 @@ func TestAPartingKeepsOutNothingThatARevocationBringsBack(t *testing.T) {
 		})
 	}
 }
+
+// The member enters the task again while it is hidden there. The founder knows that it is back, and has not heard from the member.
+func TestAPartingHidesOnlyWhatItsConstraintStillWould(t *testing.T) {
+	const drop = `ALTER TABLE t DROP FOREIGN KEY (shelter)`
+	revoke := func(p pair, thief *tidewatch.DB) {
+		Carry(p.t, thief, p.founder)
+		must(p.founder.Revoke(p.t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+	}
+	for name, story := range map[string]func(pair, *tidewatch.DB){
+		"a revocation, and the drop": func(p pair, closer *tidewatch.DB) { revoke(p, closer); p.write(p.founder, drop) },
+		"the drop, and a revocation": func(p pair, closer *tidewatch.DB) {
+			p.write(p.founder, drop)
+			p.want(`[["hall" "b" 5 0]]`, selectTask)
+			revoke(p, closer)
+		},
+		"a move": func(p pair, _ *tidewatch.DB) { p.write(p.founder, `UPDATE t SET shelter = 'hall'`, drop) },
+		"a move of its parent": func(p pair, _ *tidewatch.DB) {
+			p.write(p.founder, `UPDATE shelters SET town = NULL`, drop, `DELETE FROM shelters`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, tasksAtShelters+`CREATE POLICY members ON towns USING (has_role('member'));`, `
+				INSERT INTO towns VALUES ('east')
+				INSERT INTO shelters VALUES ('gym', 'east'), ('hall', NULL)
+				INSERT INTO t VALUES ('sweep', 'gym', 'a', 400)
+				INSERT INTO assignments VALUES ('sweep', 'vera')`)
+			closer := OpenOffline(t, t.TempDir())
+			must(p.founder.Grant(t.Context(), tidewatch.Grant{Key: closer.Key(), Role: "member", Scope: "*"}))
+			Carry(t, p.founder, closer)
+			p.write(closer, `DELETE FROM towns`)
+			Carry(t, closer, p.member)
+			p.write(p.member, `INSERT INTO t VALUES ('sweep', 'hall', 'b', 5)`)
+			story(p, closer)
+			p.want(`[["hall" "b" 405 1]]`, selectTask)
+		})
+	}
+}
+
+func TestATighterCheckPartsNoLifeThatHasBeenMended(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, size INTEGER CHECK (size < 100), hours COUNTER);`, `SELECT 1`)
+	p.write(p.founder, `ALTER TABLE t ALTER CHECK (size < 100) TO (size < 50)`)
+	p.write(p.member, `INSERT INTO t VALUES ('sweep', 70, 400)`)
+	Carry(t, p.member, p.founder)
+	p.write(p.member, `UPDATE t SET size = 7`)
+	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 1, 5)`, `ALTER TABLE t ALTER CHECK (size < 50) TO (size < 40)`)
+	p.want(`[[1 405]]`, `SELECT size, hours FROM t`)
+}

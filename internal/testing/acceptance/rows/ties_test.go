@@ -119,3 +119,16 @@ func TestUnderRulesTwoARaiseLetsOldLivesBeTied(t *testing.T) {
 	p.write(p.founder, closeTheGym)
 	p.want(`[["hall" "b" 405 1]]`, selectTask)
 }
+
+// The founder deletes a shelter that is empty. The member, who knows only its own life, moves that and deletes the new shelter.
+func TestATieThatSparesALifeHidesNothing(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, tasksAtShelters+`CREATE POLICY members ON shelters USING (has_role('member'));`,
+		`INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL), ('school', NULL), ('barn', NULL)`)
+	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 'gym', NULL, 400); INSERT INTO assignments VALUES ('sweep', 'vera')`)
+	p.write(p.member, `INSERT INTO t VALUES ('sweep', 'hall', NULL, 5)`)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `UPDATE t SET shelter = 'school'`, closeTheGym)
+	p.write(p.member, `UPDATE t SET shelter = 'barn'`, `DELETE FROM shelters WHERE id = 'barn'`)
+	p.want(`[["school" NULL 400 1]]`, selectTask)
+}
