@@ -8,9 +8,10 @@
 
 **Cause.** Neither a number nor a schema's text said what the caller had seen.
 
-**Fix.** A printed schema ends with a comment that names its versions. A migration is refused if it has a step that the edit did not ask for, or one that changes what has changed since. So one text can still be edited and sent again and again.
+**Fix.** A program reads the schema with a comment that names its versions, and a text with that comment may change only that very schema. The command line prints none, since people keep that file, and `migrate` shows them the difference.
 
-**What failed.** The TypeScript client first remembered what `schema()` had given. An independent check showed that two tasks which share a client defeat that. A mere hash in the comment would have refused the second edit of a kept file.
+**What failed.** The TypeScript client first remembered what `schema()` had given. An independent check showed that two tasks which share a client defeat that.
+Then the comment went into every printed schema, and a migration's steps were compared with those since, so that a kept file could be edited twice. An independent check broke that both ways: a dropped trigger came back, and a second edit of one view was refused. It also showed that the comment made every `based_on` fail, and swallowed text that was appended to its line.
 
 **What is left.** The documents also tell a program to start from the `position` of a status, and a replica cannot tell that number from an old one. Refusing bare positions in a folder that has ever been restored would refuse that use for good.
 Left to try: number each log from a new offset, in every interface, so that no position is used twice.

@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A Statement is SQL and its parameters.
@@ -41,10 +42,10 @@ func (c *Client) Status(ctx context.Context) (tidewatch.Status, error) {
 	return Get[tidewatch.Status](ctx, c, "/v1/status")
 }
 
-// Schema is the schema's text, as it stands.
+// Schema is the schema's text, as it stands. It names no base, since people keep it in a file, and migrate shows them each difference.
 func (c *Client) Schema(ctx context.Context) (string, error) {
 	answer, err := Get[struct{ Schema string }](ctx, c, "/v1/schema")
-	return answer.Schema, err
+	return schema.WithoutBase(answer.Schema), err
 }
 
 // Catalog outlines the schema's tables and roles.

@@ -46,11 +46,10 @@ type Action struct {
 
 // CheckBase refuses a migration that was edited from another schema than the present one.
 func (a *Action) CheckBase(present *schema.Catalog) error {
-	if a.BasedOn == "" || a.BasedOn == present.SQL() {
+	if a.BasedOn == "" || schema.WithoutBase(a.BasedOn) == present.SQL() {
 		return nil
 	}
-	return fmt.Errorf("%w: the schema has changed since this text was taken from it, so nothing was changed; "+
-		"make the edit again on the present schema", schema.ErrConstraint)
+	return schema.ErrOtherBase
 }
 
 // A plan is how an action is carried out. It has no body if the action would change nothing, and several if the action spans

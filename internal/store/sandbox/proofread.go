@@ -27,10 +27,10 @@ func Diff(current *schema.Catalog, text string) (schema.Migration, error) {
 		return schema.Migration{}, err
 	}
 	m, err := schema.Diff(current, text)
-	if err != nil {
+	if err != nil || m.Text == "" {
 		return m, err
 	}
-	return m, current.CheckBase(text, m.Steps)
+	return m, current.CheckBase(text)
 }
 
 // refusePasted refuses the characters that word processors and web pages put in the place of SQL's own. Current may be nil.

@@ -14,6 +14,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
@@ -119,8 +120,8 @@ func differenceOf(got, want any) string {
 		}
 		return ""
 	default:
-		if text, isText := got.(string); isText { // A schema now ends with a comment that names its versions.
-			got, _, _ = strings.Cut(text, "\n-- Keep this line")
+		if text, isText := got.(string); isText {
+			got = schema.WithoutBase(text)
 		}
 		if got == want {
 			return ""
