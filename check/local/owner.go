@@ -53,7 +53,7 @@ func (r *run) attend(ctx context.Context) {
 				continue
 			}
 			vigils[i] = vigil{}
-			if isLost := r.awaitsLostWork(ctx, a, reason); isLost || r.awaitsDestroyedDevices(reason) {
+			if isLost := r.awaitsLostWork(ctx, reason); isLost || r.awaitsDestroyedDevices(reason) {
 				r.logf("the owner of replica %d ends its wait: %s", i, reason)
 				a.GoOn(ctx, reason, isLost)
 			}
@@ -94,14 +94,10 @@ func (r *run) awaitsDestroyedDevices(reason string) bool {
 }
 
 // wordsOfLoss are those by which a reason says that operations are missing.
-var wordsOfLoss = []string{"damaged", "has shown a write", "only a part", "not come"}
+var wordsOfLoss = []string{"damaged", "has shown a write", "only a part", "not come", "with a member who follows that"}
 
 // awaitsLostWork reports whether a replica says that it lacks something, and something has indeed been lost with its only disk.
-// If every follower of a group has lost its disk at once, so has all knowledge of what the group had.
-func (r *run) awaitsLostWork(ctx context.Context, waiter *agent.Agent, reason string) bool {
-	if strings.Contains(reason, "with a member who follows that") {
-		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return r.group(a.Index) == r.group(waiter.Index) && !a.IsFilling() })
-	}
+func (r *run) awaitsLostWork(ctx context.Context, reason string) bool {
 	isLost := func(head wire.ID) bool {
 		return !slices.ContainsFunc(r.agents, func(a *agent.Agent) bool { return !a.Lacks(ctx, head) })
 	}

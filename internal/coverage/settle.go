@@ -9,10 +9,11 @@ func (f *Floor) Settle(source op.Key, p Part) {
 	if p.IsWhole {
 		f.retractDoubts(source, p)
 	}
+	f.NoteLevel(source, p)
 	if !p.Follows || !f.following.Has(p.Partition) || f.missesFirm(p.Partition) || f.awaitsKeepers(p.Partition) {
 		return
 	}
-	if f.NoteLevel(source, p); !p.IsWhole && !f.mayGoByPart(p) {
+	if !p.IsWhole && !f.mayGoByPart(p) {
 		f.noteOnlyPart(p.Partition)
 		return
 	}
@@ -31,7 +32,7 @@ func (f *Floor) awaitsKeepers(partition string) bool {
 	return f.rowOf(partition).isOld && len(f.Unasked()) > 0
 }
 
-// NoteLevel is Settle for a member whose word may not end a wait yet.
+// NoteLevel is Settle for a member whose word may not end a wait yet. A whole follower fills an old row, since it may be gone when the last keeper comes.
 func (f *Floor) NoteLevel(source op.Key, p Part) {
 	if !p.Follows || !f.following.Has(p.Partition) || f.IsWhole(p.Partition) {
 		return
@@ -41,6 +42,10 @@ func (f *Floor) NoteLevel(source op.Key, p Part) {
 		r.levelWith = map[op.Key]bool{}
 	}
 	r.levelWith[source] = true
+	if p.IsWhole && r.isOld && r.fill != filled && !r.misses(lacked) {
+		r.fill, r.isStalled = filled, false
+		f.revision++
+	}
 }
 
 // mayGoByPart reports whether a follower that is not whole may settle a partition. That follower may have had all it

@@ -90,3 +90,17 @@ func TestOnlyACopyThatIsOlderThanAShortenedListAsksEveryMember(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeFollowerThatLeavesBeforeTheLastKeeperComesStillFills(t *testing.T) {
+	f := coverage.New(aLog{})
+	f.MarkEmptied()
+	f.Refresh(coverage.Following{IsGranted: true})
+	f.RecallKeepers([]op.Key{equal})
+	if f.Settle(op.Key{9}, coverage.Part{Follows: true, IsWhole: true}); f.MayOpen() {
+		t.Fatal("it answers before it has asked its keeper")
+	}
+	f.NoteAsked(equal)
+	if f.Settle(equal, coverage.Part{Follows: true}); !f.MayOpen() {
+		t.Error("it still waits")
+	}
+}

@@ -107,8 +107,14 @@ func TestTheFirstStartRepairsALargeLog(t *testing.T) {
 			t.Fatalf("with damage at %q, the start failed: %v", text, err)
 		}
 		if text != "CREATE ROLE" {
+			if started.CatchingUp() == nil {
+				t.Error("it answers without its own notes")
+			}
 			must(0, GoOn(a.ctx(), started.Node, coverage.Accepts))
 			must(0, started.WaitReady(a.ctx()))
+			if rows := must(started.Query(a.ctx(), Query{Statement: sandbox.Statement{SQL: `SELECT id FROM notes`}})).Rows; len(rows) != 50 {
+				t.Errorf("it has needed its owner, and shows %d notes, of the 50 before the damage", len(rows))
+			}
 		}
 		started.Close()
 	}

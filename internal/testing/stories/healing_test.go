@@ -15,12 +15,22 @@ import (
 // convergence is the time in which linked replicas are promised to agree.
 const convergence = 30 * time.Second
 
-// heal links all honest devices, and judges whether they recover. The liar leaves for good.
-func (w *world) heal() {
+// heal links all honest devices, and judges whether they recover. The liar leaves for good. Or else everyone is back:
+// the liar, who lies no more, and the members who had no part in the story.
+func (w *world) heal(isEveryoneBack bool) {
 	w.narrate("== the faults are over")
-	honest := slices.DeleteFunc(slices.Clone(w.cast), func(d *device) bool { return d.id == liar })
+	honest := slices.DeleteFunc(slices.Clone(w.cast), func(d *device) bool { return d.id == liar && !isEveryoneBack })
 	w.stop(&w.devices[liar])
+	w.network.liar.stopLying()
 	w.cast = honest
+	for i := range w.devices {
+		if d := &w.devices[i]; isEveryoneBack && !slices.Contains(honest, d) {
+			d.id, d.folder = i, folder{w.beginning.joined[i].Kill(), everything, truth{}}
+			w.cast = append(w.cast, d)
+			w.start(d, node.Config{})
+		}
+	}
+	honest = w.cast
 	for _, d := range honest {
 		if d.setRoom(roomForAll); d.run != nil {
 			d.fuse.Store(0)
@@ -35,7 +45,7 @@ func (w *world) heal() {
 		}
 	}
 	if !w.awaitRecovery(convergence) {
-		w.checkWaits()
+		w.checkWaits(isEveryoneBack)
 		w.giveUpWhereStuck()
 	}
 	w.checkConvergence()
@@ -83,7 +93,8 @@ func (w *world) awaitRecovery(patience time.Duration) bool {
 }
 
 // checkWaits judges the members that have not recovered in time. Only an owner can end a wait for what is lost, or for a peer that has left.
-func (w *world) checkWaits() {
+// A story in which a wait is put down to such a peer is played again with everyone back, and then has no such excuse.
+func (w *world) checkWaits(isEveryoneBack bool) {
 	members := w.members()
 	var held, whole set
 	working := 0
@@ -94,7 +105,7 @@ func (w *world) checkWaits() {
 		}
 	}
 	isAnythingLost := held.count() < len(w.ids)
-	isAnyoneAway := w.devices[liar].id == liar || len(members) < len(w.cast)
+	isAnyoneAway := w.devices[liar].id == liar && !isEveryoneBack || len(members) < len(w.cast)
 	// Only a whole follower can fill a partition, or end a loss that has no name. A lie keeps a device from being synced until the liar is revoked.
 	isUnserved := func(d *device) bool { return d.view.followed&^whole != 0 }
 	isMisled := (w.hasLied || w.hasLostName) && slices.ContainsFunc(members, isUnserved) || w.hasLied && slices.Contains(members, &w.devices[ben])
@@ -118,9 +129,13 @@ func (w *world) checkWaits() {
 		return mayWait(d) || w.doubtsLiar(d) || d.view.answers && d.view.followed&served&^d.view.synced == 0
 	}
 	mustRecover := func(d *device) bool {
-		return w.isStuck(d) && !isExcused(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
+		return w.isStuck(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
 	}
 	late := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !mustRecover(d) })
+	if !isEveryoneBack && slices.ContainsFunc(late, isExcused) {
+		w.hasExcusedWait = w.tally("waits for a peer that has left", true)
+		late = slices.DeleteFunc(late, isExcused)
+	}
 	if len(late) > 0 {
 		w.tally("waits for an absent peer to be forgotten", true)
 		w.await(3*limit.PeerMemory, func() bool { return !slices.ContainsFunc(late, w.isStuck) })
@@ -149,7 +164,7 @@ func (w *world) doubtsLiar(d *device) bool {
 }
 
 func (w *world) giveUpWhereStuck() {
-	for _, d := range slices.Concat(w.members(), w.members()) { // One word ends a loss, and another the wait for a whole follower.
+	for _, d := range w.members() {
 		if w.tally("needs its owner", w.isStuck(d)) {
 			w.narrate("== %s gives up", deviceNames[d.id])
 			w.accept(d, true)

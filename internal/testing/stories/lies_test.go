@@ -14,7 +14,9 @@ type forger struct {
 	mu    sync.Mutex
 	dice  *rand.Rand
 	notes [devices][]wire.Note // all that each device has ever left with anyone
-	named []op.ID              // the heads that anyone has stated
+	// isHonest is set once the liar's messages are to pass as they are.
+	isHonest bool
+	named    []op.ID // the heads that anyone has stated
 }
 
 // editor returns what appends to a frame whatever one device sends another in place of a message.
@@ -22,11 +24,17 @@ func (f *forger) editor(from, to int) func([]byte, wire.Message) []byte {
 	return func(frame []byte, m wire.Message) []byte {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if f.overhear(from, m); from == liar {
+		if f.overhear(from, m); from == liar && !f.isHonest {
 			f.forge(to, m)
 		}
 		return m.Append(frame)
 	}
+}
+
+func (f *forger) stopLying() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.isHonest = true
 }
 
 func (f *forger) overhear(from int, m wire.Message) {

@@ -29,6 +29,10 @@ func playIn(t *testing.T, b *beginning, s story, isNarrated bool) (w *world) {
 		}()
 		w = play(b, s, isNarrated)
 	})
+	if w.hasExcusedWait && len(w.findings) == 0 {
+		s.isEveryoneBack = true
+		w.findings = playIn(t, b, s, isNarrated).findings
+	}
 	return w
 }
 

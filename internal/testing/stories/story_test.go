@@ -9,10 +9,11 @@ import (
 )
 
 type story struct {
-	seed      uint64
-	cast      set
-	newcomers set // The others have joined by a file.
-	events    []event
+	isEveryoneBack bool // see heal
+	seed           uint64
+	cast           set
+	newcomers      set // The others have joined by a file.
+	events         []event
 }
 
 // An event means something in any state, if only nothing, so a story can be shrunk by leaving events out.

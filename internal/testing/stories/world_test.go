@@ -17,6 +17,7 @@ import (
 
 // A world is one play of a story. Only the story's goroutine uses it.
 type world struct {
+	hasExcusedWait bool // see checkWaits
 	history
 	judge
 	beginning  *beginning
@@ -60,7 +61,7 @@ func play(b *beginning, s story, isNarrated bool) *world {
 		w.checkExports()
 		w.reviveCrashed()
 	}
-	w.heal()
+	w.heal(s.isEveryoneBack)
 	for _, d := range w.cast {
 		w.stop(d)
 	}

@@ -414,9 +414,7 @@ func TestAFounderThatPassesByLeavesAGroupAsItWas(t *testing.T) {
 	phone := c.Open(newDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
 	wantAnswer(t, phone)
 	WantRows(t, `[["north" 200]]`, TasksOf(t, phone))
-	// The founder opened the north, and may have had more of it.
-	Eventually(t, "it says why it is not synced", func() bool { return strings.Contains(must(phone.Status()).Reason, "--give-up-lost-work") })
-	Eventually(t, "it is synced", func() bool { return c.Hub.GiveUpLostWork(t.Context()) == nil && must(phone.Status()).Synced })
+	Eventually(t, "it is synced", func() bool { return must(phone.Status()).Synced })
 }
 
 // wantNoEcho links a half-filled folder to another, which has given up on the north.

@@ -93,6 +93,10 @@ func TestDamageToACancelledOperationIsRepaired(t *testing.T) {
 			Within(t, 40*time.Second, "the replica takes the write", func() bool {
 				_, err := founder.Exec(t.Context(), `INSERT OR REPLACE INTO notes VALUES (1, 'typed in again')`)
 				if err != nil && strings.Contains(err.Error(), "--accept-old-disk") { // The revocation went with its parent.
+					grants := tidewatch.Query{SQL: `SELECT status FROM tidewatch_grants WHERE key = ?`, Args: []any{thief.Key()}, Stale: true}
+					if held, err := founder.Read(t.Context(), grants); err != nil || len(held.Rows) == 0 || held.Rows[0][0].Text() != "live" {
+						return false // The import comes only if an answer would show the thief as a member.
+					}
 					founder.Import(t.Context(), bytes.NewReader(exportOf(t, thief)), 0, nil)
 				}
 				return err == nil
@@ -497,4 +501,28 @@ func TestACopyThatWaitsForItsPeersMakesNoBackup(t *testing.T) {
 	phone = must(tidewatch.Open(dir, tidewatch.Options{Copied: true, Peers: []string{"127.0.0.1:1"}, NoDiscovery: true}))
 	defer phone.Close()
 	WantCode(t, tidewatch.ErrCatchingUp, phone.Export(t.Context(), io.Discard, tidewatch.Holdings{}))
+}
+
+// As with a stranded operation that is given up, the only head that is missing is cancelled. But the damage has also taken a live note below that head.
+func TestACancelledHeadThatIsLostMayHideLiveWork(t *testing.T) {
+	founder, _ := foundNotes(t)
+	thief, _ := EnrolClerk(t, founder)
+	honest, _ := EnrolClerk(t, founder)
+	phone, dir := EnrolClerk(t, founder)
+	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
+	addNote(t, honest, 0, decaying)
+	Carry(t, honest, thief)
+	Carry(t, honest, phone)
+	addNote(t, thief, 1, "stranded")
+	Carry(t, thief, phone)
+	must(0, phone.Close())
+	decay(dir, decaying)
+
+	phone = OpenOffline(t, dir)
+	Link(phone, founder)
+	awaitLevel(t, phone)
+	wantNoAnswer(t, phone, 2*time.Second)
+	Link(phone, honest)
+	wantAnswer(t, phone)
+	WantRows(t, `[[0]]`, must(phone.Query(t.Context(), `SELECT id FROM notes`)))
 }

@@ -106,7 +106,7 @@ func TestRandomStarts(t *testing.T) {
 
 func startAtRandom(t *testing.T, random *rand.Rand, p past) {
 	c := newHub(t, clerksTasks)
-	devices, oldFounder := prepareStarters(c, random, p)
+	devices, oldFounder, absent := prepareStarters(c, random, p)
 	must(0, c.Hub.Pause())
 	for i, s := range devices {
 		if p.founderPasses && !s.isWhole() && devices[i-1].isWhole() {
@@ -141,21 +141,35 @@ func startAtRandom(t *testing.T, random *rand.Rand, p past) {
 		t.Logf("%v must answer with the hub", s)
 		wantAnswer(t, s.db)
 		s.wantNoWrongAnswer(t, !s.isHalf())
+	}
+	if p.founderIsRestored {
+		bringBackTheNorth(c, devices, absent)
+	}
+	for _, s := range devices {
 		Eventually(t, "it has everything, and says so", func() bool {
-			if p.founderIsRestored && slices.Contains(TasksOf(t, c.Hub).UnsyncedGroups, "north") { // Its lost disk was the north's only follower.
-				must(0, c.Hub.GiveUpLostWork(t.Context()))
-			}
 			bulk, own, unsynced, _ := s.count(t)
 			return len(unsynced) == 0 && (bulk == bulkNotes) == s.follows("north") && (own == 1) == s.isRestored()
 		})
 	}
 }
 
-// prepareStarters makes the folders of five devices, with the whole ones first, and an old copy of the founder's if that is to pass.
-func prepareStarters(c *County, random *rand.Rand, p past) (devices []*starter, oldFounder string) {
+// bringBackTheNorth has every member of the north follow it at the hub. Any of them might have had more from the founder's lost disk.
+func bringBackTheNorth(c *County, devices []*starter, absent string) {
+	atHub := tidewatch.Options{Peers: must(c.Hub.Status()).Addrs}
+	c.Open(absent, atHub)
+	for _, s := range devices {
+		if s.isNarrowed() {
+			must(0, s.db.Close())
+			s.kind, s.db = wholeDisk, c.Open(s.dir, atHub)
+		}
+	}
+}
+
+// prepareStarters makes the folders of five devices, with the whole ones first, an old copy of the founder's if that is to pass, and that of a member who stays away.
+func prepareStarters(c *County, random *rand.Rand, p past) (devices []*starter, oldFounder, absent string) {
 	t, kinds := c.T, p.kinds
 	grants := [][]string{{"north"}, {"north"}, {"north", "south"}, {"*"}, {"south"}}
-	newClerk(c, "north", "south")
+	absent = newClerk(c, "north", "south")
 	for id := range 5 {
 		s := &starter{id: id, kind: kinds[random.IntN(len(kinds))], groups: grants[random.IntN(len(grants))]}
 		switch {
@@ -230,7 +244,7 @@ func prepareStarters(c *County, random *rand.Rand, p past) (devices []*starter, 
 			others = append(others, s)
 		}
 	}
-	return append(whole, others...), oldFounder
+	return append(whole, others...), oldFounder, absent
 }
 
 // launch starts a device, which dials some of those that have started.

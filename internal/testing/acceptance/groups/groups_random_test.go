@@ -183,17 +183,24 @@ func (r *randomRun) togglePause(d *randomDevice) {
 	r.claims.watch(d)
 }
 
-// awaitStart waits until a device answers. One that knows itself to be restored needs its peers, so the paused ones come back.
+// awaitStart waits until a device answers. One that knows itself to be restored needs the devices to which it has been linked, since
+// any of those may alone have its later write. The paused ones among them come back for just that long.
 func (r *randomRun) awaitStart(d *randomDevice) {
+	dials := func(from, to *randomDevice) bool { return slices.Contains(from.options.Peers, to.options.Listen[0]) }
+	var resumed []*randomDevice
 	for began := time.Now(); d.CatchingUp() != nil; time.Sleep(time.Millisecond) {
 		if time.Since(began) > 2*time.Minute {
 			r.t.Fatalf("%s does not answer, though its peers are back: %v", d.Key().Short(), d.CatchingUp())
 		}
 		for _, peer := range r.devices {
-			if peer.paused && time.Since(began) > limit.CatchUpPatience && d.IsPartlyRestored() {
+			if peer.paused && (dials(d, peer) || dials(peer, d)) && time.Since(began) > limit.CatchUpPatience && d.IsPartlyRestored() {
 				r.togglePause(peer)
+				resumed = append(resumed, peer)
 			}
 		}
+	}
+	for _, peer := range resumed {
+		r.togglePause(peer)
 	}
 }
 
