@@ -19,8 +19,8 @@ A folder that waits leaves no list, since its own may be the shorter. A list has
 ## A wrong guess
 
 A member became a keeper when it left a note, acknowledged or stated something. `TestACopyWaitsForAPeerThatHasSyncedOnlyBriefly` failed once on a loaded machine, where a link can carry operations and end before any of those.
-A member is now also a keeper once it leaves a list or asks for statements, one of which every replica does as a link opens.
-To count every linked member went too far. The outside check's attackers keep no log, and each of their keys then held up a restore.
+A member is now also a keeper once it sends a list, and every replica sends an empty one as a link opens.
+To count every linked member, or each that asks for statements, went too far. The outside check's attackers keep no log, and each of their keys then held up a restore.
 
 ## What it costs
 

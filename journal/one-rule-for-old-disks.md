@@ -28,7 +28,7 @@ And a false sign of a copy, which had cost a warning, now cost an outage: [chmod
 
 ## What it costs
 
-- A restored device needs its owner's word unless every unrevoked peer of its past comes back. With over 256 such peers, as in a large network, it always does.
+- A restored device needs its owner's word unless every unrevoked peer of its past comes back. With over 256 such peers, it needs [every member](keepers-at-the-peers.md).
 - Damage to a write that had reached nobody stops the device until a backup or the owner's word comes.
 - In `go test ./internal/coverage -stories 6000`, 153 stories with no liar end in a wait that only an owner can end.
 - A replica gets statements from a peer that says that it waits, and saves its floor once for each new peer and each change of a doubt.

@@ -287,11 +287,14 @@ An independent reader judged the first form of these changes. The tightenings th
 | --- | --- | --- |
 | Those that asked a copy or a cut log to answer without its peers, in internal/node, acceptance/catchup, the scripts, e2e/terminal and check/story | They demand the refusal, and then the answer once the peer or the owner has come | As strict, or stricter |
 | The judges of answers in internal/coverage, testing/stories and check/judge | They have lost excuses | Stricter |
-| The judges of recovery in both searches | They excuse a wait for a peer that has left, for lost work, or in a group with no whole follower. An owner may speak twice | **Less strict.** The excuses were for a whole story, and are now for a device. They still cover [narrowed-followers-never-refill](bugs/narrowed-followers-never-refill.md) |
-| check/local/owner.go, and `missesDestroyedWork` | The check plays the owners | **Less strict** on `recovers`, as the rule demands. An owner now speaks only for keys that the check has destroyed, or an operation that every replica says it lacks |
-| `TestAFounderThatPassesByLeavesAGroupAsItWas`, `TestRandomStarts`, `TestDamageToACancelledOperationIsRepaired`, `TestAnothersStrandedOperationIsKeptWhenItIsGivenUp`, `TestTheFirstStartRepairsALargeLog` | They need an owner's word or an import, where they needed none | **Less strict** on availability, which is the rule's cost |
+| The judges of recovery in both searches | A wait may be put down to a member who is away. The story is then played again with everyone back, or that member revoked, and must recover by d1b82ab3's conditions. The floor's search also excuses a folder that has had an operation which no disk has any more, and lets a hub's owner speak twice while a reader is away | As strict once nobody is away. An answer without that operation breaks `goesBack` in the same judge, and one word would be [give-up-waives-other-groups](bugs/give-up-waives-other-groups.md) |
+| check/local/owner.go, and `missesDestroyedWork` | The check plays the owners | **Less strict** on `recovers`. An owner speaks only for a device that the check has destroyed, or once every replica lacks an operation of a lost disk. An export may be refused only by a disk that lacks an operation which it had. A destroyed device cannot be told from one that is away with a write |
+| `TestAFounderThatPassesByLeavesAGroupAsItWas` | None | As at d1b82ab3 |
+| `TestRandomStarts` | If the founder's lost disk was the north's only follower, every member of the north comes back before the north must be synced. No owner speaks | **Less strict** while such a member is away. `TestANewcomerDoesNotVouchForAGroupThatItsHubLacks` shows the wrong answer |
+| `TestDamageToACancelledOperationIsRepaired`, `TestTheFirstStartRepairsALargeLog` | They need an import or the owner's word | Each shows that an answer would lack the device's own revocation or notes |
+| `TestAnothersStrandedOperationIsKeptWhenItIsGivenUp` | It needs the owner's word | **Less strict.** The floor knows only the lost head. `TestACancelledHeadThatIsLostMayHideLiveWork` has a live note below such a head |
 | Tests that set `TrustOldDisk`, and the lab's `new-key` | They accept the disk, or say that the key is new | The state that they left is gone with the option |
-| The random runs in acceptance/groups | Paused devices come back while a restored one waits, and it must then answer | Weaker, since it changes the faults. It is not yet as strict |
+| The random runs in acceptance/groups | A paused device comes back only if it has been linked to a restored one that waits, and is paused again once that answers | **Less strict** by that much. Such a device may alone have the restored one's write |
 | `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Not judged |
 
 ## Tests that changed with the lists of keepers

@@ -21,3 +21,7 @@ So the members cannot tell that the last copy is lost, and only their owner can.
 **Attempts to break it.** An independent check noted that, with every grant in the root, a device can now list the keys that may hold a group. It would still have to hear from each, and the lost one never speaks. The argument stands.
 
 **Under [the one rule](../one-rule-for-old-disks.md)** this wait is the rule itself: the peer that it needs is not back, and the refusal tells the owner how to say that it is gone. The word can now be given to a running replica, and by any command.
+
+**With [keepers at the peers](../keepers-at-the-peers.md),** a replica can tell when it has heard from every member who may read a partition, and then ends any wait in which nothing is missing.
+To end this wait in the same way was considered, and not built. The emptied source would answer without writes that it is known to have made, and fork its key, while its backup may be on a stick.
+The expected-failure test only switches the source off, so no rule can pass it together with `TestTwoEmptyDisksDoNotVouchForEachOther`.

@@ -8,6 +8,12 @@
 
 **Cause.** The disk has the bytes of an ordinary restart, which must work offline. No rule that goes by the disk can tell the two apart. The first peer that has a later write or note does.
 
+**Why no fix can keep offline restarts.** Let a device stop, and take a snapshot of its machine. In one history the device then starts with no peer in reach, and must answer.
+In the other it starts, writes, and stops; the snapshot is put back; and it starts with no peer in reach, at the same time as in the first. It must then not answer.
+Every byte, file number and time that the program can read is the same at those two starts, so it does the same in both. It needs state that the snapshot does not cover: a peer, a person or hardware.
+
+A counter in another folder, such as the user's home, would catch a snapshot of only the data's volume. It was not built: a machine's snapshot takes that back too, and a service, a container or a phone has no such place.
+
 **What is left to try.** `serve --restored` and `Options.Copied` let an owner say so. A browser has no such word yet. A counter outside the disk, as in a TPM, would detect it where there is one.
 
 **Test.** `TestBugASnapshotAnswersWithoutItsOwnWrite` in internal/testing/acceptance/catchup/bugs_test.go.

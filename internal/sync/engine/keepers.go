@@ -9,7 +9,7 @@ import (
 
 // A Registrar keeps the lists of a replica and of its peers.
 type Registrar interface {
-	// Meet takes in a member that keeps a log. Such a member begins a link by leaving its list, or else by asking for statements.
+	// Meet takes in a member that keeps a log.
 	Meet(member op.Key)
 	// Own is this device's latest list, or false if there is none to leave yet.
 	Own() (wire.KeeperList, bool)
@@ -39,8 +39,10 @@ func (e *Engine) TakeKeepers() (lists []wire.KeeperList) {
 }
 
 // returnKeepers follows the greeting, so the peer knows whom to ask before it is level.
+// An empty list goes with that, to say that this device keeps a log.
 func (l *link) returnKeepers() {
 	if registrar := l.engine.config.Registrar; registrar != nil {
+		l.out.add(wire.Keepers{}.Extension())
 		if list, isKept := registrar.Kept(l.peer.Key); isKept {
 			l.out.add(wire.Keepers{IsYours: true, List: list}.Extension())
 		}
@@ -53,14 +55,14 @@ func (l *link) tradeKeepers() {
 	if registrar == nil || !l.permit.member {
 		return
 	}
-	if isReplica := l.peersKeepers != nil || l.listened.IsOn; isReplica && !l.hasMet {
+	if l.peersKeepers != nil && !l.hasMet {
 		l.hasMet = true
 		registrar.Meet(l.peer.Key)
 	}
-	if l.peersKeepers != nil {
+	if l.peersKeepers != nil && len(l.peersKeepers.Keys) > 0 {
 		registrar.Keep(l.peer.Key, *l.peersKeepers)
-		l.peersKeepers = nil
 	}
+	l.peersKeepers = nil
 	if list, isSigned := registrar.Own(); isSigned && list.Sig != l.keepersLeft {
 		l.keepersLeft = list.Sig
 		l.out.add(wire.Keepers{List: list}.Extension())
