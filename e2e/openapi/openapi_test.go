@@ -359,8 +359,9 @@ func (c *contract) tourHistory(a *apitest.Replica, author string) {
 	c.call(a, 200, "GET /v1/log?status=cancelled&before=1000&limit=5&author="+author+"&"+row, "").Want(c.t, "ops.len", "1")
 	c.call(a, 404, "GET /v1/ops/"+strings.Repeat("0", 64), "")
 	for _, entry := range must(a.DB.Log(c.t.Context(), tidewatch.LogFilter{})).Ops {
-		c.call(a, 200, "GET /v1/ops/"+entry.Op.String(), "")
-		c.call(a, 200, "GET /v1/ops/"+entry.Op.String()+"/explain", "")
+		for _, rest := range []string{"", "/explain", "?stale=true", "/explain?stale=true"} {
+			c.call(a, 200, "GET /v1/ops/"+entry.Op.String()+rest, "")
+		}
 	}
 }
 

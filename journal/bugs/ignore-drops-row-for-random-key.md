@@ -10,6 +10,8 @@
 
 **Fix.** Generating a key fails if a `CHECK` of that key alone forbids it. A conflict clause is also refused where one subquery sets a key column among others, which escaped the guard against NULL.
 
-**Cost.** None. A `CHECK` that also reads other columns is left to SQLite.
+**Cost.** That insert also fails if the row exists already.
 
 **Test.** `TestOrIgnoreSkipsNoRowForAKeyThatSQLiteWouldTake` in acceptance/schemas/unlike_test.go.
+
+**What a later check showed.** `CHECK (id = 1 AND v > 0)` escaped. Under `OR IGNORE`, a `CHECK` that prefers the key 1 to the random one now fails the insert too.

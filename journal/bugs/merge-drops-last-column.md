@@ -15,3 +15,5 @@
 **Cost.** With 16 founders, a table can have 48 to 63 columns beyond its first definition. A column that an earlier merge left out stays out. Founders who sign more concurrent changes than there are founders can still overflow.
 
 **Test.** `TestAMergeKeepsATablesLastColumns` in acceptance/schemas, and `TestAMergeHasRoomForAllThatEachFounderMayAdd` in core/schema.
+
+**What a later check showed.** Six founders who each dropped the same first columns were each given that room. Only later additions now count towards a share, which `TestDroppingAFirstColumnGivesAFounderNoRoom` tests.

@@ -103,6 +103,7 @@ type Table struct {
 	all        []*Column // generated ones included, in the order in which they were declared
 	fields     []int     // see Fields
 	columnRoom room
+	late       bool // it is not of the genesis
 	checks     []check
 	pending    []pendingKey
 	scopings   []scoping // of every policy that it has ever had

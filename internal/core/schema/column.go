@@ -317,7 +317,7 @@ func (c *compiler) column(d columnDecl) {
 	}
 	if col.late {
 		c.version.changesColumns = true
-		c.noteShare(col.Name, "columns", t.columnRoom, len(t.all), limit.Columns)
+		c.noteShare(col.Name, "columns", t.columnRoom, countOf(t.all, func(c *Column) bool { return c.late }), limit.Columns)
 	}
 	c.editTable(t, func(t *Table) { t.addColumn(col) })
 }

@@ -167,6 +167,18 @@ func (t *Table) AdmitsKey(key ...op.Value) bool {
 	return t.brokenCheck(&op.Change{Verb: op.Update, Key: key}) == ""
 }
 
+// PrefersKey reports whether some CHECK passes a row of NULLs with one key, and fails it with another.
+func (t *Table) PrefersKey(preferred, other op.Value) bool {
+	var nulls []op.Set
+	for n := range t.Columns {
+		if !t.inKey(n) {
+			nulls = append(nulls, op.Set{Column: n})
+		}
+	}
+	with := func(key op.Value) *op.Change { return &op.Change{Verb: op.Update, Key: []op.Value{key}, Sets: nulls} }
+	return slices.ContainsFunc(t.checks, func(c check) bool { return c.tolerates(with(preferred)) && !c.tolerates(with(other)) })
+}
+
 func (t *Table) brokenCheck(ch *op.Change) string {
 	for i := range t.checks {
 		if check := &t.checks[i]; !check.tolerates(ch) {

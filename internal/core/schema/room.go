@@ -16,42 +16,43 @@ const mostTables = limit.Tables - 1
 type room struct {
 	ever  int // how many have been added, dropped ones included
 	first int // those of the genesis, or of the version that made the table, which every founder has
+	kept  int // those of the first that were present when the last of them was added
 }
 
-// taken counts the numbers that are in use. From rules 3 on, a drop frees its number.
-func (r room) taken(c *Catalog, present int) int {
-	if c.rules >= 3 {
-		return present
-	}
-	return r.ever
-}
-
-// take claims a number, if a merge has one left.
+// take claims a number, if a merge has one left. From rules 3 on, a drop frees its number.
 func (r *room) take(c *Catalog, present, size int, isLate bool) bool {
-	numbersNothing := c.keepsDropped && c.rules >= 3
-	if r.taken(c, present) >= size && !numbersNothing {
+	if c.rules < 3 && r.ever >= size || c.rules >= 3 && present >= size && !c.keepsDropped {
 		return false
 	}
 	r.ever++
 	if !isLate {
-		r.first++
+		r.first, r.kept = r.first+1, present+1
 	}
 	return true
 }
 
-// noteShare records it in the version if one more would be beyond a founder's share of a room.
-func (c *compiler) noteShare(name, kind string, r room, present, size int) {
+// noteShare records it in the version if one more would be beyond a founder's share of a room. Late counts the present ones that are not among the first.
+func (c *compiler) noteShare(name, kind string, r room, late, size int) {
 	founders := max(1, len(c.catalog.founders.Keys))
-	share := (size - r.first) / founders
-	if c.version.overShare != nil || r.taken(c.catalog, present)-r.first < share {
-		return
-	}
-	remedy := "drop some first"
+	first, remedy := r.kept, "drop some of those first"
 	if c.catalog.rules < 3 {
-		remedy = "dropped ones count until the database is raised to rules 3"
+		first, late, remedy = r.first, r.ever-r.first, "dropped ones count until the database is raised to rules 3"
+	}
+	share := (size - first) / founders
+	if c.version.overShare != nil || late < share {
+		return
 	}
 	c.version.overShare = fmt.Errorf("%w: there is no room for %s: with %d founders, only %d %s may be added, so that all fit if each adds as many while apart; %s",
 		ErrConstraint, name, founders, share, kind, remedy)
+}
+
+func countOf[T any](list []T, counts func(T) bool) (n int) {
+	for _, each := range list {
+		if counts(each) {
+			n++
+		}
+	}
+	return n
 }
 
 // CheckShare refuses a version that adds so many tables or columns that a merge might have to leave some out. It binds only the writer.

@@ -46,3 +46,18 @@ func TestAMergeHasRoomForAllThatEachFounderMayAdd(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppingAFirstColumnGivesAFounderNoRoom(t *testing.T) {
+	first, err := CompileGenesis(op.ID{}, 1, op.Genesis{Founders: []op.Key{{1}, {2}, {3}, {4}, {5}}, Threshold: 1, Schema: "CREATE TABLE t (id INTEGER PRIMARY KEY, a, b, c)"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const share = (1024 - 4) / 5
+	text := "ALTER TABLE t DROP a;"
+	for i := range share + 1 {
+		text += fmt.Sprintf("ALTER TABLE t ADD c%d;", i)
+	}
+	if v, _ := extend(t, Merge([]*Version{first}), text); v.CheckShare() == nil {
+		t.Error("each founder may take the one place")
+	}
+}

@@ -109,7 +109,7 @@ func (c *compiler) table(d tableDecl) {
 	requireRoom(d.name.at, "table in the schema's history", c.catalog.tableRoom.ever, mostTables)
 	isLate := len(c.version.past) > 0
 	if isLate {
-		c.noteShare(d.name.text, "tables", c.catalog.tableRoom, len(c.catalog.Tables), mostTables)
+		c.noteShare(d.name.text, "tables", c.catalog.tableRoom, countOf(c.catalog.Tables, func(t *Table) bool { return t.late }), mostTables)
 	}
 	c.edit(func(c *Catalog) { c.addTable(id, d.name.text, d.tableOptions, isLate) })
 }
@@ -119,7 +119,7 @@ func (c *Catalog) addTable(id TableID, name string, options tableOptions, isLate
 	if !c.tableRoom.take(c, len(c.Tables), mostTables, isLate) {
 		return
 	}
-	t := &Table{ID: id, Number: len(c.Tables), Name: c.takeName(name, id), catalog: c, options: options}
+	t := &Table{ID: id, Number: len(c.Tables), Name: c.takeName(name, id), catalog: c, options: options, late: isLate}
 	c.Tables = append(c.Tables, t)
 	c.tableNames[fold(t.Name)], c.tableIDs[id] = t, t
 }

@@ -232,7 +232,7 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 		}
 		u.writes = IsWrite(w.sql)
 		p.inTriggers[w.trigger.Name] = append(p.inTriggers[w.trigger.Name], u)
-		p.replaces = p.replaces || w.replaces
+		p.replaces, p.ignores = p.replaces || w.replaces, p.ignores || w.ignores
 		p.addCopies(w, all)
 	}
 	return nil

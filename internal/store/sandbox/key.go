@@ -35,7 +35,7 @@ func (c *conn) newKey([]op.Value) (op.Value, error) {
 	if c.scratch == nil {
 		return key, nil
 	}
-	if t := c.scratch.frames.top().update.table; t != nil && t.GeneratesKey && !t.AdmitsKey(key) {
+	if t := c.scratch.frames.top().update.table; t != nil && t.GeneratesKey && (!t.AdmitsKey(key) || c.scratch.running.ignores && t.PrefersKey(op.Int(1), key)) {
 		message := fmt.Sprintf("CHECK constraint failed: generated keys are random, and %s does not allow this one; give the row its key", t.Name)
 		return key, fmt.Errorf("%w: %w", schema.ErrConstraint, &Refusal{sqlite3.CONSTRAINT_CHECK, message})
 	}

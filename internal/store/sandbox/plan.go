@@ -29,6 +29,7 @@ type plan struct {
 	// A write has these.
 	inserts    bool
 	replaces   bool // it, or a statement in one of its triggers, says REPLACE
+	ignores    bool // or IGNORE
 	own        update
 	inTriggers map[string][]update // by the trigger's name, and then by statement
 	copies     [][2]schema.TableID // each table whose values a write may store, and the one that it writes
@@ -141,7 +142,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 
 // planWrite completes the plan of a write that SQLite has accepted.
 func (c *conn) planWrite(p *plan, w *write) (err error) {
-	p.inserts, p.replaces = w.inserts, w.replaces
+	p.inserts, p.replaces, p.ignores = w.inserts, w.replaces, w.ignores
 	p.inTriggers = map[string][]update{}
 	if err := c.planTriggers(p, w, slices.Clone(c.within)); err != nil {
 		return err

@@ -118,6 +118,7 @@ type write struct {
 	inserts   bool
 	mayIgnore bool            // it has a conflict clause
 	replaces  bool            // which is REPLACE
+	ignores   bool            // or IGNORE
 	trigger   *schema.Trigger // whose body it is in, or nil
 	firedBy   *write          // the only statement that can fire that trigger, if that is known
 	feeders   []*write        // all the inserts or updates that may fire that trigger
@@ -174,7 +175,7 @@ func parseWrite(sql string) *write {
 // parseTarget reads from after the verb to after the table's name and alias.
 func (w *write) parseTarget(ts []token) (rest []token) {
 	if len(ts) > 2 && ts[0].is("OR") {
-		w.mayIgnore, w.replaces = true, ts[1].is("REPLACE")
+		w.mayIgnore, w.replaces, w.ignores = true, ts[1].is("REPLACE"), ts[1].is("IGNORE")
 		ts = ts[2:]
 	}
 	if len(ts) > 1 && ts[0].is("INTO", "FROM") {

@@ -36,12 +36,13 @@ func (w *write) checkRewritable(t *schema.Table) error {
 	source := w.text(w.source)
 	upsert := slices.Collect(tokens(w.sql[w.source[len(w.source)-1].end():]))
 	if column := embeddedInJSON(upsert); column != "" && (containsFold(source, "json") || strings.Contains(source, "->")) {
-		return fmt.Errorf("%w: after INSERT ... SELECT, excluded.%s is not known to be JSON; write json(excluded.%[2]s) to nest it, or concat(excluded.%[2]s) for a string, or add 0 for a number", ErrSyntax, column)
+		return fmt.Errorf("%w: after INSERT ... SELECT, excluded.%s is not known to be JSON; write json(excluded.%[2]s) to nest it, or excluded.%[2]s || '' for a string, or + 0 for a number", ErrSyntax, column)
 	}
 	return nil
 }
 
-// embeddedInJSON finds a column of excluded that is a whole argument, where a function would nest JSON and quote any other text.
+// embeddedInJSON finds a column of excluded that may reach a function which nests JSON, and quotes any other text.
+// Only an operator or another JSON function is trusted to make a new value on the way.
 func embeddedInJSON(ts []token) (column string) {
 	type call struct {
 		name     string
@@ -55,8 +56,8 @@ func embeddedInJSON(ts []token) (column string) {
 				return true
 			case "json_insert", "json_replace", "json_set", "json_array_insert":
 				return c.argument > 0
-			case "coalesce", "ifnull", "nullif", "iif", "if", "min", "max", "(", ",", "then", "else": // These pass a value on as it is.
-			default:
+			}
+			if containsFold(c.name, "json") {
 				return false
 			}
 		}
@@ -71,7 +72,7 @@ func embeddedInJSON(ts []token) (column string) {
 			calls = calls[:len(calls)-1]
 		case t.is(","):
 			calls[len(calls)-1].argument++
-		case strings.EqualFold(t.name(), "excluded") && i+3 < len(ts) && ts[i-1].is("(", ",", "THEN", "ELSE") && ts[i+3].is(")", ",", "WHEN", "ELSE", "END") && embeds():
+		case strings.EqualFold(t.name(), "excluded") && i+3 < len(ts) && !strings.ContainsAny(ts[i-1].text[:1], "|-*/%<>=") && !strings.ContainsAny(ts[i+3].text[:1], "|+-*/%<>=!") && embeds():
 			return ts[i+2].text
 		}
 	}

@@ -82,6 +82,8 @@ func TestAnUpsertMustSayThatWhatASelectGaveIsJSON(t *testing.T) {
 		INSERT INTO t VALUES (1, '[]')
 		INSERT INTO t SELECT n, json_object('a', n) FROM one WHERE 1 ON CONFLICT DO UPDATE SET needs = json_type(json_array(excluded.needs), '$[0]') => !write json(excluded.needs)
 		INSERT INTO t SELECT n, json_array(n) FROM one ORDER BY n ON CONFLICT DO UPDATE SET needs = json_array(excluded.needs) => !write json(excluded.needs)
+		INSERT INTO t SELECT 1, json_array() WHERE 1 ON CONFLICT DO UPDATE SET needs = json_array(CAST(excluded.needs AS TEXT)) => !write json(excluded.needs)
+		INSERT INTO t SELECT 1, json_array() WHERE 1 ON CONFLICT DO UPDATE SET needs = json_array(likely(+excluded.needs COLLATE NOCASE)) => !write json(excluded.needs)
 		INSERT INTO t SELECT 1, json_array() UNION ALL SELECT 2, json_array() ON CONFLICT DO UPDATE SET needs = json_insert(needs, '$[#]', coalesce(excluded.needs, 0)) => !write json(excluded.needs)
 		INSERT INTO t SELECT n, json_object('a', n) FROM one WHERE 1 ON CONFLICT DO UPDATE SET needs = json_insert(needs, '$[#]', json(excluded.needs)) RETURNING needs ->> '$[0].a' => [[1]]
 		INSERT INTO t SELECT n, json_object('a', n) FROM one WHERE 1 ON CONFLICT DO UPDATE SET needs = json_set(excluded.needs, '$.b', excluded.id + 0) RETURNING needs ->> 'b' => [[1]]`)

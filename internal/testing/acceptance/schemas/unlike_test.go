@@ -32,10 +32,13 @@ func TestAStatementIsRefusedIfAKeyMovesBeforeItIsVisited(t *testing.T) {
 func TestOrIgnoreSkipsNoRowForAKeyThatSQLiteWouldTake(t *testing.T) {
 	t.Parallel()
 	Play(t, Found(t, `CREATE TABLE settings (id INTEGER PRIMARY KEY CHECK (id = 1), hotline TEXT);
-		CREATE TABLE notes (id INTEGER PRIMARY KEY CHECK (id > 0), body TEXT CHECK (body IS NOT NULL)); CREATE TABLE pairs (k TEXT PRIMARY KEY, v)`), `
+		CREATE TABLE notes (id INTEGER PRIMARY KEY CHECK (id > 0), body TEXT CHECK (body IS NOT NULL)); CREATE TABLE pairs (k TEXT PRIMARY KEY, v);
+		CREATE TABLE one (id INTEGER PRIMARY KEY, v INT, CHECK (id = 1 AND v > 0)); CREATE TABLE tree (id INTEGER PRIMARY KEY, up INT, CHECK (up <> id))`), `
 		INSERT OR IGNORE INTO settings DEFAULT VALUES => !generated keys are random
 		INSERT OR IGNORE INTO settings (id) VALUES (1) RETURNING id => [[1]]
 		INSERT OR IGNORE INTO notes (body) VALUES ('a'), (NULL) RETURNING body => [["a"]]
+		INSERT OR IGNORE INTO one (v) VALUES (1) => !generated keys are random
+		INSERT OR IGNORE INTO tree (up) VALUES (1) RETURNING up => [[1]]
 		INSERT INTO pairs VALUES ('a', 1)
 		UPDATE OR IGNORE pairs SET (k, v) = (SELECT NULL, 5) => !assignment of its own`)
 }
