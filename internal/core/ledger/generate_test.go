@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -55,13 +56,17 @@ func (h *history) chance(p float64) bool { return h.rng.Float64() < p }
 
 // newHistory makes a partitioned database if the seed is odd.
 func newHistory(seed uint64, size int, cofounders ...*op.Signer) *history {
+	return newHistoryUnder(limit.Rules, seed, size, cofounders...)
+}
+
+func newHistoryUnder(rules uint32, seed uint64, size int, cofounders ...*op.Signer) *history {
 	rng, partitions := rand.New(rand.NewPCG(seed, 0)), []string{schema.Root}
 	clauses := strings.NewReplacer("{root}", "", "{partition}", "")
 	if seed%2 == 1 {
 		partitions = []string{schema.Root, "a", "a", "b"}[:2+rng.IntN(3)]
 		clauses = strings.NewReplacer("{root}", ", 40 KB IN ROOT", "{partition}", " PARTITION BY (org)")
 	}
-	h := historyFrom(ledgertest.Genesis(clauses.Replace(tinySchema), 1, slices.Concat([]*op.Signer{ledgertest.Signer(0)}, cofounders)...), rng)
+	h := historyFrom(ledgertest.GenesisUnder(rules, clauses.Replace(tinySchema), 1, slices.Concat([]*op.Signer{ledgertest.Signer(0)}, cofounders)...), rng)
 	h.partitions, h.forking = partitions, pick(rng, []float64{0.1, 0.6})
 	for i := range 4 + h.rng.IntN(3) {
 		h.signers = append(h.signers, ledgertest.Signer(i))

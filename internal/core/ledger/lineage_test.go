@@ -201,7 +201,11 @@ func TestKeepersSpareTheSearch(t *testing.T) {
 }
 
 // These histories have few keys, so that those which fork much also make most of the grants.
-func TestRandomHistoriesOfForkedGranters(t *testing.T) {
+func TestRandomHistoriesOfForkedGranters(t *testing.T) { searchForkedGranters(t, limit.Rules) }
+
+func TestRandomHistoriesOfForkedGrantersUnderRules2(t *testing.T) { searchForkedGranters(t, 2) }
+
+func searchForkedGranters(t *testing.T, rules uint32) {
 	reached := &census{counts: map[string]int{}}
 	for seed := range uint64(*histories / 4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -211,7 +215,7 @@ func TestRandomHistoriesOfForkedGranters(t *testing.T) {
 				clauses = strings.NewReplacer("{root}", ", 40 KB IN ROOT", "{partition}", " PARTITION BY (org)")
 				partitions = []string{schema.Root, "a", "a"}
 			}
-			h := historyFrom(ledgertest.Genesis(clauses.Replace(tinySchema), 1, signer(0)), rand.New(rand.NewPCG(seed, 1)))
+			h := historyFrom(ledgertest.GenesisUnder(rules, clauses.Replace(tinySchema), 1, signer(0)), rand.New(rand.NewPCG(seed, 1)))
 			h.partitions, h.forking = partitions, 0.4
 			h.signers = []*op.Signer{signer(0), signer(1), signer(2), signer(3)}
 			for len(h.valid) < 200 {

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/lthash"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -57,7 +58,12 @@ func (c *census) when(reached bool, what string) {
 
 var rareRefusals = []string{"overspends", "five branches", "more than four", "another group", "does not work", "root's depth"}
 
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { searchRandomHistories(t, limit.Rules) }
+
+// A database of d1b82ab3 stays under rules 2 until its founders raise them.
+func TestRandomHistoriesUnderRules2(t *testing.T) { searchRandomHistories(t, 2) }
+
+func searchRandomHistories(t *testing.T, rules uint32) {
 	if testing.Short() {
 		*histories = 8
 	}
@@ -74,7 +80,7 @@ func TestRandomHistories(t *testing.T) {
 	for seed := range uint64(*histories) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistory(seed, 60+int(seed/2%4)*30)
+			h := newHistoryUnder(rules, seed, 60+int(seed/2%4)*30)
 			for _, batch := range []int{2, 6, 20, 1000} {
 				tr := trial{T: t, history: h, r: ledgertest.New(t), reached: reached, statuses: map[op.ID]authority.Status{}}
 				tr.run(shuffled(h.rng, h.all), batch)
