@@ -356,6 +356,7 @@ func twinKeywordColumnsUnderRules1(s *stage) {
 	second := s.device("second founder")
 	first := s.foundUnderRules1(shiftsAndAudit, second)
 	for n, founder := range []*device{first, second} { // Under rules 1 these are two operations, and so two transactions.
+		founder.refuses("409 constraint", execute, transaction("ALTER TABLE shifts ADD COLUMN end TEXT", auditTrigger(n)))
 		founder.write("ALTER TABLE shifts ADD COLUMN end TEXT")
 		founder.write(auditTrigger(n))
 	}

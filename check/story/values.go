@@ -274,7 +274,8 @@ func valueQuota(s *stage) {
 	hub.holds(own...)
 	honest.refuses("403 allowance_spent", "POST /v1/values?group=north", make([]byte, largeValue))
 	hub.restart("--peer", thief.Listen)
-	hub.try("POST /v1/import", thief.export()) // That fails, since the quota keeps values out.
+	answer, err := hub.try("POST /v1/import", thief.export())
+	require(strings.Contains(fmt.Sprint(answer, err), "quota"), "an import that the quota cuts short gives %v %v", answer, err)
 	time.Sleep(2 * time.Second)
 	var held int
 	fmt.Sscan(hub.status().text("values", "bytes"), &held)
