@@ -49,6 +49,11 @@ func TestRaise(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rules: local.Raised, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
+// The same under rules 2, where a database of d1b82ab3 stays until its founders raise them.
+func TestRules2(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rules: local.Second, Rate: 30, Hold: 400 * time.Millisecond, Deliveries: 1})
+}
+
 // Crashes and damage while a table outgrows the replicas' caches.
 func TestLargeTables(t *testing.T) {
 	faults := []string{"kill", "stop", "kill all", "damaged tables"}
