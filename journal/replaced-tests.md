@@ -8,7 +8,7 @@ Fixtures that had been pinned to one rules number were switched to the other and
 
 ## Tests that the rule for a value's last copy has changed
 
-These have yet to be checked by someone else. [The rule](custody-of-values.md) has the reasons.
+[The sixth check](#a-sixth-independent-check) read these. [The rule](custody-of-values.md) has the reasons.
 
 | test | change |
 | --- | --- |
@@ -281,7 +281,7 @@ An independent check read each of these, and found it as strict but for the one 
 
 ## Tests that changed with the one rule for old disks
 
-An independent reader judged the first form of these changes. The tightenings that followed, and the last two rows, have had no second reader.
+An independent reader judged the first form of these changes. [The sixth check](#a-sixth-independent-check) read the tightenings that followed, and the last two rows.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -295,11 +295,11 @@ An independent reader judged the first form of these changes. The tightenings th
 | `TestAnothersStrandedOperationIsKeptWhenItIsGivenUp` | It needs the owner's word | **Less strict.** The floor knows only the lost head. `TestACancelledHeadThatIsLostMayHideLiveWork` has a live note below such a head |
 | Tests that set `TrustOldDisk`, and the lab's `new-key` | They accept the disk, or say that the key is new | The state that they left is gone with the option |
 | The random runs in acceptance/groups | A paused device comes back only if it has been linked to a restored one that waits, and is paused again once that answers | **Less strict** by that much. Such a device may alone have the restored one's write |
-| `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Not judged |
+| `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` | A command also runs after the restore | Stricter |
 
 ## Tests that changed with the lists of keepers
 
-These have had no second reader.
+[The sixth check](#a-sixth-independent-check) read these.
 
 | test | change |
 | --- | --- |
@@ -319,7 +319,7 @@ Both now tell the replica that it is taking a crowd's backlog. Their assertions 
 
 ## Tests that ties and partings changed
 
-This has yet to be checked by someone else. `TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop` now founds its database under rules 2, with the same story and assertions.
+`TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop` now founds its database under rules 2, with the same story and assertions.
 Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing to refuse.
 
 ## The test of a folder with an invalid operation
@@ -341,3 +341,36 @@ One link now takes the grants of 1,100 groups, so `TestTwoMembersOfMoreGroupsTha
 ## The reserve
 
 `TestACoordinatorWhoseReserveIsSpentRevokesTheRestAfterATopUp` is gone, since [that reserve is no longer spent](bugs/reserve-too-small.md). The test beside it asks for 1,000 revocations, where this one asked for 700.
+
+## A sixth independent check
+
+It read the diffs of existing tests, judges and models from d1b82ab3 to e946c47a, and so covers the section on a value's last copy and all those after the fifth check. Each `TestBug…` that went was compared with its successor.
+The model's conflicts were read beside docs/protocol/tables.md, and agree with it. The models' new files for ties, partings and disarmed policies were not. What is not named below is as strict, or has its verdict above.
+
+| what was lost | now |
+| --- | --- |
+| Every run of the outside check under rules 2, since it takes the latest rules | `TestRules2` is back. Its first run showed that restored replicas waited for good for the check's attackers, in `TestPromises` too. Both passed with f5155e94 |
+| The ledger's random histories, and those of forked granters, under rules 2 | They run under both numbers, and pass |
+| `valueQuota` put up with any outcome of its import | The import must name the quota |
+| "they do so under rules 1" no longer sent the one transaction | It must be refused first |
+
+`TestRules2` also broke `valid-taken`, 1 and 3 times in 18,000: rules 2 now [refuse a request that needs a tie](ties-and-partings.md), which d1b82ab3 took.
+The judge allows that refusal under rules 2 alone, for a row of several lives that point different ways. **That is less strict than at d1b82ab3, and has had no second reader.**
+
+These are weaker still:
+
+- **Rules 2 elsewhere.** The simulator, the outside check's groups and scenarios, and the other tests that take the default now run under rules 3 only. `TestChaos`, with its groups and its restores, passed once under rules 2.
+- **held-back-proposal and concurrent-grant-readmits** failed under rules 2, and their successors pass under rules 3. A database under rules 2 keeps both, and neither has an expected failure there.
+- **Successors that end in a refusal,** where the expected failure asked for the result: the two of many keys and the schema transaction under rules 1, the two of merged limits under rules 2, and the upsert of JSON. The last also refuses a form that `TestAnInsertsJSONStaysJSON` had demanded.
+- **The lists of keepers.** The first three tests of that section ask less: two no longer demand an answer while a peer is away, and one no longer a refusal in a group that is whole.
+- **A spent reserve.** Nothing in reserve_test.go shows any more that a top-up renews one.
+- **`.ci/run`.** The race detector leaves SQLite's code alone in every stage, and the stage for arm64 has 60 minutes where it had 30.
+
+The floor's judge now lets two followers that were once filled fill each other. Faults were planted at that edge:
+
+| planted fault | the usual 3,000 stories |
+| --- | --- |
+| Only the reader was filled; only the source was; neither was | All three are caught |
+| The reader knows that something is missing | Caught |
+| Such followers never fill each other | Caught |
+| The source says that it was filled, though it knows that something is missing | **Not caught,** by any test of that package. The same statement names what is missing, so the reader's own guard probably covers it |
