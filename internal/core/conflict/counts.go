@@ -82,7 +82,7 @@ func (c *Conflict) RecountsAtWrite() (sets []op.Set) {
 	for _, d := range c.doubts {
 		sets = append(sets, d.atWrite)
 	}
-	return sets
+	return byColumn(sets)
 }
 
 // earlierCounts lists the earlier writes of all the conflict's doubts, each once.

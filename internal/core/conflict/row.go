@@ -146,12 +146,10 @@ func (r *Row) settlementOf(source Source, w *Write) (last *Settlement) {
 
 // applicationOf is the one settlement of a write whose application may count, or nil.
 //
-// Under rules 3 a dismissal undoes no application. And a write that several devices have applied to one row, unaware of each other,
+// Under rules 3 a dismissal undoes no application that it has not seen. And a write that several devices have applied to one row, unaware of each other,
 // stays where the first of them put it in the order of writes, since people may have counted or edited the row after that.
 func (r *Row) applicationOf(source Source, w *Write) *Settlement {
-	rivals := slices.DeleteFunc(slices.Clone(r.Settlements), func(s *Settlement) bool {
-		return s.Application == nil && s.isOfRules3() || !s.settles(source, w)
-	})
+	rivals := r.rivalsFor(source, w)
 	if len(rivals) == 0 {
 		return nil
 	}

@@ -14,12 +14,9 @@ import (
 
 // This file stages adjustments, the changes that no person has asked for. See tables.Adjuster.
 
-// stageTies stages the ties that a step needs, or refuses the step.
-func (r *Replica) stageTies(ties tables.Adjustments, step sandbox.Step) error {
-	if ties = r.permitted(ties); len(ties.Obstacles) > 0 {
-		return fmt.Errorf("%w: this would split rows that several devices have entered with different values: %s", schema.ErrConstraint, describeObstacles(ties))
-	}
-	if len(ties.Changes) == 0 {
+// stageBefore stages the adjustments that a step needs, or refuses the step.
+func (r *Replica) stageBefore(needed tables.Adjustments, step sandbox.Step) error {
+	if len(needed.Changes)+len(needed.Obstacles) == 0 {
 		return nil
 	}
 	for i := range step.Edits {
@@ -27,7 +24,11 @@ func (r *Replica) stageTies(ties tables.Adjustments, step sandbox.Step) error {
 			return nil // The step is about to be refused, and must leave nothing staged.
 		}
 	}
-	return r.stageAdjustments(ties.Changes)
+	if needed = r.permitted(needed); len(needed.Obstacles) > 0 {
+		return fmt.Errorf("%w: this would split rows that several devices have entered with different values, or apply a settled write again: %s",
+			schema.ErrConstraint, describeObstacles(needed))
+	}
+	return r.stageAdjustments(needed.Changes)
 }
 
 func (r *Replica) permits(c *op.Change) bool {
@@ -73,6 +74,10 @@ func intoOperations(c *schema.Catalog, changes []op.Change) (lists []op.Rows) {
 	const changeBytes, anchorBytes = 8 * limit.KeyBytes, 64
 	open, used := map[string]int{}, map[string]int{} // by partition: the last list, and the room that is taken in it
 	for _, change := range changes {
+		if change.Settles != 0 { // A marker is an operation by itself.
+			lists = append(lists, op.Rows{change})
+			continue
+		}
 		partition, _ := c.TableByNumber(change.Table).PartitionOf(change.Key)
 		size := changeBytes + len(change.Anchors)*anchorBytes
 		for _, set := range change.Sets {

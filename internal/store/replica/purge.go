@@ -13,7 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-const changesRows = "the schema change would alter rows that several inserts have made"
+const changesRows = "the schema change would alter rows that several inserts or a settlement have made"
 
 // stagePurge prepares for a schema change that this device makes as the sole founder.
 func (r *Replica) stagePurge(next *schema.Catalog) error {

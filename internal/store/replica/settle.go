@@ -81,7 +81,7 @@ func (s *settler) stage(ctx context.Context) error {
 	case err != nil:
 		return err
 	case s.Dismisses:
-		return s.stageEdits(s.marker(), nil)
+		return s.stageEdits(s.found.Row.MarkerOf(s.found.Write), nil)
 	case isStranded:
 		return s.apply(ctx, given)
 	case isHidden:
@@ -105,13 +105,8 @@ func (s *settler) recount() error {
 		return fmt.Errorf("%w: the write followed a clock that was ahead, so a recount could also replace later additions that are still on their way; "+
 			"set the counter with UPDATE if that is acceptable, or dismiss the conflict", schema.ErrConstraint)
 	}
-	recount.Sets = byColumn(recount.Sets)
 	_, err := r.Author.WriteAnswer(r.Signer, min(signedMs, millis(s.now)), op.Rows{recount}, r.receiptFor(s.RequestID, 0))
 	return err
-}
-
-func byColumn(sets []op.Set) []op.Set {
-	return slices.SortedFunc(slices.Values(sets), func(a, b op.Set) int { return a.Column - b.Column })
 }
 
 // givenValues is Settlement.Set, by column number.
@@ -125,31 +120,6 @@ func (s *settler) givenValues() (map[int]op.Value, error) {
 		given[column] = s.Set[name]
 	}
 	return given, nil
-}
-
-// written is what the conflict's write sets, in the present catalog.
-func (s *settler) written() (sets []op.Set) {
-	w := s.found.Write
-	for _, set := range w.Sets {
-		if set.Column = s.found.Row.ColumnOf(&w.Change, set); set.Column >= 0 {
-			sets = append(sets, set)
-		}
-	}
-	return byColumn(sets)
-}
-
-// marker is a copy of the conflict's write, so that the policies judge the settler as they would its writer.
-// Columns that the present catalog adds to the write's cells, or to an insert, have their defaults.
-func (s *settler) marker() *op.Change {
-	w, sets := s.found.Write, s.written()
-	for number, column := range s.table.Columns {
-		isSet := slices.ContainsFunc(sets, func(set op.Set) bool { return set.Column == number })
-		isNeeded := w.Verb == op.Insert || slices.ContainsFunc(sets, func(set op.Set) bool { return s.table.Columns[set.Column].Cell == column.Cell })
-		if column.Cell >= 0 && isNeeded && !isSet {
-			sets = append(sets, op.Set{Column: number, Value: column.Default})
-		}
-	}
-	return &op.Change{Table: s.table.Number, Verb: w.Verb, Key: w.Key, Sets: byColumn(sets), Settles: w.ID.Name()}
 }
 
 // stageEdits stages the operation that answers the request: a marker, an edit, or both.
@@ -185,7 +155,7 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 		isGivenCell[s.table.Columns[column].Cell] = true
 	}
 	application := &op.Change{Table: s.table.Number, Verb: op.Update}
-	sets := s.written()
+	sets := s.found.Row.SetsOf(s.found.Write)
 	if shows && s.found.Write.Verb == op.Insert {
 		sets = s.withoutBlanks(sets)
 	}
@@ -204,7 +174,7 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 	if len(application.Sets) == 0 {
 		application = nil
 	}
-	return s.stageEdits(s.marker(), application)
+	return s.stageEdits(s.found.Row.MarkerOf(s.found.Write), application)
 }
 
 // correct makes a copied row what it would be without the cancelled writes, by SQL, so that the constraints judge that.

@@ -204,7 +204,7 @@ func (r *Replica) stageStep(now time.Time, basis Pos, step sandbox.Step, receipt
 	return r.Author.WriteAnswer(r.Signer, millis(now), op.Schema{Text: step.Schema, Rows: stamped.Rows}, receipt, groupsToWitness(step)...)
 }
 
-// stamp makes changes of a step's edits, and stages the ties that those need.
+// stamp makes changes of a step's edits, and stages the adjustments that those need.
 func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Stamped, error) {
 	stamped, err := r.tables.Stamp(tables.Transaction{
 		Author: r.Signer.Key(), Catalog: step.Catalog, Edits: step.Edits, Basis: basis, TimeMs: millis(now),
@@ -213,7 +213,7 @@ func (r *Replica) stamp(now time.Time, basis Pos, step sandbox.Step) (tables.Sta
 	if err = cmp.Or(err, stamped.Refusal); err != nil {
 		return tables.Stamped{}, err
 	}
-	return stamped, r.stageTies(stamped.Ties, step)
+	return stamped, r.stageBefore(stamped.Adjustments, step)
 }
 
 // groupsToWitness lists the groups from which a step removes rows.

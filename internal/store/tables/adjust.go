@@ -70,6 +70,23 @@ func (a *Adjuster) familyOf(t *table, key []op.Value, row *merge.Row, further ..
 	return a.fold.familyFetchedBy(t, key, row, columns, a.source.fetch)
 }
 
+// writesTo lists, in order, the live writes that set any of some columns of a row.
+func (a *Adjuster) writesTo(t *table, key []op.Value, columns []int) []*conflict.Write {
+	slots := t.slotsOf(columns)
+	return a.source.writesAt(t, string(t.layout.appendKey(nil, key)), func(w merge.Write) bool {
+		return slices.ContainsFunc(w.Items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
+	})
+}
+
+// overwrite gives a row's values what a write sets.
+func (t *table) overwrite(values []op.Value, w *conflict.Write) {
+	for _, set := range w.Sets {
+		if column := t.ColumnByID(w.Own.Columns[set.Column].ID); column >= 0 {
+			values[column] = set.Value
+		}
+	}
+}
+
 // latest sorts some writes, last first, and returns those that are worth an anchor.
 func (a *Adjuster) latest(writes []merge.Stamp) []merge.Stamp {
 	const most = 16 // The earlier ones matter only if all of these are cancelled.

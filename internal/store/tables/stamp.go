@@ -34,8 +34,8 @@ type Stamped struct {
 	Rows op.Rows
 	// Refusal, unless it is nil, says why the database's rules cannot record the changes so that they keep their meaning.
 	Refusal error
-	// Ties must be staged first. See ties.go.
-	Ties Adjustments
+	// Adjustments must be staged first. See ties.go and applied.go.
+	Adjustments Adjustments
 	// RestsOnStaged says, under rules 1, that a row is entered again, and that earlier changes which the tables do not show yet
 	// may bear on why it was absent. Its cause takes those for granted, so it is right only if no verdict can
 	// cancel them without it.
@@ -57,7 +57,8 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 		}
 	}
 	s := newStamper(t, tx)
-	ties := s.ties()
+	adjustments := s.ties()
+	adjustments.Add(s.dismissals())
 	rows := s.stampAll()
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)
@@ -77,7 +78,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 			s.old.Keep()
 		}
 	}
-	return Stamped{Rows: rows, Refusal: s.refusal, Ties: ties, RestsOnStaged: s.old != nil && s.old.RestsOnStaged(), Keep: keep}, nil
+	return Stamped{Rows: rows, Refusal: s.refusal, Adjustments: adjustments, RestsOnStaged: s.old != nil && s.old.RestsOnStaged(), Keep: keep}, nil
 }
 
 // Forget drops what Stamp remembers, for when the stamped writes were not saved.

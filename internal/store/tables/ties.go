@@ -72,16 +72,10 @@ func (a *Adjuster) tieBeforeLosing(lost map[string]merge.Kinds, t *table, key []
 
 // livesEverGiven finds the lives to which any live write has given wanted values in the columns of a constraint.
 func (a *Adjuster) livesEverGiven(t *table, key []op.Value, h hider, isWanted func([]op.Value) bool) map[op.Life]bool {
-	isOfCell := func(it merge.Item) bool { return it.Slot == t.slots[t.cellColumn(h.columns)] }
-	setsCell := func(w merge.Write) bool { return slices.ContainsFunc(w.Items, isOfCell) }
 	lives := map[op.Life]bool{}
-	for _, w := range a.source.writesAt(t, string(t.layout.appendKey(nil, key)), setsCell) {
+	for _, w := range a.writesTo(t, key, t.outsideKey(h.columns)) {
 		values := t.values(nil, key, new(merge.Row))
-		for _, set := range w.Sets {
-			if column := t.ColumnByID(w.Own.Columns[set.Column].ID); column >= 0 {
-				values[column] = set.Value
-			}
-		}
+		t.overwrite(values, w)
 		for life := range w.Hosts.All() {
 			lives[life] = lives[life] || isWanted(values)
 		}
@@ -137,6 +131,9 @@ func (a *Adjuster) TiesBefore(next *schema.Catalog) (ties Adjustments) {
 		tests := gainedTests(t.Table, next.TableByID(t.ID))
 		if len(tests) == 0 {
 			continue
+		}
+		for _, test := range tests {
+			ties.Add(a.appliedIn(t, test))
 		}
 		var keys []string
 		a.fold.scanRows(t, func(key []op.Value, row *merge.Row) {

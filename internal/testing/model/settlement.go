@@ -58,7 +58,11 @@ func (db *database) settlementOf(w write) *node {
 func (db *database) applicationOf(w write) *node {
 	isOfRules3 := func(marker write) bool { return marker.by.catalog.Rules() >= 3 }
 	dismisses := func(marker write) bool { return len(op.RowsOf(marker.by.Body)) == 1 }
-	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool { return !marker.settles(w) || dismisses(marker) && isOfRules3(marker) })
+	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool {
+		return !marker.settles(w) || slices.ContainsFunc(db.markers, func(d write) bool {
+			return d.settles(w) && dismisses(d) && isOfRules3(d) && (d == marker || d.hasSeen(marker))
+		})
+	})
 	if len(markers) == 0 || dismisses(slices.MaxFunc(markers, compareDepths)) {
 		return nil
 	}

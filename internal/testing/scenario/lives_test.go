@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/model"
 )
 
@@ -19,6 +20,19 @@ func TestCrowdedHistories(t *testing.T) { searchCrowdedHistories(t, 2) }
 
 // These have ties, partings and last resorts too.
 func TestCrowdedHistoriesUnderRules3(t *testing.T) { searchCrowdedHistories(t, 3) }
+
+// These are longer, so that late operations and verdicts reach partings whose grounds have been lost.
+func TestLongCrowdedHistoriesUnderRules3(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 5))
+			deliverQuickly(t, rng, generateCrowded(rng, schemaText("lives"), 90, 3), seed)
+		})
+	}
+}
 
 func searchCrowdedHistories(t *testing.T, rules uint32) {
 	t.Parallel()

@@ -91,3 +91,44 @@ func TestNoTriggerBearsOnARestore(t *testing.T) {
 	must(0, settle(t, p.founder, "hidden", tidewatch.Settlement{Decision: tidewatch.Apply, Set: map[string]any{"bed": 2}}))
 	p.want(`[[1] [2]]`, `SELECT bed FROM t ORDER BY bed`)
 }
+
+func TestDeletingARowAppliesNoWriteThatHadReturnedToIt(t *testing.T) {
+	for _, removal := range []string{`DELETE FROM t WHERE id = 'sweep'`, closeTheGym} {
+		t.Run(removal, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, tasksAtShelters, "INSERT INTO shelters VALUES ('gym', NULL)\nINSERT INTO t VALUES ('sweep', 'gym', NULL, 0), ('mop', NULL, NULL, 100)")
+			thief := OpenOffline(t, t.TempDir())
+			must(p.founder.Grant(t.Context(), tidewatch.Grant{Key: thief.Key(), Role: "member", Scope: "*"}))
+			Carry(t, p.founder, thief)
+			p.write(p.member, `UPDATE t SET hours = hours + 50 WHERE id = 'sweep'`)
+			p.write(thief, `DELETE FROM t WHERE id = 'sweep'`)
+			Carry(t, thief, p.founder)
+			Carry(t, p.member, p.founder)
+			must(0, settle(t, p.founder, "stranded", applyTo("mop")))
+			must(p.founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
+			p.want(`[[100] [50]]`, `SELECT hours FROM t ORDER BY id`)
+			p.write(p.founder, removal)
+			p.want(`[[100 0]]`, `SELECT hours, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
+		})
+	}
+}
+
+func TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote(t *testing.T) {
+	t.Parallel()
+	const tighten = `ALTER TABLE t ALTER CHECK (size < 100) TO (size < 50)`
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, size INTEGER CHECK (size < 100), n COUNTER);`, `INSERT INTO t VALUES ('old', 1, 0), ('new', 70, 400)`)
+	p.write(p.founder, `DELETE FROM t WHERE id = 'old'`)
+	p.write(p.member, `UPDATE t SET size = 7, n = n + 5 WHERE id = 'old'`)
+	Carry(t, p.member, p.founder)
+	must(0, settle(t, p.founder, "stranded", applyTo("new")))
+	Play(t, p.founder, tighten+` => !t ["new"] (first set its
+		SELECT size, n FROM t => [[7 405]]`)
+	p.write(p.founder, `UPDATE t SET size = 7`, tighten)
+	must(0, settle(t, p.founder, "stranded", applyTo("new")))
+	p.want(`[[7 405]]`, `SELECT size, n FROM t`)
+}
+
+func TestUnderRulesTwoNoRequestChangesAnApplicationByAccident(t *testing.T) {
+	t.Run("a delete", TestDeletingARowAppliesNoWriteThatHadReturnedToIt)
+	t.Run("a CHECK", TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote)
+}

@@ -132,3 +132,8 @@ func TestATieThatSparesALifeHidesNothing(t *testing.T) {
 	p.write(p.member, `UPDATE t SET shelter = 'barn'`, `DELETE FROM shelters WHERE id = 'barn'`)
 	p.want(`[["school" NULL 400 1]]`, selectTask)
 }
+
+func TestUnderRulesTwoAWriterWhoMayNotDeleteAParentIsNotToldOfTies(t *testing.T) {
+	_, err := twinTasks(t, "").member.Exec(t.Context(), closeTheGym)
+	WantCode(t, tidewatch.ErrForbidden, err)
+}
