@@ -24,5 +24,5 @@ rows that arrive meanwhile take negative numbers. If all rows are negative the t
 
 A wrong guess was that descending rowids would make the import many times slower, since FTS5 flushes its buffer whenever a rowid falls. Tables without such an index do no new work.
 
-**What stays.** The number is still local. It means nothing on another device, and rows that are folded again after a crash are numbered downwards. An app that stores it in a row was refused
+**What stays.** The number is still local. It means nothing on another device. An app that stores it in a row was refused
 within the inserting transaction, and allowed in any later one. It is now allowed in both.

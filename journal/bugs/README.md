@@ -10,7 +10,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
-- [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
@@ -857,6 +856,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [copy-without-marks-is-no-copy](copy-without-marks-is-no-copy.md): a restored copy that lacked `origin*` answered from its old rows
 - [cosign-cannot-use-encrypted-replica](cosign-cannot-use-encrypted-replica.md): `cosign --replica` cannot open an encrypted folder
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
+- [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
 - [crowded-row-moves-in-part](crowded-row-moves-in-part.md): a row that over 128 devices had entered moved only in part
 - [csv-ditto-marks-swallow-rows](csv-ditto-marks-swallow-rows.md): two lone quotes in a CSV file swallow the rows between them
 - [csv-fixes-miss-neighbours](csv-fixes-miss-neighbours.md): seven CSV files are misread with no note
@@ -876,6 +876,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
+- [delete-revives-lapsed-application](delete-revives-lapsed-application.md): deleting one row added an old amount to another
 - [deleted-row-history-differs](deleted-row-history-differs.md): replicas with one hash mark different winners in the history of a deleted row
 - [dismissal-keeps-thiefs-delete](dismissal-keeps-thiefs-delete.md): a row that a thief had deleted under a dismissed one was never listed
 - [dismissal-listed-as-change](dismissal-listed-as-change.md): a change that had been let go was listed as made again
@@ -1060,6 +1061,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [tie-undoes-concurrent-move](tie-undoes-concurrent-move.md): deleting an empty parent undid another device's move of a row
 - [ties-stop-at-ten-thousand](ties-stop-at-ten-thousand.md): deleting an empty parent split the rows beyond the first 9,999
 - [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count
+- [tightening-hides-settled-row](tightening-hides-settled-row.md): rewording a CHECK hid a row whose value came from a settlement
 - [two-submitters-subtract-twice](two-submitters-subtract-twice.md): two devices submitted one drop, and a count of 40 became −60
 - [unchanged-schema-wipes-tables](unchanged-schema-wipes-tables.md): the founding file empties its tables when it is given to `migrate`
 - [unfetched-group-does-not-stop-key-change](unfetched-group-does-not-stop-key-change.md): a hub that had never fetched a group changed a key of the root, and the group's rows vanished

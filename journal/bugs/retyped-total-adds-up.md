@@ -17,3 +17,5 @@ and `TestConcurrentInsertsAfterADeleteAddUp`. The writer cannot know that a dele
 Whoever means a total can say so in a second transaction, after the insert: a recount, such as `SET quantity = 400`, replaces the old count too.
 
 **As a conflict.** Every replica lists the second insert as `entered_again` once the two counts meet, and its writer hears of that. To apply it recounts to 400, with any later additions. `TestATotalThatIsTypedInAgainIsAConflict` checks that. See [conflicts and settlements](../conflicts-and-settlements.md).
+
+[A parting](../ties-and-partings.md) of rules 3 could keep the old count out after the revocation. That would make this story right and the real delivery wrong, so the argument stands.

@@ -49,3 +49,5 @@ Another independent check ran twelve transactions against the warning, and read 
 We looked again after replacing the netting, and found no flaw in the argument. The two apps send the same bytes after the same reads, and the other device's addition has reached neither, so no field of an operation could differ between them.
 
 **As a conflict.** Under rules 2 the operation records the counter that it saved back, and at what value. If a count that it had not seen comes before it, every replica lists it as `saved_back`, and its writer hears of that. To apply it recounts. `TestACountThatLooksLikeASavedRowIsAConflict` runs both statements above, and both decisions. See [conflicts and settlements](../conflicts-and-settlements.md).
+
+Rules 3 could give an operation any field, and do not help: the two apps would still sign the same one.

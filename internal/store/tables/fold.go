@@ -63,6 +63,7 @@ type fold struct {
 	named map[string]map[merge.Spares]op.Lives // by row: see livesToName
 
 	wantedRowIDs map[string]int64 // by row, during an Advance: see wantRowIDs
+	hasNumbered  bool             // a row has had its local rowid since the last checkpoint of an Advance
 
 	settlements  settlements
 	parted       partedLives

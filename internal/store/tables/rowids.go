@@ -12,6 +12,7 @@ import (
 
 // A row that this device inserts keeps the local rowid that its transaction saw, which SQLite counts upwards.
 // Every other row is numbered downwards from -1, out of the way of the transactions that are open.
+// The log has neither kind of number, so an Advance that gives any saves the tables before a reader can see it.
 
 // KeepRowIDs has the next Advance give rows the numbers that their staged transaction gave them. Forget undoes it.
 func (t *Tables) KeepRowIDs(rows []sandbox.LocalRowID) { t.rowIDs = append(t.rowIDs, rows...) }
@@ -57,6 +58,7 @@ func (f *fold) withRowID(t *table, values []op.Value) []op.Value {
 	if !t.HasLocalRowID() {
 		return values
 	}
+	f.hasNumbered = true
 	var wanted op.Value
 	if number, isWanted := f.wantedRowIDs[string(t.layout.appendKey(nil, t.keyOf(values)))]; isWanted {
 		wanted = op.Int(number)
@@ -75,6 +77,7 @@ func (f *fold) renumber(rows []sandbox.LocalRowID) {
 		t, present := f.tableOf(declared), row.Number
 		f.db.each(findRowID{t}, func(s *sqlite3.Stmt) { present = s.ColumnInt64(0) }, row.Key...)
 		if present != row.Number {
+			f.hasNumbered = true
 			f.db.exec(setRowID{t}, op.Int(row.Number), op.Value{})
 			f.db.exec(setRowID{t}, op.Int(present), op.Int(row.Number))
 		}

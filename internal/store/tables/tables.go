@@ -282,6 +282,9 @@ func (t *Tables) advance(ctx context.Context, log *oplog.Reader, v ledger.View, 
 		f.parted.review(f)
 		f.renumber(rowIDs)
 		f.settlements.review(f)
+		if f.hasNumbered {
+			t.checkpointMidway()
+		}
 	})
 	s, err := t.publish()
 	if err != nil {
@@ -318,7 +321,7 @@ func (t *Tables) readyWorkers() {
 	}
 }
 
-// checkpointMidway bounds the memory of a long replay. What it publishes is
+// checkpointMidway bounds the memory of a long replay, or keeps local rowids. What it publishes is
 // given to no reader.
 func (t *Tables) checkpointMidway() {
 	f := t.fold
@@ -326,7 +329,7 @@ func (t *Tables) checkpointMidway() {
 	f.parted.review(f)
 	f.flush()
 	t.commit()
-	if f.db.err == nil {
+	if f.hasNumbered = false; f.db.err == nil {
 		snap := t.store.Publish()
 		t.beginCheckpoint()
 		_ = t.store.Checkpoint(snap) // if this fails, go on in memory

@@ -8,12 +8,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // A snapshot of an open folder is what a crash leaves. There are several rounds, since the tables may just have been flushed.
-func TestBugACrashRenumbersTheLatestRows(t *testing.T) {
-	knownbug.Expect(t, "crash-renumbers-rowids")
+func TestACrashRenumbersNoRow(t *testing.T) {
 	const numbers = `SELECT rowid, slug FROM posts ORDER BY slug`
 	dir := t.TempDir()
 	must(tidewatch.Init(dir, indexedPosts))
