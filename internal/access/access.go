@@ -249,7 +249,7 @@ func (h *hearing) noteEnded(e end) {
 func (h *hearing) noteLostGroups() {
 	var inGroups []string
 	inRoot, looked := map[string]Pos{}, 0
-	for id := range h.roster.Authority().RevokedGrants(h.key) {
+	note := func(id authority.GrantID) {
 		g, _ := h.roster.Authority().Grant(id)
 		if e := h.endOf(id); g.Partition == schema.Root {
 			inRoot[g.Scope] = max(inRoot[g.Scope], e.since)
@@ -257,6 +257,12 @@ func (h *hearing) noteLostGroups() {
 			inGroups = append(inGroups, g.Partition)
 			h.access.noteLost(g.Partition, e.orOverruled(h.overruling(g)).since)
 		}
+	}
+	for id := range h.roster.Authority().LostGroups(h.key) {
+		note(id)
+	}
+	for id := range h.roster.Authority().RevokedGrants(h.key) {
+		note(id)
 		if looked++; looked == limit.Uses {
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // This file finds a key's grants. Every phone has the grants of every group, so each key is stored
@@ -17,6 +18,9 @@ type holdings struct {
 	live   grantLists // those that no revocation ends, by key and scope
 	firsts grantLists // the first of those for each scope, by key
 	ended  grantLists // the others, by key
+	// These have those of the others that were made in groups, as only rules 1 have it.
+	lost      grantLists // by key and group
+	firstLost grantLists // the first of those for each group, by key
 }
 
 // A listName is the hash of a key and a scope. The scope is empty for a list that has all of them.
@@ -38,22 +42,58 @@ func listOf(k op.Key, scope string) listName {
 
 // putHolding adds a grant to the live ones, or removes it. It must be in State.grants.
 func (s *State) putHolding(g Grant, live bool) {
-	before := s.LiveGrantIn(g.Key, g.Scope)
-	s.holdings.live.put(listOf(g.Key, g.Scope), g.ID, live)
+	s.putByScope(&s.holdings.live, &s.holdings.firsts, g, live)
+}
+
+// putByScope adds a grant to lists by key and scope, or removes it, and keeps the lists of their first grants up to date.
+func (s *State) putByScope(all, firsts *grantLists, g Grant, present bool) {
+	before := s.firstIn(all, g.Key, g.Scope)
+	all.put(listOf(g.Key, g.Scope), g.ID, present)
 	if before != 0 && before != g.ID {
 		return
 	}
-	s.holdings.firsts.put(listOf(g.Key, ""), g.ID, live)
-	if live {
+	firsts.put(listOf(g.Key, ""), g.ID, present)
+	if present {
 		return
 	}
-	if next := s.LiveGrantIn(g.Key, g.Scope); next != 0 {
-		s.holdings.firsts.put(listOf(g.Key, ""), next, true)
+	if next := s.firstIn(all, g.Key, g.Scope); next != 0 {
+		firsts.put(listOf(g.Key, ""), next, true)
 	}
 }
 
+func (s *State) firstIn(lists *grantLists, k op.Key, scope string) GrantID {
+	first := lists.first.get(listOf(k, scope))
+	for id := first; id != 0; id = lists.next(id, first) {
+		if s.isFor(id, k, scope) {
+			return id
+		}
+	}
+	return 0
+}
+
 // putEnded adds a grant to the revoked ones, or removes it.
-func (s *State) putEnded(g Grant, ended bool) { s.holdings.ended.put(listOf(g.Key, ""), g.ID, ended) }
+func (s *State) putEnded(g Grant, ended bool) {
+	s.holdings.ended.put(listOf(g.Key, ""), g.ID, ended)
+	if g.Partition != schema.Root {
+		s.putByScope(&s.holdings.lost, &s.holdings.firstLost, g, ended)
+	}
+}
+
+// LostGroups yields, for each group in which grants to a key were made and revoked, the last of those to be revoked.
+func (s *State) LostGroups(k op.Key) iter.Seq[GrantID] {
+	return func(yield func(GrantID) bool) {
+		for first := range s.firstsOf(&s.holdings.firstLost, k) {
+			g, _ := s.Grant(first)
+			last := s.holdings.lost.around(first).before
+			for !s.isFor(last, k, g.Scope) {
+				last = s.holdings.lost.around(last).before
+			}
+			if !yield(last) {
+				return
+			}
+		}
+	}
+}
 
 // LiveGrants yields a key's grants that are neither revoked nor cancelled, in no particular order.
 func (s *State) LiveGrants(k op.Key) iter.Seq[GrantID] {
@@ -83,10 +123,7 @@ func (s *State) LiveGrantsIn(k op.Key, scope string) iter.Seq[GrantID] {
 
 // LiveGrantIn is the first of LiveGrantsIn, or zero.
 func (s *State) LiveGrantIn(k op.Key, scope string) GrantID {
-	for id := range s.LiveGrantsIn(k, scope) {
-		return id
-	}
-	return 0
+	return s.firstIn(&s.holdings.live, k, scope)
 }
 
 func (s *State) isFor(id GrantID, k op.Key, scope string) bool {
@@ -95,10 +132,12 @@ func (s *State) isFor(id GrantID, k op.Key, scope string) bool {
 }
 
 // LiveScopes yields the LiveGrantIn of each scope in which a key has one, in no particular order.
-func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] {
+func (s *State) LiveScopes(k op.Key) iter.Seq[GrantID] { return s.firstsOf(&s.holdings.firsts, k) }
+
+func (s *State) firstsOf(firsts *grantLists, k op.Key) iter.Seq[GrantID] {
 	return func(yield func(GrantID) bool) {
-		first := s.holdings.firsts.first.get(listOf(k, ""))
-		for id := first; id != 0; id = s.holdings.firsts.next(id, first) {
+		first := firsts.first.get(listOf(k, ""))
+		for id := first; id != 0; id = firsts.next(id, first) {
 			if s.grants.get(id).key == k && !yield(id) {
 				return
 			}

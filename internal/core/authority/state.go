@@ -95,11 +95,12 @@ type arrival struct {
 func New(log Log) *State { return &State{log: log, accounts: new(accounts)} }
 
 // journals is an array so that it needs no allocation: a start commits after each act.
-func (s *State) journals() [21]journal {
+func (s *State) journals() [25]journal {
 	h := &s.holdings
 	return [...]journal{
 		&s.grants, &s.makers, &s.groups, &s.enrolled, &s.topUps.bases, &s.topUps.byBase.first, &s.topUps.byBase.links,
 		&h.live.first, &h.live.links, &h.firsts.first, &h.firsts.links, &h.ended.first, &h.ended.links,
+		&h.lost.first, &h.lost.links, &h.firstLost.first, &h.firstLost.links,
 		&s.revocations, &s.endings, &s.marks, &s.marked, &s.proofs, &s.reaches,
 		&s.accounts.byChain, &s.accounts.latest,
 	}
