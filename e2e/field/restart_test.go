@@ -71,7 +71,9 @@ func TestTheAppSaysThatItCannotReadAListAndRecovers(t *testing.T) {
 	if tab.Shows("No shelters") {
 		t.Error("the app says that there are no shelters")
 	}
-	must(phone.Execute(`DELETE FROM shelters WHERE org = 'south'`, ""))
+	for range 18 { // On a busy machine, all 72 MB at once can take longer than a statement may.
+		must(phone.Execute(`DELETE FROM shelters WHERE org = 'south' AND id IN (SELECT id FROM shelters WHERE org = 'south' LIMIT 510)`, ""))
+	}
 	tab.See("Riverside Gym")
 	tab.SeeNo("cannot be read")
 }
