@@ -34,6 +34,8 @@ type Source interface {
 	KnownTo(bitmap.Pos) Knowledge
 	// CatalogOf is the catalog of an operation's row changes, or nil if it has none.
 	CatalogOf(bitmap.Pos) *schema.Catalog
+	// IsUndisputed reports whether every writer who held an operation took it for live. It may wrongly say no.
+	IsUndisputed(bitmap.Pos) bool
 	// CatalogBefore is the catalog of an operation's past.
 	CatalogBefore(bitmap.Pos) *schema.Catalog
 	// Find is the position of an operation that is in the root or in a partition, or else 0.

@@ -56,7 +56,7 @@ func (s *Scan) trail(catalog *schema.Catalog, table schema.TableID, key []op.Val
 	name := trailName{catalog.TableByID(table), encode(key)}
 	if name.table != nil && s.trails[name] == nil {
 		writes := s.source.Outline(name.table, key)
-		s.trails[name] = newTrail(name.table, key, writes)
+		s.trails[name] = newTrail(catalog, name.table, key, writes)
 		s.size += 1 + len(writes)
 	}
 	return s.trails[name]

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -31,11 +30,8 @@ func (f *finder) isRemoved(w *Write) bool {
 		f.above = f.keysAbove(math.MaxInt, cascades)
 	}
 	for _, above := range f.above {
-		removals := above.removals
-		next := sort.Search(len(removals), func(i int) bool { return removals[i].follows(w) }) // the likeliest
-		for i := range removals {
-			removal := removals[(next+i)%len(removals)]
-			if (removal.Pos >= w.Pos || removal.Partition != w.Partition) && f.remover(removal).hasRemoved(w) {
+		for removal := range f.possibleRemovals(above.trail, w) {
+			if f.remover(removal).hasRemoved(w) {
 				f.lastRemover = f.remover(removal)
 				return true
 			}
@@ -170,11 +166,8 @@ func (f *finder) removalsUnseenBy(w *Write) (removals []*Write) {
 		f.hiders = f.keysAbove(math.MaxInt, func(w *Write, fk *schema.ForeignKey) bool { return w.Fate == InNoRow && !fk.Nulls() })
 	}
 	for _, above := range f.hiders {
-		for _, by := range slices.Backward(above.removals) {
-			if (by.Verb == op.Delete || above.isCascading) && !f.hasSeen(w, by) {
-				removals = append(removals, by)
-			}
-		}
+		isHarmless := func(by *Write) bool { return by.Verb != op.Delete && !above.isCascading }
+		removals = append(removals, slices.DeleteFunc(f.unseenBy(w, above.trail), isHarmless)...)
 	}
 	return removals
 }

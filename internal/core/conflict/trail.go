@@ -12,9 +12,10 @@ import (
 
 // A trail is the outline of one key, cancelled writes included, sorted so that a view reads only what is near its own time.
 type trail struct {
-	table  *schema.Table // as some catalog has it
-	key    []op.Value
-	writes []*Write
+	catalog *schema.Catalog
+	table   *schema.Table // as that catalog has it
+	key     []op.Value
+	writes  []*Write
 
 	inserts, updates, deletes timeline
 	lives                     map[op.Life]*lifeTrail
@@ -28,16 +29,25 @@ type trail struct {
 	removals []*Write
 
 	// These are nil until they are needed.
-	byOperation map[bitmap.Pos][]*Write
-	whole       *Row
-	restoration *restoration
+	byOperation     map[bitmap.Pos][]*Write
+	runs            []*run
+	updatesByLife   map[op.Life][]*Write
+	possibleOrphans []*Write
+	ladders         map[ladderName]*ladder
+	whole           *Row
+	restoration     *restoration
 }
 
 // A lifeTrail is the inserts of one life: all of them, those that begin it, and those of a key that had been used.
-type lifeTrail struct{ inserts, beginnings, reuses timeline }
+type lifeTrail struct {
+	inserts, beginnings, reuses timeline
+	// end is nil until it has been sought, and if none is known.
+	end         end
+	isEndSought bool
+}
 
-func newTrail(table *schema.Table, key []op.Value, writes []*Write) *trail {
-	t := &trail{table: table, key: key, writes: writes, lives: map[op.Life]*lifeTrail{}}
+func newTrail(catalog *schema.Catalog, table *schema.Table, key []op.Value, writes []*Write) *trail {
+	t := &trail{catalog: catalog, table: table, key: key, writes: writes, lives: map[op.Life]*lifeTrail{}}
 	for _, w := range writes {
 		if w.Fate != Cancelled && (w.Verb == op.Delete || w.Entry == op.Replace) {
 			t.removals = append(t.removals, w)
@@ -66,7 +76,7 @@ func (t *trail) reordered(placed func(*Write) *Write) *trail {
 		writes[i] = placed(w)
 	}
 	slices.SortFunc(writes, (*Write).compare)
-	return newTrail(t.table, t.key, writes)
+	return newTrail(t.catalog, t.table, t.key, writes)
 }
 
 // writtenBy lists the writes of one operation.

@@ -18,12 +18,18 @@ type knowledge struct {
 	witnesses map[string][]Pos // by group, as they are needed
 }
 
-func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge {
+func (s *conflictSource) inHindsight() *ledger.Hindsight {
 	if s.hindsight == nil {
 		s.hindsight = s.fold.view.Hindsight()
 	}
+	return s.hindsight
+}
+
+func (s *conflictSource) IsUndisputed(p Pos) bool { return s.inHindsight().IsUndisputed(p) }
+
+func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge {
 	k := &knowledge{source: s, pos: p, partition: s.partitionAt(p), witnesses: map[string][]Pos{}}
-	k.verdicts = s.hindsight.Under(k.holds)
+	k.verdicts = s.inHindsight().Under(k.holds)
 	return k
 }
 

@@ -3,6 +3,7 @@ package tables
 import (
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
@@ -45,6 +46,44 @@ func TestListingConflictsAgainExaminesNoRemovedRowAgain(t *testing.T) {
 	const rows = 5000
 	if again := testing.AllocsPerRun(1, withReadings(t, 1, rows, true)); again > 5*rows { // That runs it twice.
 		t.Errorf("the second list takes %.0f allocations for %d rows", again, rows)
+	}
+}
+
+// Each use of the keys strands a write to a parent and one to its child, which no later delete can have removed.
+func TestListingConflictsTakesWorkInProportionToTheUsesOfAKey(t *testing.T) {
+	key := []op.Value{op.Int(1)}
+	workOf := func(uses int) float64 {
+		r := founded(t, `CREATE TABLE days (id INTEGER PRIMARY KEY, note INTEGER, unused INTEGER);
+			CREATE TABLE shifts (id INTEGER PRIMARY KEY, note INTEGER, day INTEGER REFERENCES days ON DELETE CASCADE);`)
+		for use := range int64(uses) {
+			var inserts, updates op.Rows
+			for table := range 2 {
+				sets := []op.Set{{Column: 1, Value: op.Int(use)}, {Column: 2, Value: key[0]}}
+				inserts = append(inserts, op.Change{Table: table, Verb: op.Insert, Key: key, Sets: sets})
+				updates = append(updates, op.Change{Table: table, Verb: op.Update, Key: key, Sets: sets[:1]})
+			}
+			r.write(founder, 10*use+1, inserts)
+			stale, _ := r.stamp(updates, 10*use+2)
+			r.write(founder, 10*use+3, op.Rows{{Verb: op.Delete, Key: key}})
+			must(author.New(r.ledger.Desk()).Write(founder, 10*use+4, stale))
+			r.commit()
+		}
+		s := r.flushed()
+		return testing.AllocsPerRun(1, func() {
+			listed := 0
+			for table := range 2 {
+				check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.TableByNumber(table).ID, func(conflict.Conflict) bool {
+					listed++
+					return true
+				}))
+			}
+			if listed != 2*uses {
+				t.Errorf("%d writes are listed, want %d", listed, 2*uses)
+			}
+		})
+	}
+	if few, many := workOf(40), workOf(160); many > 6*few {
+		t.Errorf("the list takes %.0f allocations after 40 uses, and %.0f after 160", few, many)
 	}
 }
 
