@@ -3,7 +3,6 @@ package authority
 import (
 	"iter"
 	"math"
-	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 )
@@ -24,16 +23,16 @@ type accountKey struct {
 }
 
 // accounts has an Account for each grant and chain that an operation has brought together,
-// cancelled or not. Other goroutines read it, so the State changes it under the lock.
+// cancelled or not.
 type accounts struct {
-	mu      sync.RWMutex
 	byChain accountTable
 	latest  table[GrantID, Chain] // 1 more than the chain that was last to begin using the grant
+	// frozen and recent together have the accounts' live costs again, in the form that Verdicts keep.
+	frozen *spending
+	recent []costChange
 }
 
 func (a *accounts) charge(o Op, live bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	for _, g := range o.Uses {
 		if g == Founders {
 			continue
@@ -48,6 +47,7 @@ func (a *accounts) charge(o Op, live bool) {
 		account.Total[o.Counter] += min(o.Cost, math.MaxUint64-account.Total[o.Counter])
 		if live {
 			account.Live[o.Counter] += o.Cost
+			a.noteCost(key, o.Counter, o.Cost)
 		}
 		a.byChain.set(key, account)
 	}

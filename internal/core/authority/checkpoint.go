@@ -54,6 +54,7 @@ func ReadCheckpoint(r *codec.Reader, length Pos) *Checkpoint {
 		for counter := range counters {
 			account.Total[counter] = r.Uvarint()
 			account.Live[counter] = account.Total[counter] - r.Uvarint()
+			c.accounts.noteCost(key, counter, account.Live[counter])
 		}
 		account.first = Pos(r.Uvarint())
 		account.last = account.first + Pos(r.Uvarint())

@@ -99,11 +99,10 @@ func (s *State) revise() {
 }
 
 func (a *accounts) adjust(live map[counterKey]uint64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	for key, change := range live {
 		account := a.byChain.get(key.accountKey)
 		account.Live[key.counter] += change
+		a.noteCost(key.accountKey, key.counter, change)
 		a.byChain.set(key.accountKey, account)
 	}
 }

@@ -182,8 +182,6 @@ func (s *State) Savepoint() Savepoint {
 // Rollback returns to a savepoint. One that has only the Verdicts of the last Commit
 // stands for that Commit.
 func (s *State) Rollback(point Savepoint) {
-	s.accounts.mu.Lock()
-	defer s.accounts.mu.Unlock()
 	for i, j := range s.journals() {
 		if point.journals == nil {
 			j.rollback(0)
@@ -194,6 +192,7 @@ func (s *State) Rollback(point Savepoint) {
 	v := point.Verdicts
 	s.cancelled, s.lapsed, s.revoked = v.Cancelled.Edit(), v.Lapsed.Edit(), v.revoked
 	s.sums = sums{frozen: v.sums}
+	s.accounts.frozen, s.accounts.recent = v.spending, s.accounts.recent[:0]
 	s.toggled, s.pending, s.pendingMarks, s.arrived = nil, nil, nil, nil
 	s.changes++
 }
@@ -204,8 +203,6 @@ func (s *State) Uncommitted() int { return s.grants.savepoint() + s.endings.save
 
 // Commit makes the state permanent. It must be settled.
 func (s *State) Commit() {
-	s.accounts.mu.Lock()
-	defer s.accounts.mu.Unlock()
 	for _, j := range s.journals() {
 		j.commit()
 	}
@@ -221,7 +218,7 @@ func (s *State) Clone(log Log) *State {
 	v := s.Verdicts()
 	c := *s
 	c.log, c.reaches, c.revision = log, table[reachKey, knownReach]{}, revision{}
-	c.accounts = &accounts{byChain: s.accounts.byChain, latest: s.accounts.latest}
+	c.accounts = &accounts{byChain: s.accounts.byChain, latest: s.accounts.latest, frozen: v.spending}
 	c.terms = termsTable{slices.Clip(s.terms.list), maps.Clone(s.terms.numbers)}
 	c.cancelled, c.lapsed = v.Cancelled.Edit(), v.Lapsed.Edit()
 	for _, j := range c.journals() {

@@ -34,7 +34,7 @@ type Verdicts struct {
 
 	revoked  *trie[uint64]
 	sums     *frozenSums
-	accounts *accounts
+	spending *spending
 }
 
 const wordBits = 64
@@ -58,7 +58,7 @@ func (s *State) Verdicts() Verdicts {
 		}
 	}
 	s.toggled = nil
-	return Verdicts{s.cancelled.Set(), s.lapsed.Set(), s.revoked, s.sums.freeze(), s.accounts}
+	return Verdicts{s.cancelled.Set(), s.lapsed.Set(), s.revoked, s.sums.freeze(), s.accounts.freeze()}
 }
 
 // IsRevoked reports whether a revocation of the grant stands.
@@ -80,16 +80,10 @@ func (v Verdicts) RevokedInOne(other Verdicts) (grants []GrantID) {
 
 // Spent is the most that the live operations under a grant have cost on any one counter of a partition.
 // Barred says how much of that on a chain is cancelled for other reasons than its grants.
-// It changes with every write, so it is not kept in Verdicts: this is the State's count now.
 func (v Verdicts) Spent(g GrantID, barred func(Chain) uint64) (spent uint64) {
-	if v.accounts == nil {
-		return 0
-	}
-	v.accounts.mu.RLock()
-	defer v.accounts.mu.RUnlock()
-	for chain, account := range v.accounts.of(g) {
-		ordinary := account.Live[Ordinary]
-		spent = max(spent, ordinary-min(ordinary, barred(chain)), account.Live[Membership])
+	for _, account := range v.spending.under(g) {
+		ordinary := account.live[Ordinary]
+		spent = max(spent, ordinary-min(ordinary, barred(account.chain)), account.live[Membership])
 	}
 	return spent
 }

@@ -82,7 +82,6 @@ func (v View) UpgradeNeeded() bool { return v.Rules() > limit.Rules }
 func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(p) }
 
 // Spent is the most that the live operations under a grant have cost in any one partition.
-// Every write changes it, so it is the ledger's count now, and not as of the view.
 func (v View) Spent(g authority.GrantID) uint64 {
 	var barred map[grantChain]uint64
 	if v.barred.Len() > 0 {
