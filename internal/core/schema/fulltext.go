@@ -144,8 +144,23 @@ func (c *Catalog) FullTextSweepers(f *FullText, next string) (script string) {
 
 // FullTextTriggers creates the temporary triggers that keep a stored full-text index up to
 // date. Each copies the row as it is at that moment, which is right in any order.
-func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
+func (c *Catalog) FullTextTriggers(f *FullText) string {
 	s := c.storing(f)
+	return s.feedingTriggers(f, func(id string) string {
+		return s.uncopy(f, id) + s.unlist(f, id) + s.fill(f, s.rowID()+" = "+id)
+	})
+}
+
+func (s speller) uncopy(f *FullText, id string) string {
+	return fmt.Sprintf("DELETE FROM %s WHERE rowid = %s;", s.name(f.Name), id)
+}
+
+func (s speller) unlist(f *FullText, id string) string {
+	return fmt.Sprintf("DELETE FROM %s WHERE k = %s;", s.leftOutList(f), id)
+}
+
+// feedingTriggers runs a script for each rowid whose texts have changed. The rowid is an expression, which may give NULL.
+func (s speller) feedingTriggers(f *FullText, scriptFor func(id string) string) (script string) {
 	rowID := s.rowID()
 	changed := fmt.Sprintf("CASE WHEN old.%s <> new.%[1]s THEN 1", rowID) // A chain of ORs could be too deep for SQLite.
 	for _, column := range s.indexed(f) {
@@ -153,15 +168,15 @@ func (c *Catalog) FullTextTriggers(f *FullText) (script string) {
 		changed += fmt.Sprintf(" WHEN old.%s IS NOT new.%[1]s COLLATE BINARY OR typeof(old.%[1]s) <> typeof(new.%[1]s) THEN 1", column)
 	}
 	changed += " END"
-	refresh := func(row string) string {
+	refresh := func(row, condition string) string {
 		// Outside a subquery, a table or an index that is called old or new would hide the trigger's row.
-		id := fmt.Sprintf("(SELECT %s.%s)", row, rowID)
-		forgetting := fmt.Sprintf("DELETE FROM %s WHERE rowid = %s; DELETE FROM %s WHERE k = %[2]s;", s.name(f.Name), id, s.leftOutList(f))
+		id := fmt.Sprintf("(SELECT %s.%s WHERE %s)", row, rowID, condition)
 		// The next index needs the memory that a long row has taken.
-		return forgetting + s.fill(f, rowID+" = "+id) + s.flush(f, "NOT "+s.isShort(f, row+".", limit.FullTextPendingBytes))
+		return scriptFor(id) + s.flush(f, "NOT "+s.isShort(f, row+".", limit.FullTextPendingBytes))
 	}
+	isRenumbered := fmt.Sprintf("old.%s <> new.%[1]s", rowID)
 	for _, t := range []struct{ event, condition, body string }{
-		{"INSERT", "1", refresh("new")}, {"DELETE", "1", refresh("old")}, {"UPDATE", changed, refresh("old") + refresh("new")},
+		{"INSERT", "1", refresh("new", "1")}, {"DELETE", "1", refresh("old", "1")}, {"UPDATE", changed, refresh("old", isRenumbered) + refresh("new", "1")},
 	} {
 		script += fmt.Sprintf("CREATE TEMP TRIGGER _tw_%s_%x AFTER %[1]s ON main.%[3]s WHEN %s BEGIN %s END;\n",
 			t.event, f.ID, s.name(s.table.Name), t.condition, t.body)

@@ -195,6 +195,9 @@ func (c *conn) runClients(p *plan, st Statement, result *Result) error {
 		return nil
 	}
 	for _, f := range p.searches {
+		if err := c.freshen(f); err != nil {
+			return err
+		}
 		if err := c.refuseIfLeftOut(f); err != nil {
 			return err
 		}

@@ -588,7 +588,7 @@ func (s *Scratch) reshape() error {
 		return err
 	}
 	c.catalog = to
-	if err := errors.Join(c.db.Enforce(true), CreateDerived(c.db.Conn, to), sweepFullTexts(c.db.Conn, to)); err != nil {
+	if err := errors.Join(c.db.Enforce(true), createViewsAndTriggers(c.db.Conn, to), feedPrivateFullTexts(c.db.Conn, to)); err != nil {
 		return err
 	}
 	s.shaped, s.spoiled = to, false

@@ -39,6 +39,13 @@ func DropDerived(db *sqlite3.Conn) error {
 // CreateDerived gives a database that has none a catalog's views and triggers, and calls
 // FeedFullTexts. What this SQLite cannot read is left out, and what may have changed its meaning fails when it is used.
 func CreateDerived(db *sqlite3.Conn, catalog *schema.Catalog) error {
+	if err := createViewsAndTriggers(db, catalog); err != nil {
+		return err
+	}
+	return FeedFullTexts(db, catalog)
+}
+
+func createViewsAndTriggers(db *sqlite3.Conn, catalog *schema.Catalog) error {
 	reasons, err := findFailing(catalog)
 	if err != nil {
 		return err
@@ -63,7 +70,7 @@ func CreateDerived(db *sqlite3.Conn, catalog *schema.Catalog) error {
 			return err
 		}
 	}
-	return FeedFullTexts(db, catalog)
+	return nil
 }
 
 // FeedFullTexts makes one connection's writes keep a catalog's full-text indexes up to date.
@@ -89,7 +96,7 @@ func (c *conn) feed() error {
 	}
 	c.feeds = c.catalog
 	return c.guardedOwn(context.Background(), func() error {
-		return errors.Join(FeedFullTexts(c.db.Conn, c.catalog), sweepFullTexts(c.db.Conn, c.catalog))
+		return feedPrivateFullTexts(c.db.Conn, c.catalog)
 	})
 }
 
@@ -97,12 +104,13 @@ func (c *conn) feed() error {
 // running statement has deleted from its table, each one once, or else NULL.
 const deletedFunction = "tidewatch_deleted"
 
-// sweepFullTexts completes FeedFullTexts for a connection that enforces the schema. There,
+// feedPrivateFullTexts is FeedFullTexts for a connection that enforces the schema. There,
 // as in SQLite, the rows that REPLACE deletes fire no trigger. Only the hook hears of them.
-func sweepFullTexts(db *sqlite3.Conn, catalog *schema.Catalog) error {
+func feedPrivateFullTexts(db *sqlite3.Conn, catalog *schema.Catalog) error {
 	for _, f := range catalog.FullTexts {
-		next := deletedFunction + "(" + literal(op.Text(f.Name)) + ")"
-		if err := execUnlessRefused(db, "SELECT 1 FROM "+Quote(f.Name)+" LIMIT 0;"+catalog.FullTextSweepers(f, next)); err != nil {
+		argument := "(" + literal(op.Text(f.Name)) + ")"
+		triggers := catalog.PrivateFullTextTriggers(f, mayWaitFunction+argument) + catalog.FullTextSweepers(f, deletedFunction+argument)
+		if err := execUnlessRefused(db, "SELECT 1 FROM "+Quote(f.Name)+" LIMIT 0;"+triggers); err != nil {
 			return err
 		}
 	}

@@ -71,6 +71,7 @@ func (c *conn) defineFunctions() (err error) {
 	define(stepFunction, 2, c.noteStep)
 	define(clauseFunction, 1, c.noteClause)
 	define(deletedFunction, 1, c.nextDeleted)
+	define(mayWaitFunction, 1, c.mayWait)
 	define(schema.FitsFunction, -1, requireFit)
 	define(silencedFunction, 1, c.isSilenced)
 	define(totalFunction, 2, c.checkTotal)
