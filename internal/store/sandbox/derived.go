@@ -156,7 +156,7 @@ func withoutFeeds(catalog *schema.Catalog, t *schema.Trigger) []string {
 // full-text index, which keeps itself.
 func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 	writes := slices.ContainsFunc(t.Body, IsWrite)
-	body, when := "", t.When
+	body, when := "", unlessSilenced(t)
 	for i, sql := range t.Body {
 		if writes {
 			sql = announcingExits(t, sql)
@@ -178,7 +178,6 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 	}
 	if writes {
 		body += "SELECT " + stepOf(t, leaving) + ";\n"
-		when = unlessSilenced(t)
 	}
 	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), when, body)
 }

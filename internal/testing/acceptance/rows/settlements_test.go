@@ -83,6 +83,7 @@ func TestNoTriggerBearsOnARestore(t *testing.T) {
 	t.Parallel()
 	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, bed INTEGER UNIQUE);
 		CREATE TRIGGER frees BEFORE INSERT ON t BEGIN UPDATE t SET bed = NULL WHERE bed = new.bed; END;
+		CREATE TRIGGER closed BEFORE INSERT ON t WHEN new.bed = 2 BEGIN SELECT RAISE(ABORT, 'that ward is closed'); END;
 		CREATE TRIGGER broken BEFORE INSERT ON t WHEN new.bed = 2 BEGIN SELECT RAISE(ABORT, 'that bed is broken'); DELETE FROM t; END;`, `SELECT 1`)
 	p.write(p.founder, `INSERT INTO t VALUES ('ann', 1)`)
 	p.write(p.member, `INSERT INTO t VALUES ('bob', 1)`)
