@@ -52,7 +52,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
-- [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 
 ## Fixed: saved writes, repair and backups
 
@@ -1029,6 +1028,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
 - [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
+- [reused-keys-time-out-conflicts](reused-keys-time-out-conflicts.md): after 1,500 writes to 20 reused keys, the list of conflicts only timed out
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
 - [revoked-peers-overflow-keepers](revoked-peers-overflow-keepers.md): after 65 peers, even revoked ones, a fresh copy waited for every member
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
@@ -1042,6 +1042,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota
 - [snapshot-reopens-tickets](snapshot-reopens-tickets.md): a disk that had proved old honoured a used ticket again
+- [spent-ignores-snapshot](spent-ignores-snapshot.md): `tidewatch_grants.spent` counted writes that the rest of the answer lacked
 - [sqlite-export-hides-omissions](sqlite-export-hides-omissions.md): `export --sqlite` does not list the values that it lacks, or views that only a replica can read
 - [squatters-script-stays](squatters-script-stays.md): if a page is loaded while another user has its fixed `--api` port, that user's script can get the next link's token
 - [stale-drafts-destroy-backup](stale-drafts-destroy-backup.md): unlocking a backup overwrites its key and log with the drafts of an earlier, killed `encrypt`
@@ -1075,4 +1076,5 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [waiting-member-holds-restored-founder](waiting-member-holds-restored-founder.md): a member's word that it missed a peer stopped a restored founder
 - [whole-group-misses-own-root-write](whole-group-misses-own-root-write.md): a restored hub answered for the north without its own delete in the root
 - [widened-keeper-goes-unasked](widened-keeper-goes-unasked.md): a restored hub did not wait, in the north, for a peer that had gained the north since the backup
+- [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 - [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole
