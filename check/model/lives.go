@@ -27,7 +27,7 @@ type fold struct {
 type life struct {
 	name    wire.Life
 	values  app.Row
-	setAt   []int        // for each column, the place of the write that gave its value
+	setAt   []int        // for each column, the place of the write that gave its value, or -1 for a blank
 	counted []int        // the places of the additions and recounts that count
 	names   [][]wire.Dot // what it names for each foreign key
 	parents []string     // the key of the parent under each foreign key, or "" if that is no reference
@@ -188,6 +188,9 @@ func (l *life) setCells(table *app.Table, w *write, place int, share share) {
 			continue
 		}
 		l.values[1+column], l.setAt[column] = set.Value, place
+		if isBlank := w.begins && w.rulesNumber >= 3 && !table.IsConstrained(column) && set.Value == nil; isBlank { // No such column shares its cell.
+			l.setAt[column] = -1
+		}
 		if column == table.Unique {
 			l.claims = append(l.claims, w)
 		}

@@ -38,7 +38,7 @@ func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
 	phone.See("Began the headcount Riverside Gym", "Counted 4 in Riverside Gym", "“Use the side door” Riverside Gym", "Counted 1 out", "Marked it closed")
 }
 
-func TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
+func TestUnderRulesTwoTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
 	b := browser.New(t)
 	w := foundHamletWith(t, examples.FloodGroups)
 	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")

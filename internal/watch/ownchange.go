@@ -24,6 +24,8 @@ type rowChange struct {
 	opening oplog.Pos
 	lives   op.Lives // that it begins or names
 	source  uint64   // see op.Change
+	// isModest says that the change gives no value to the columns that it does not list.
+	isModest bool
 }
 
 type columnWrite struct {
@@ -160,8 +162,10 @@ func (w *overwriteWatch) decodeChange(table *schema.Table, raw *op.RawChange, st
 	if raw.Verb == op.Insert {
 		change.opening = stamp.Pos
 	}
+	change.isModest = merge.IsModest(table, raw)
+	blanks := merge.BlanksOf(table, raw)
 	for set := range raw.Sets.All() {
-		if set.Add && set.Value.Int() == 0 {
+		if set.Add && set.Value.Int() == 0 || blanks.Has(set.Column) {
 			continue
 		}
 		write := columnWrite{id: table.Columns[set.Column].ID, add: set.Add, value: shortened(set.Value)}
@@ -189,7 +193,7 @@ func (w *overwriteWatch) valueGiven(c *rowChange, id schema.ColumnID) (_ op.Valu
 		}
 	}
 	table := w.view.Catalog.TableByID(c.table)
-	if c.verb != op.Insert || table == nil {
+	if c.verb != op.Insert || c.isModest || table == nil {
 		return op.Value{}, false
 	}
 	column := table.ColumnByID(id)

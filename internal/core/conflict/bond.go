@@ -143,7 +143,7 @@ func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 		var leaders []*life
 		own := l.lastToSet(columns)
 		for name := range w.Hosts.All() {
-			if other := k.life(name); other != nil && other.lastToSet(columns).follows(own) {
+			if other := k.life(name); other != nil && other.lastToSet(columns) != nil && other.lastToSet(columns).follows(own) {
 				leaders = append(leaders, other)
 			}
 		}
@@ -163,9 +163,11 @@ func (l *life) isExcused(columns []int) bool {
 
 func anyShows(lives []*life) bool { return slices.ContainsFunc(lives, (*life).shows) }
 
+// lastToSet is nil if all the columns are blank.
 func (l *life) lastToSet(columns []int) (last *Write) {
 	for _, column := range columns {
-		if w := l.winner(l.key.table.Columns[column]); w.follows(last) {
+		declared := l.key.table.Columns[column]
+		if w := l.winner(declared); declared.Cell >= 0 && w.follows(last) && !w.leavesBlank(declared) {
 			last = w
 		}
 	}
@@ -179,4 +181,17 @@ func (l *life) hasLostLeaders() bool {
 		return slices.ContainsFunc(l.leaders(columns, true), func(leaders []*life) bool { return !anyShows(leaders) })
 	}
 	return slices.ContainsFunc(t.HidingColumns(), areLost)
+}
+
+// leavesBlank reports whether the change is an insert that gives a column outside the key no place in the order of writes.
+func (c *Change) leavesBlank(column *schema.Column) bool {
+	if c.Verb != op.Insert || c.NamesLives() || !c.Own.HasBlanks() {
+		return false
+	}
+	var filled schema.FilledCells
+	for _, set := range c.Sets {
+		filled.Add(c.Own, set)
+	}
+	own := c.Own.ColumnByID(column.ID)
+	return own < 0 || filled.IsBlank(c.Own, own)
 }

@@ -13,7 +13,7 @@ func TestBugOneInsertReadsAllOfACrowdedRow(t *testing.T) {
 	knownbug.Expect(t, "crowded-row-slows-writes")
 	w, row := &world{}, &Row{}
 	insert := func(n int) {
-		items := AppendExistence(nil, &op.RawChange{Verb: op.Insert, Source: uint64(n) << 32}, "")
+		items := AppendExistence(nil, &op.RawChange{Verb: op.Insert, Source: uint64(n) << 32}, "", false)
 		w.write(row, Stamp{Time: int64(n), Depth: uint32(n), Pos: bitmap.Pos(n)}, append(items, item(firstCounter, true, op.Int(1)))...)
 	}
 	const inserts, perChunk = 5000, 100

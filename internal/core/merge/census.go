@@ -360,8 +360,14 @@ func (l *Life) Value(slot int, initial op.Value) op.Value {
 	return initial
 }
 
-// Winner is the write that gives an elected slot its value.
-func (l *Life) Winner(slot int) Stamp { return l.cell(slot).winner }
+// Winner is the write that gives an elected slot its value, or zero if the slot is blank.
+func (l *Life) Winner(slot int) Stamp {
+	cell := l.cell(slot)
+	if !cell.isSet && l.inserts[len(l.inserts)-1].IsModest {
+		return Stamp{}
+	}
+	return cell.winner
+}
 
 // NamesAny is Row.NamesAny for an elected slot.
 func (l *Life) NamesAny(slot int, admits func(op.Seen) bool, _ Archive, _ Log) (bool, error) {

@@ -45,6 +45,7 @@ const (
 	isNulled
 	isFresh
 	isElided
+	isOutlasting
 )
 
 func flag(set bool, bit uint64) uint64 {
@@ -96,7 +97,7 @@ func (r *Row) Append(b []byte) []byte {
 
 func (s *slot) append(b []byte, base *Stamp) []byte {
 	flags := flag(s.winner.Pos != 0, hasWinner) | flag(s.winner == *base, sameWinner) | flag(s.counted, hasCount) |
-		flag(s.nulled, isNulled) | flag(s.fresh, isFresh) | flag(s.isElided, isElided)
+		flag(s.nulled, isNulled) | flag(s.fresh, isFresh) | flag(s.isElided, isElided) | flag(s.outlasts, isOutlasting)
 	b = append(b, byte(flags))
 	if s.winner.Pos != 0 {
 		if s.winner != *base {
@@ -190,6 +191,7 @@ func (s *slot) read(in *codec.Reader, base *Stamp) {
 	s.nulled = flags&isNulled != 0
 	s.fresh = flags&isFresh != 0
 	s.isElided = flags&isElided != 0
+	s.outlasts = flags&isOutlasting != 0
 }
 
 // appendStamp writes s as its difference from base. The position's lowest bit

@@ -21,19 +21,23 @@ type Insert struct {
 	// Lives has the life that it begins or, if Keeps is set, those that it names as a REPLACE.
 	Lives op.Lives
 	Keeps bool
+	// IsModest is explained in blank.go.
+	IsModest bool
 }
 
-// flagKeeps is added to the entry in the note of a REPLACE that names its lives.
-const flagKeeps = 4
+// flagKeeps is added to the entry in the note of a REPLACE that names its lives, and flagModest in that of a modest insert.
+const flagKeeps, flagModest = 4, 8
 
 // AppendExistence appends what an insert or a delete does to the slots that every row has.
-func AppendExistence(items []Item, c *op.RawChange, cause Cause) []Item {
+func AppendExistence(items []Item, c *op.RawChange, cause Cause, isModest bool) []Item {
 	if c.Verb == op.Delete {
 		return append(items, Item{Slot: Existence, Value: Deleted}, Item{Slot: deletes})
 	}
 	note := string(rune(c.Entry))
 	if c.Lives != "" || c.OwnLife != 0 {
 		note = string(rune(c.Entry | flagKeeps))
+	} else if isModest {
+		note = string(rune(c.Entry | flagModest))
 	}
 	if c.Ends != "" {
 		note = string(append(codec.AppendBytes([]byte(note), c.Ends), cause...))
@@ -53,7 +57,7 @@ func (it Item) entry() op.Entry {
 	if it.Note == "" {
 		return op.First
 	}
-	return op.Entry(it.Note[0] &^ flagKeeps)
+	return op.Entry(it.Note[0] &^ (flagKeeps | flagModest))
 }
 
 func (it Item) keeps() bool { return it.Note != "" && it.Note[0]&flagKeeps != 0 }
@@ -79,6 +83,7 @@ func (it Item) IsCountOrInsert() bool {
 
 func (r *Row) insertOf(write Stamp, it Item) Insert {
 	insert := Insert{Stamp: write, Entry: it.entry(), Lives: r.livesOf(it), Keeps: it.keeps()}
+	insert.IsModest = it.Note != "" && it.Note[0]&flagModest != 0
 	if len(it.Note) > 1 {
 		in := codec.NewReader([]byte(it.Note[1:]))
 		insert.Ends = op.Seen(in.Bytes(in.Len(), "the length of a list of dots"))
@@ -133,6 +138,9 @@ func (r *Row) noteExistence(write Stamp, lives op.Lives, it Item, isCancelled bo
 	isTaken := !isCancelled && it.isInsert() && r.takeInsert(write, lives, it, log)
 	if isTaken && write.After(r.entered, log) {
 		r.entered = write
+	}
+	for i := FirstSlot; isTaken && i < len(r.slots); i++ {
+		r.slots[i].moved = r.slots[i].moved || !r.slots[i].counted // see fillBlanks
 	}
 	r.shift.Gained, r.unjoined = true, r.divided && !isTaken
 	beginsOldLife := !it.keeps() && lives == oldLife

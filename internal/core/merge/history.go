@@ -89,7 +89,11 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, lives op.Lives, items []I
 	}
 	ceiling := (&entry{write, anchors}).ceiling()
 	r.ceiling, r.index, r.authors = max(r.ceiling, ceiling), nil, nil
-	b := codec.AppendInt(appendStamp(r.tail, write, base), uint64(len(items))<<2|flag(spellsLives, 2)|flag(len(anchors) > 0, 1))
+	var count uint64
+	for i := range items {
+		count += flag(!items[i].IsBlank, 1)
+	}
+	b := codec.AppendInt(appendStamp(r.tail, write, base), count<<2|flag(spellsLives, 2)|flag(len(anchors) > 0, 1))
 	if len(anchors) > 0 {
 		b, r.anchored = op.AppendAnchors(b, anchors), max(r.anchored, ceiling)
 	}
@@ -100,6 +104,9 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, lives op.Lives, items []I
 		b = codec.AppendBytes(b, lives)
 	}
 	for _, it := range items {
+		if it.IsBlank {
+			continue
+		}
 		if spellsLives && it.isInsert() && !r.divided {
 			r.divide()
 		}

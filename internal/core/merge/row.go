@@ -92,6 +92,8 @@ type Item struct {
 	Effect Effect
 	Value  op.Value
 	Note   string // if the effect is Note
+	// IsBlank says that the item is of a cell which its insert leaves blank. A Row passes over such an item.
+	IsBlank bool
 
 	lives recordedLives // of its write, if the item comes from the history
 }
@@ -192,12 +194,13 @@ type slot struct {
 
 	// fresh says that winner is void. For a counter, the row's birth follows it. For any other
 	// slot, an insert does whose writer had not heard of that column.
-	fresh  bool
-	nulled bool // see Row.Nulled
+	fresh    bool
+	nulled   bool // see Row.Nulled
+	outlasts bool // see Row.OutlastsInsert
 
 	// Between a change and Resolve:
 	lost  bool // the winner was cancelled
-	moved bool // the winner changed, so after is out of date
+	moved bool // the winner changed, so after or outlasts is out of date
 }
 
 func (r *Row) slot(i int) *slot {
@@ -258,6 +261,7 @@ func (r *Row) change(write Stamp, lives op.Lives, items []Item, isCancelled bool
 			r.noteSource()
 		}
 		switch s := r.slot(it.Slot); {
+		case it.IsBlank:
 		case !isTaken && it.Slot >= FirstSlot: // Only the history says whether the row takes it.
 			s.lost, s.moved, s.counted = true, true, s.counted || it.Effect.hasAmount()
 		case it.Effect.hasAmount():
@@ -267,6 +271,7 @@ func (r *Row) change(write Stamp, lives op.Lives, items []Item, isCancelled bool
 			s.lost = s.lost || write == s.winner
 		case write.After(s.winner, log):
 			s.winner, s.value, s.isElided = write, it.Value, false
+			s.outlasts, s.moved = false, s.moved || r.divided && it.Slot >= FirstSlot
 		}
 	}
 }
@@ -291,6 +296,9 @@ func (r *Row) resolve(sieve *sieve) (err error) {
 		if needsValue := s.lost || s.isElided && r.Exists(); needsValue && !s.counted && (i < FirstSlot || !hasNoValues) {
 			err = r.elect(i, sieve)
 		}
+	}
+	if err == nil && !hasNoValues && r.HasSeveralMembers() {
+		err = r.fillBlanks(sieve.archive, sieve.log)
 	}
 	r.resetUnknownColumns(sieve.log)
 	switch {
@@ -321,13 +329,13 @@ func (r *Row) elide() {
 	}
 }
 
-// resetUnknownColumns voids the values that the row's last insert follows. An insert sets every
-// column that its writer has heard of, so these are in columns that were added concurrently.
+// resetUnknownColumns voids the values that the row's last insert follows. These are in columns
+// that the insert left blank, or that were added concurrently.
 func (r *Row) resetUnknownColumns(log Log) {
 	exists, inserted := r.Exists(), r.LastInsert()
 	for i := FirstSlot; i < len(r.slots); i++ {
 		if s := &r.slots[i]; !s.counted {
-			s.fresh = exists && s.winner.Pos != 0 && inserted.After(s.winner, log)
+			s.fresh = exists && s.winner.Pos != 0 && !s.outlasts && inserted.After(s.winner, log)
 		}
 	}
 }
@@ -335,7 +343,7 @@ func (r *Row) resetUnknownColumns(log Log) {
 func (r *Row) elect(slot int, sieve *sieve) error {
 	s, a, log := &r.slots[slot], sieve.archive, sieve.log
 	former, formerValue, wasElided := s.winner, s.value, s.isElided
-	s.winner, s.value, s.isElided = Stamp{}, op.Value{}, false
+	s.winner, s.value, s.isElided, s.outlasts = Stamp{}, op.Value{}, false, false
 	var floor Stamp
 	if slot >= FirstSlot {
 		floor = sieve.floor(Set)

@@ -130,7 +130,7 @@ func (a *Adjuster) sharesItsTime(write merge.Stamp) bool {
 
 // lastToSet is the write that gives a row one of its columns.
 func (a *Adjuster) lastToSet(t *table, row *merge.Row, column int) merge.Stamp {
-	if last := row.Winner(t.slots[column]); last.After(row.LastInsert(), a.fold.own) {
+	if last := row.Winner(t.slots[column]); row.OutlastsInsert(t.slots[column]) || last.After(row.LastInsert(), a.fold.own) {
 		return last
 	}
 	return row.LastInsert()

@@ -81,11 +81,12 @@ func (f *fold) binding(own *schema.Table) *binding {
 // bears on references: whether it is an insert or a delete, is a tie, or sets a foreign key.
 func (b *binding) appendItems(items []merge.Item, c *op.RawChange, cause merge.Cause) (_ []merge.Item, links bool) {
 	items, links = merge.AppendBonds(items, c, b.slots), c.Verb != op.Update || c.Tie != nil
+	blanks := merge.BlanksOf(b.own, c)
 	if c.Verb != op.Update {
-		items = merge.AppendExistence(items, c, cause)
+		items = merge.AppendExistence(items, c, cause, merge.IsModest(b.own, c))
 	}
 	for s := range c.Sets.All() {
-		item := merge.Item{Slot: b.slots[s.Column], Value: s.Value}
+		item := merge.Item{Slot: b.slots[s.Column], Value: s.Value, IsBlank: blanks.Has(s.Column)}
 		switch {
 		case s.Add:
 			item.Effect = merge.Add

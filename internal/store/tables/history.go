@@ -108,10 +108,11 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	f.own.layout = t.layout
 	void, err := row.VoidAdditions(&f.own.archive, f.own)
 	f.db.ok(asDamage(err))
-	for _, stamp := range stamps {
-		h.Writes = append(h.Writes, f.explain(t, row, stamp, void[stamp]))
-	}
 	inserts, err := row.Inserts(&f.own.archive, f.own)
+	entered := f.lastInsertOf(row, inserts)
+	for _, stamp := range stamps {
+		h.Writes = append(h.Writes, f.explain(t, row, stamp, entered, void[stamp]))
+	}
 	if f.db.ok(asDamage(err)) && t.HasLives() && len(inserts) > 1 && !h.Exists {
 		markLastValues(h.Writes)
 	}
@@ -134,10 +135,26 @@ func markLastValues(writes []Write) {
 	}
 }
 
-func (f *fold) explain(t *table, row *merge.Row, stamp merge.Stamp, addsNothing bool) Write {
+// lastInsertOf is Row.LastInsert, but also for a row that has been deleted.
+func (f *fold) lastInsertOf(row *merge.Row, inserts []merge.Insert) (last merge.Stamp) {
+	if row.Exists() {
+		return row.LastInsert()
+	}
+	for _, insert := range inserts {
+		if f.own.Live(insert.Pos) && insert.After(last, f.own) {
+			last = insert.Stamp
+		}
+	}
+	return last
+}
+
+func (f *fold) explain(t *table, row *merge.Row, stamp, entered merge.Stamp, addsNothing bool) Write {
 	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
 	for _, it := range f.fetched[stamp] {
 		won := row.Winner(it.Slot) == stamp && !row.StartedAfresh(it.Slot)
+		if it.IsBlank {
+			won = stamp == entered && stamp.After(row.Winner(it.Slot), f.own) && !row.OutlastsInsert(it.Slot)
+		}
 		adds := it.Effect == merge.Add
 		if adds {
 			won = w.Live && row.Counts(it.Slot, stamp, f.own) && !addsNothing

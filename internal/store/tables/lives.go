@@ -187,6 +187,9 @@ func (f *fold) relinkNewcomers(t *table, o *outcome, row *merge.Row) bool {
 	if o.recheck || o.updatesLinks || !row.Shown || row.NeedsJoin() || !row.HasSeveralMembers() || row.HasOrphans() || row.HasBonds() {
 		return false
 	}
+	if slices.ContainsFunc(t.constrained, func(c int) bool { return row.OutlastsInsert(t.slots[c]) }) {
+		return false
+	}
 	var former, newcomers merge.Row
 	if len(t.constrained) > 0 { // Nothing else is read of the former row.
 		f.db.ok(asDamage(former.Decode(o.stored)))

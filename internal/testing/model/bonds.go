@@ -14,7 +14,7 @@ func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 			continue
 		}
 		leaders := slices.DeleteFunc(slices.Clone(l.row.lives), func(other *life) bool {
-			return !other.exists || !slices.Contains(w.lives(), other.name) || compareWrites(other.lastToSet(columns), l.lastToSet(columns)) <= 0
+			return !other.exists || !slices.Contains(w.lives(), other.name) || comparePlaces(other, l, columns...) <= 0
 		})
 		if len(leaders) > 0 {
 			lists = append(lists, leaders)
@@ -27,10 +27,6 @@ func (l *life) yields(columns []int) bool { return len(l.leaders(columns, false)
 
 func (l *life) isExcused(columns []int) bool {
 	return slices.ContainsFunc(slices.Concat(l.leaders(columns, false)...), func(leader *life) bool { return leader.shows })
-}
-
-func (l *life) lastToSet(columns []int) write {
-	return l.winners[slices.MaxFunc(columns, func(a, b int) int { return compareWrites(l.winners[a], l.winners[b]) })]
 }
 
 // hasLostLeaders holds if a tie binds a life to lives of which none shows.

@@ -208,7 +208,7 @@ func (db *database) read(r *row) []op.Value {
 
 // latestValue is what the last write to a column gave it, or NULL if it reads so in every life that has that write.
 func (db *database) latestValue(r *row, column int) op.Value {
-	byWinner := func(a, b *life) int { return compareWrites(a.winners[column], b.winners[column]) }
+	byWinner := func(a, b *life) int { return comparePlaces(a, b, column) }
 	latest := slices.MaxFunc(r.shownLives(), byWinner)
 	for _, l := range r.shownLives() {
 		if byWinner(l, latest) == 0 && !db.readsNull(l, column) {

@@ -18,6 +18,7 @@ type life struct {
 	isParted bool
 	values   []op.Value // by column, the key's too, but not the counters'
 	winners  []write    // by column: the last write that gave it a value
+	isBlank  []bool     // by column: that write is an insert which left it blank
 	counts   [][]count  // by column: a counter's writes since it last became 0
 	// named is what the last write to set each foreign key names, by the key's id. For one inside
 	// the primary key, it is what every insert names.
@@ -148,6 +149,7 @@ func (l *life) isReused() bool {
 func (l *life) play(db *database) {
 	t := l.row.table
 	l.values, l.winners = initialValues(t, l.row.key), make([]write, len(t.Columns))
+	l.isBlank = make([]bool, len(t.Columns))
 	l.named = map[[16]byte][]op.Seen{}
 	for _, s := range l.shares {
 		if db.causeHolds(s.write) {
@@ -170,10 +172,12 @@ func (r *row) columnOf(w write, set op.Set) int {
 func (l *life) playValues(s share) {
 	if s.Verb == op.Insert { // A column keeps its default if the writer has not heard of it.
 		l.values, l.winners = initialValues(l.row.table, l.row.key), slices.Repeat([]write{s.write}, len(l.values))
+		l.isBlank = slices.Repeat([]bool{s.isModest()}, len(l.values))
 	}
 	for _, set := range s.sets() {
 		if column := l.row.columnOf(s.write, set); column >= 0 {
 			l.values[column], l.winners[column] = set.Value, s.write
+			l.isBlank[column] = s.leavesBlank(set.Column)
 		}
 	}
 }

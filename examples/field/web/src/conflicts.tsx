@@ -4,7 +4,7 @@ import { useEffect, useState } from "react";
 import { type Conflict, type ConflictKind, type Settlement, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { clock, nameOf, useWorld } from "./data";
+import { clock, nameOf, useWorld, useWrite } from "./data";
 import { describeChange, type Explained, useExplained } from "./describe";
 import { Confirm, Form, Sheet, useAttempt } from "./parts";
 
@@ -55,18 +55,29 @@ const moves: Record<string, (conflict: Conflict, org: string, id: string) => Tar
   tasks: (_, org, id) => ({ set: { shelter_org: org, shelter: id } }),
 };
 
+/** How a row that a stranded change needs is made, from its key. */
+const beginnings: Record<string, string> = {
+  reports: "INSERT INTO reports (org, shelter) VALUES (?, ?) ON CONFLICT DO NOTHING",
+  supplies: "INSERT INTO supplies (org, shelter_org, shelter, item) VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
+};
+
 function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<Conflict[]> }) {
-  const db = useTidewatch(), { shelters } = useWorld();
+  const db = useTidewatch(), write = useWrite(), { shelters } = useWorld();
   const [op] = useExplained([conflict.op]) ?? [], change = changeOf(op, conflict.id);
   const { kind } = conflict, [recount] = kind === "copied" ? [] : Object.values(conflict.recounts);
   async function settle(decision: Settlement["decision"], target?: Target) {
     await db.settle({ conflict: conflict.id, decision, ...target });
     await reload();
   }
-  /** A missing row is not made here, since its empty note would beat one that this phone has yet to receive. */
+  /** Before rules 3 a missing row is not made here, since its empty note would beat one that this phone has yet to receive. */
   const moveTo = (target: Target) => settle("apply", target).catch(async (error) => {
     const lacksRow = error instanceof TidewatchError && error.code === "not_found" && (await reload()).some(({ id }) => id === conflict.id);
     if (!lacksRow) throw error;
+    const begin = beginnings[conflict.table_name];
+    if (begin && (await db.status()).rules >= 3) {
+      await write(begin, target.row);
+      return settle("apply", target);
+    }
     const what = { supplies: conflict.key[3], reports: "headcount" }[conflict.table_name] ?? "entry";
     throw `That shelter has no ${what} on this phone yet, so nothing was moved. This change stays here, and can be moved once it has.`;
   });

@@ -82,7 +82,7 @@ func TestAConstraintThatEveryRowPassesChangesNoRowOfSeveralLives(t *testing.T) {
 			t.Parallel()
 			p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, beds INTEGER CHECK (beds >= 0), phone TEXT, people COUNTER);`, `SELECT 1`)
 			p.write(p.member, `INSERT INTO t VALUES ('hall', 0, '555', 20)`)
-			p.write(p.founder, `INSERT INTO t VALUES ('hall', 50, NULL, 3)`)
+			p.write(p.founder, `INSERT INTO t VALUES ('hall', 50, '1', 3)`, `UPDATE t SET phone = NULL`)
 			p.want(`[["hall" 50 NULL 23]]`, `SELECT * FROM t`)
 			p.write(p.member, `UPDATE t SET beds = 60`)
 			p.write(p.founder, change)

@@ -1,0 +1,39 @@
+package field_test
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+)
+
+func TestAFirstCountKeepsAnUnseenNote(t *testing.T) {
+	if note := countApart(t).noteIn("reports"); note != "GAS LEAK" {
+		t.Errorf("a count has changed the note to %q", note)
+	}
+}
+
+func TestAStrandedDeliveryCanMoveToAShelterThatLacksItsItem(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamlet(t)
+	vera, dir := w.strand(addSoap)
+	phone := w.hold(b, vera, dir)
+	phone.Press("Decide")
+	phone.Choose("Another shelter", "Riverside Gym")
+	phone.Press("Move it there")
+	phone.See("Nothing needs a decision")
+	phone.pressEach("Close", "Riverside Gym")
+	phone.See("Soap 60")
+}
+
+// A write that the app made by itself would beat a person's newer note that has yet to arrive.
+func TestUnderRulesTwoTheAppDoesNotEnterAClearedNoteAgain(t *testing.T) {
+	phone := countApart(t)
+	phone.See("was overwritten", "GAS LEAK")
+	phone.Eval(`location.reload()`)
+	phone.See("86 places")
+	phone.pressEach("Riverside Gym", "4 arrived") // By the end of a write of her own, the app has had time for any other.
+	phone.See("18 of 100")
+	if note := phone.noteIn("reports"); note != "" {
+		t.Errorf("the app has entered the note %q by itself", note)
+	}
+}
