@@ -73,7 +73,7 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 		if entry.Absence == opfile.Erased && isOwn {
 			backup.Erased = append(backup.Erased, entry.Handle)
 		}
-		if entry.Absence != opfile.Present || entry.Custody != nil && !isOwn {
+		if entry.Absence != opfile.Present || entry.Custody != nil && !isOwn && !backup.IsLatest {
 			return nil
 		}
 		isNew, err := call(ctx, v.node, func(ctx context.Context) (_ bool, err error) {
@@ -84,6 +84,9 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 			}
 			if err != nil {
 				return false, err
+			}
+			if entry.Custody != nil && !isOwn {
+				return false, keeper.NotePredecessor(file.Writer(), *entry.Custody)
 			}
 			if entry.Custody != nil {
 				backup.Custody, isAhead = *entry.Custody, backup.IsLatest && report.Imported > 0

@@ -81,11 +81,15 @@ func (s *session) inspect(ctx context.Context) {
 	}
 }
 
-// mayVouch reports whether the device is a lasting home for a value that the peer may read, or has written.
-func (s *session) mayVouch(h value.Handle, e vault.Entry, group string) bool {
+// mayKnow reports whether the peer may read a value, or has written it.
+func (s *session) mayKnow(h value.Handle, e vault.Entry, group string) bool {
 	peer := s.currentPeer()
-	mayKnow := h.IsOf(group) && (peer.mayRead(group) || peer.Key == e.Author)
-	return mayKnow && s.keeper.wouldKeep(h, vault.Label{Group: group, Author: e.Author})
+	return h.IsOf(group) && (peer.mayRead(group) || peer.Key == e.Author)
+}
+
+// mayVouch reports whether the device is also a lasting home for the value.
+func (s *session) mayVouch(h value.Handle, e vault.Entry, group string) bool {
+	return s.mayKnow(h, e, group) && s.keeper.wouldKeep(h, vault.Label{Group: group, Author: e.Author})
 }
 
 func (s *session) answerAudit(in inspection) {
@@ -102,6 +106,9 @@ func (s *session) answerAudit(in inspection) {
 		w := declines
 		switch {
 		case isOverQuota || !s.mayVouch(h, e, in.group):
+			if e.IsWhole && s.mayKnow(h, e, in.group) {
+				w = holds
+			}
 		case e.IsWhole && !in.isUnread[h]:
 			w = keeps
 		case knowsRows && isWritten && !isNamed:

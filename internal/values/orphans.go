@@ -21,7 +21,7 @@ const (
 )
 
 // CountOrphansOf counts the named orphans of which a member may have the last copy: neither this device nor another linked member keeps them,
-// and that member does not deny keeping them. MayRead says which groups the member may read.
+// and that member does not deny holding them. MayRead says which groups the member may read.
 func (k *Keeper) CountOrphansOf(ctx context.Context, member op.Key, mayRead func(group string) bool) (int, error) {
 	if err := k.ReviewAll(ctx); err != nil {
 		return 0, err
@@ -44,7 +44,7 @@ func (k *Keeper) CountOrphansOf(ctx context.Context, member op.Key, mayRead func
 			counting.Lock()
 			defer counting.Unlock()
 			for h, w := range words {
-				if isOther := peer.Key != member; isOther == (w == keeps) {
+				if isOther := peer.Key != member; isOther && w == keeps || !isOther && w != keeps && w != holds {
 					delete(atRisk, h)
 				}
 			}

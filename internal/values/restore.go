@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 )
@@ -25,8 +26,7 @@ func (k *Keeper) Restore(ctx context.Context, b Backup) error {
 	k.sweeping.Lock()
 	defer k.sweeping.Unlock()
 	k.mu.Lock()
-	k.sources.Restored.EraseAfter = max(k.sources.Restored.EraseAfter, b.EraseAfter, time.Second)
-	k.sources.Restored.QuotaBytes = max(k.sources.Restored.QuotaBytes, b.QuotaBytes)
+	k.sources.Restored.raise(b.Custody)
 	settings := k.sources.settings()
 	k.EraseAfter, k.QuotaBytes = settings.EraseAfter, settings.QuotaBytes
 	err := remember(k.folder, k.state())
@@ -36,6 +36,23 @@ func (k *Keeper) Restore(ctx context.Context, b Backup) error {
 	}
 	signal(k.rejudged) // The next sweep may be due sooner.
 	return errors.Join(err, k.eraseAgain(ctx, b))
+}
+
+func (s *Settings) raise(c opfile.Custody) {
+	s.EraseAfter, s.QuotaBytes = max(s.EraseAfter, c.EraseAfter, time.Second), max(s.QuotaBytes, c.QuotaBytes)
+}
+
+// NotePredecessor remembers the settings in another key's backup that has filled the folder, since the owner may put that key in next.
+func (k *Keeper) NotePredecessor(writer op.Key, c opfile.Custody) error {
+	k.sweeping.Lock()
+	defer k.sweeping.Unlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.sources.Predecessor != writer {
+		k.sources.Predecessor, k.sources.Left = writer, Settings{}
+	}
+	k.sources.Left.raise(c)
+	return remember(k.folder, k.state())
 }
 
 // wait is EraseAfter, for a caller that holds no lock.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/values/erasure"
 )
@@ -36,6 +37,9 @@ type saved struct {
 type sources struct {
 	// Chosen is what the owner has given this folder, and Restored what the device's backups have brought.
 	Chosen, Restored Settings
+	// Left is the settings in the backup of Predecessor that has filled the folder. They count as restored once the folder has that key.
+	Left        Settings
+	Predecessor op.Key `json:",omitzero"`
 }
 
 var defaults = Settings{EraseAfter: defaultEraseAfter, QuotaBytes: defaultQuota}
@@ -90,7 +94,8 @@ func recall(folder disk.FS, chosen Settings) (s saved, isStale bool, err error) 
 	}
 	s.MarksCached = s.MarksCached || s.Settings.CacheBytes <= 0
 	before := *cmp.Or(s.Sources, sourcesOf(s.Settings))
-	s.Sources = &sources{Chosen: chosen.or(before.Chosen), Restored: before.Restored}
+	s.Sources = new(before)
+	s.Sources.Chosen = chosen.or(before.Chosen)
 	s.Settings = s.Sources.settings()
 	return s, *s.Sources != before || s.Settings != last || s.Settings != spare.Settings, nil
 }
@@ -138,6 +143,10 @@ func (k *Keeper) load() error {
 	s, isStale, err := recall(k.folder, k.Settings)
 	if err != nil {
 		return err
+	}
+	if s.Sources.Predecessor == k.self {
+		s.Sources = &sources{Chosen: s.Sources.Chosen, Restored: s.Sources.Left}
+		s.Settings, isStale = s.Sources.settings(), true
 	}
 	k.Settings, k.ranBefore, k.countdown, k.handOver, k.disowning = s.Settings, s.Running, s.Countdown, s.HandOver, s.Disowning
 	k.sources = *s.Sources

@@ -25,6 +25,7 @@ const (
 	keeps
 	awaits   // It lacks the value, and would keep it.
 	needless // It says that no row names the value.
+	holds    // It declines, but has a copy for now.
 )
 
 const (
@@ -310,6 +311,8 @@ func (s *session) hearAudit(m message) {
 	for i, h := range a.asked {
 		if w := word(m.data[i]); w == needless && !s.keeper.host.Follows(a.group) {
 			s.hearUnnamed(h, true)
+		} else if w == holds {
+			s.hear(h, declines)
 		} else {
 			s.hear(h, min(w, awaits))
 		}

@@ -2,6 +2,7 @@ package opfile
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -78,21 +79,25 @@ func beginsValues(r *bufio.Reader) bool {
 	return string(head) == valuesMagic
 }
 
-// Values calls take with each entry of a file for which Next has returned io.EOF. A damaged Custody fails the call, but keeps out no value.
+var errDamagedLine = fmt.Errorf("%w: a line among its values is damaged", ErrMalformed)
+
+// Values calls take with each entry of a file for which Next has returned io.EOF. A damaged line fails the call, but keeps out no other entry.
 func (r *Reader) Values(take func(Value) error) error {
+	var damage error
 	if !beginsValues(r.r) {
-		if r.promisesValues {
-			return fmt.Errorf("%w: its values are missing", ErrTruncated)
+		if !r.promisesValues {
+			return nil
 		}
-		return nil
+		damage = errDamagedLine
 	}
-	_, _ = r.r.Discard(len(valuesMagic))
+	if _, err := r.r.Discard(len(valuesMagic)); err != nil {
+		return fmt.Errorf("%w: its values are missing", ErrTruncated)
+	}
 	erased := sha256.New()
-	var badCustody error
 	for {
 		line, err := r.r.ReadSlice('\n')
-		if err != nil {
-			return fmt.Errorf("%w, among its values: %v", ErrTruncated, err)
+		if err != nil && err != bufio.ErrBufferFull {
+			return cmp.Or(damage, fmt.Errorf("%w, among its values: %v", ErrTruncated, err))
 		}
 		if len(line) == 1 {
 			if _, err := r.r.ReadByte(); err == nil {
@@ -100,37 +105,53 @@ func (r *Reader) Values(take func(Value) error) error {
 			} else if err != io.EOF {
 				return err
 			}
-			return badCustody
+			return damage
 		}
-		var v Value
-		if text := string(line); !strings.HasPrefix(text, custodyPrefix) {
-			v, err = r.value(text[:len(text)-1])
-		} else if v.Custody, badCustody = r.custody(text, erased); badCustody != nil {
+		v, err := r.entry(string(line), erased)
+		damage = cmp.Or(err, damage)
+		if v.Custody == nil && v.Handle == (value.Handle{}) {
+			r.skipToEntry()
 			continue
 		}
-		if err == nil {
-			v.addTo(erased)
-			err = take(v)
+		if v.Custody == nil && v.Absence == Present {
+			if v.Body, err = r.take(v.Handle.BodyBytes()); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		v.addTo(erased)
+		if err := take(v); err != nil {
 			return err
 		}
 	}
 }
 
-// value reads the rest of the entry that begins with a line.
-func (r *Reader) value(line string) (v Value, err error) {
-	handle, word, hasWord := strings.Cut(line, " ")
-	if err := v.Handle.UnmarshalText([]byte(handle)); err != nil {
+// skipToEntry passes over all that comes before the next handle or Custody.
+func (r *Reader) skipToEntry() {
+	for {
+		next, err := r.r.Peek(len(custodyPrefix))
+		if err != nil || string(next) == custodyPrefix || bytes.HasPrefix(next, []byte(value.Prefix)) {
+			return
+		}
+		_, _ = r.r.Discard(1)
+	}
+}
+
+// entry parses a line. If only the author is damaged, it returns the handle as well as the error.
+func (r *Reader) entry(line string, erased hash.Hash) (v Value, err error) {
+	if strings.HasPrefix(line, custodyPrefix) {
+		v.Custody, err = r.custody(line, erased)
 		return v, err
 	}
-	if slices.Contains([]Absence{Erased, Lacking, Lost}, Absence(word)) {
+	handle, word, hasWord := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+	switch {
+	case v.Handle.UnmarshalText([]byte(handle)) != nil:
+	case slices.Contains([]Absence{Erased, Lacking, Lost}, Absence(word)):
 		v.Absence = Absence(word)
 		return v, nil
+	case !hasWord || v.Author.UnmarshalText([]byte(word)) == nil:
+		return v, nil
+	case len(word) == len(op.Key{}.String()):
+		return Value{Handle: v.Handle}, errDamagedLine
 	}
-	if hasWord && v.Author.UnmarshalText([]byte(word)) != nil {
-		return v, fmt.Errorf("%w: the line of the value %s is damaged", ErrMalformed, handle)
-	}
-	v.Body, err = r.take(v.Handle.BodyBytes())
-	return v, err
+	return Value{}, errDamagedLine
 }

@@ -79,6 +79,12 @@ func TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf(t *testing.T) {
 		t.Error("the last keeper may go with no warning")
 	}
 	c.eventually("a phone may go", func() bool { return !isWarnedOf(phone) })
+	keeper.restart(tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Values: c.options})
+	must(0, keeper.Ready(t.Context()))
+	c.hub.awaitValue(keeper.admit("north", "ben", []byte("Ben"))) // So the two trade values again.
+	if !isWarnedOf(keeper) {
+		t.Error("the last holder may go with no warning once it has a cache")
+	}
 	heir := c.enrol("north", -1)
 	acceptance.Link(heir.DB, keeper.DB)
 	c.eventually("the keeper may go once another has the value", func() bool { return !isWarnedOf(keeper) })

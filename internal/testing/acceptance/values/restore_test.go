@@ -113,3 +113,33 @@ func TestARestoreEndsAsTheLatestBackupHasItInEitherOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestABadBitInABackupsListOrSettingsKeepsOutNoValue(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	handles := []string{hub.admit("north", "ana", []byte("Ana")), hub.admit("north", "ben", []byte("Ben"))}
+	hub.hurry()
+	hub.outwait()
+	backup := hub.backUp()
+	for _, text := range []string{"tidewatch values", "erased\n", "\ncustody", "custody ", hub.Key().String() + "\n"} {
+		damaged := bytes.Clone(backup)
+		damaged[bytes.Index(damaged, []byte(text))] ^= 0x40
+		hub.loseDisk()
+		expectCode(t, "damage at "+text, second(hub.take(damaged)), tidewatch.ErrBadRequest)
+		if !hub.has(handles[0]) || !hub.has(handles[1]) {
+			t.Errorf("damage at %q has kept a value out", text)
+		}
+	}
+}
+
+func TestABackupsWaitHoldsIfItsKeyIsPutInAfterTheImport(t *testing.T) {
+	const chosen = 9000 * time.Hour
+	c := newCamp(t, tidewatch.ValueOptions{EraseAfter: chosen})
+	c.hub.admit("north", "ana", []byte("Ana"))
+	restored := &device{camp: c, dir: t.TempDir()}
+	restored.DB = c.Open(restored.dir, tidewatch.Options{Offline: true})
+	must(restored.take(c.hub.backUp()))
+	must(0, restored.Close())
+	must(0, os.WriteFile(filepath.Join(restored.dir, "key"), must(os.ReadFile(filepath.Join(c.hub.dir, "key"))), 0o600))
+	restored.DB = c.Open(restored.dir, tidewatch.Options{Offline: true})
+	c.eventually("the folder has the backup's wait", func() bool { return restored.rememberedWait() == chosen })
+}
