@@ -374,3 +374,13 @@ The floor's judge now lets two followers that were once filled fill each other. 
 | The reader knows that something is missing | Caught |
 | Such followers never fill each other | Caught |
 | The source says that it was filled, though it knows that something is missing | **Not caught,** by any test of that package. The same statement names what is missing, so the reader's own guard probably covers it |
+
+## Tests that expected an insert to clear a value
+
+Under rules 3 [a blank](blanks.md) clears nothing. Three tests now run under rules 2 as they were, with names that begin `TestUnderRulesTwo`: the app's notice of a cleared note, the stranded change that waits for its row, and the insert that resets a new column.
+The last two also run under rules 3, with the new result. `TestTwoFirstCountsAddUpWithoutAConflict` demands the note, where it demanded the notice of its loss.
+`TestAConstraintThatEveryRowPassesChangesNoRowOfSeveralLives` writes its NULL by an update.
+
+## The model of erasure
+
+Its browsers now hear [their site's clock](bugs/browser-erases-others-value-early.md), and one of them has both a wrong clock and a liar. `TestNoStoryLosesALastCopy` restores the list of erased values too. No seed or limit has changed.

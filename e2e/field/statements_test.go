@@ -154,7 +154,8 @@ func TestTwoFirstCountsAddUpWithoutAConflict(t *testing.T) {
 	if conflicts != "" {
 		t.Errorf("two counts of arrivals are listed as conflicts: %s", conflicts)
 	}
-	hers.See("Your change at Riverside Gym was overwritten")
+	hers.See("GAS LEAK 86 places")
+	hers.SeeNo("was overwritten")
 }
 
 func TestTheAppWarnsThatARevokedPhoneMayHoldMoreWork(t *testing.T) {

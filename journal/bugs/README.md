@@ -13,7 +13,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
-- [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
@@ -50,7 +49,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
-- [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 
 ## Fixed: saved writes, repair and backups
@@ -873,8 +871,10 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [damaged-copy-counts-as-shared](damaged-copy-counts-as-shared.md): a value counts as shared though its keeper's copy is damaged
 - [damaged-keeper-frees-last-copy](damaged-keeper-frees-last-copy.md): a follower whose file was damaged said that it kept the value, so a leaver deleted the last sound copy
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
+- [damaged-line-keeps-out-all-values](damaged-line-keeps-out-all-values.md): one bad bit in a backup's list of erased values kept every value out
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
+- [declining-keeper-takes-last-copies](declining-keeper-takes-last-copies.md): the last holder of a former member's photo went unmentioned once it had a cache, or had left the group
 - [delete-revives-lapsed-application](delete-revives-lapsed-application.md): deleting one row added an old amount to another
 - [deleted-row-history-differs](deleted-row-history-differs.md): replicas with one hash mark different winners in the history of a deleted row
 - [dismissal-keeps-thiefs-delete](dismissal-keeps-thiefs-delete.md): a row that a thief had deleted under a dismissed one was never listed
@@ -905,6 +905,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [failing-tab-keeps-replica](failing-tab-keeps-replica.md): a tab that could not start the Worker kept the replica from the tabs that could
 - [false-counted-twice](false-counted-twice.md): with groups, two first counts were called a conflict, and one wiped a first note
 - [first-backup-passes-for-latest](first-backup-passes-for-latest.md): a copy from before the first grant answered and forked its key
+- [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-run-forgets-value-flags](first-run-forgets-value-flags.md): a first run that fetched no database forgot the flags for values
 - [floods-on-slow-disk](floods-on-slow-disk.md): on a slow disk, replicas take over 30 s to converge after nested forks
 - [former-parent-silences-conflict](former-parent-silences-conflict.md): a row that was moved to a deleted parent vanished unlisted
@@ -940,6 +941,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
+- [late-key-forgets-erase-after](late-key-forgets-erase-after.md): a backup's wait for erasure was dropped if the key was put in after the import
 - [late-parting-hides-shown-life](late-parting-hides-shown-life.md): an offline insert took a count out of its row after a constraint had changed
 - [late-submit-cancels-bystander](late-submit-cancels-bystander.md): submitting a thief's revocation cancelled a member's work that no signer had seen
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
@@ -1052,6 +1054,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stalled-uploads-block-reads](stalled-uploads-block-reads.md): eight stalled uploads kept every large query and upload at `overloaded`
 - [standing-flag-accepts-every-restore](standing-flag-accepts-every-restore.md): `--accept-old-disk`, left in a service's file, accepted every later restore
 - [status-rearms-spent-flag](status-rearms-spent-flag.md): a command on a restored folder made a spent `--accept-old-disk` count again
+- [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [strangers-rollback-saves-half](strangers-rollback-saves-half.md): a count of abandoned transactions still let half of one be saved
 - [subscribe-shares-kept-rows](subscribe-shares-kept-rows.md): a Go subscriber that changed its answer spoiled the next difference
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them

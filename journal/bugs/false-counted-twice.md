@@ -8,7 +8,7 @@
 
 **Cause.** The first count was an insert of the shelter's report. A count in an insert may be a total, and an insert writes every column, the empty note too.
 
-**Fix.** The app inserts the report with 0, and adds in a second operation. The cleared note is not fixed: see [first-count-still-wipes-note](first-count-still-wipes-note.md).
+**Fix.** The app inserts the report with 0, and adds in a second operation. For the cleared note, see [first-count-still-wipes-note](first-count-still-wipes-note.md).
 
 **Test.** `TestTwoFirstCountsAddUpWithoutAConflict`, in e2e/field.
 

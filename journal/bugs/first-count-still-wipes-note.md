@@ -1,6 +1,6 @@
 # first-count-still-wipes-note: a first count clears a first note that it has not seen
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the fixes to the screens, in a real browser.
 
@@ -8,10 +8,11 @@
 
 **Cause.** The count needs a row of `reports`, an insert writes every column, and the later of two inserts wins. d1b82ab3 inserted the count and the empty note at once, and lost the same note. A first delivery does the same to an item's note, and so does a stranded insert that is moved to a row which the device lacks.
 
-**Tried.** Having the app enter the note again. That [beat newer notes](restored-note-beats-newer-note.md), which is worse, and was undone.
+**Fix.** Under rules 3, a cell that an insert leaves at a first default of NULL or `''` is a [blank](../blanks.md), and loses to any value of the row's other lives. That mends every app, and the stranded insert too.
 
-**Rejected.** A trigger that makes the report with its shelter: the two are in different partitions, and a transaction changes only one. Putting the count back in the insert: it loses as much, and brings back [a false conflict](false-counted-twice.md).
+**Test.** `TestAFirstCountKeepsAnUnseenNote`, in e2e/field. The tests in acceptance/rows/blanks_test.go, of which one holds rules 2 as they were, and `TestCrowdedHistoriesWithBlanks`, against the model.
 
-**Left to try.** Keeping notes in a table of their own, with a migration that founders run on existing databases. Or new rules, under which a column that an insert does not name loses to any written value.
+**Cost.** Rules 2 are frozen, so a database keeps the flaw until its founders raise the rules. A writer cannot refuse there, since it has not seen the note. The note's writer is still told.
 
-**Test.** `TestBugAFirstCountClearsAnUnseenNote`, in e2e/field.
+**What failed, and wrong guesses.** Three fixes looked for the cause in the app, which cannot make a row without giving every column. Having it enter the note again [beat newer notes](restored-note-beats-newer-note.md), which is worse.
+A trigger cannot make the report with its shelter, since the two are in different partitions. Putting the count back in the insert loses as much, and brings back [a false conflict](false-counted-twice.md).

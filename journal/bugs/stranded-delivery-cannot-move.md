@@ -1,6 +1,6 @@
 # stranded-delivery-cannot-move: a stranded delivery could not be moved to a shelter that lacked the item
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the screens, in a real browser.
 
@@ -10,11 +10,9 @@
 
 **Tried.** Having the app insert the row with a count of 0, and then settle. That insert's empty note [beat a note that had yet to arrive](moved-first-count-wipes-note.md). A loss is worse than a refusal, so it was undone.
 
-**Fixed in part.** The app says what the shelter lacks, and the change stays listed. It can be moved once the row has arrived, or a person has entered it. The preview counts and names others' live writes to rows that only cancelled operations inserted. Where those rows can have children, or are over 100, it says that there may be more.
+**Fix.** Under rules 3 that insert [clears nothing](first-count-still-wipes-note.md), so the app makes the row and then settles. Under rules 2 the app says what the shelter lacks, and the change stays listed. It can be moved once the row has arrived, or a person has entered it. The preview counts and names others' live writes to rows that only cancelled operations inserted. Where those rows can have children, or are over 100, it says that there may be more.
 
-**Left to try.** The same insert, once [first-count-still-wipes-note](first-count-still-wipes-note.md) is fixed and it can clear nothing.
-
-**Test.** `TestBugAStrandedDeliveryCannotMoveToAShelterThatLacksItsItem`, in e2e/field. `TestAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote` and `TestADeliveryToAThiefsItemIsWarnedOfAndCanBePutBack` show the fixed part.
+**Test.** `TestAStrandedDeliveryCanMoveToAShelterThatLacksItsItem`, in e2e/field. `TestAStrandedChangeMakesItsRowAndKeepsAnUnseenNote`, `TestUnderRulesTwoAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote` and `TestADeliveryToAThiefsItemIsWarnedOfAndCanBePutBack` show the rest.
 
 **Rejected.** Having every settlement make a missing row. A mistyped key would then make a row, where the API promises `not_found`.
 

@@ -194,15 +194,11 @@ func (s *settler) correct(ctx context.Context) error {
 // withoutBlanks drops the cells that an insert left at an empty default. An insert writes every column,
 // so those say nothing of what its writer meant, and must not clear another row's values.
 func (s *settler) withoutBlanks(sets []op.Set) []op.Set {
-	isFilled := map[int]bool{} // by cell
+	var filled schema.FilledCells
 	for _, set := range sets {
-		column := s.table.Columns[set.Column]
-		isEmpty := set.Value.Type() == op.TypeNull || set.Value == op.Text("")
-		if !isEmpty || set.Value != column.Default {
-			isFilled[column.Cell] = true
-		}
+		filled.Add(s.table, set)
 	}
-	return slices.DeleteFunc(sets, func(set op.Set) bool { return !isFilled[s.table.Columns[set.Column].Cell] })
+	return slices.DeleteFunc(sets, func(set op.Set) bool { return !filled.Has(s.table, set.Column) })
 }
 
 // findTarget gives the key of the row that a stranded write is to be applied to, as that row has it if it shows.
