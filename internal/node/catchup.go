@@ -56,7 +56,9 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 	last, knowsPeers := n.recallPeers()
 	c := &catchUp{node: n, floor: k, seeker: newSeeker(n, r), isRestored: !k.wasEmpty || config.Copied}
 	n.catchUp = c
-	k.InheritKeepers(last.Keepers)
+	// An intact folder has lost nothing so far, and gives nothing more to a peer that its log does not show as a member.
+	isOut := func(peer op.Key) bool { return k.IsOpen() && !config.Copied && !k.IsMember(peer) }
+	k.InheritKeepers(slices.DeleteFunc(slices.Clone(last.Keepers), isOut))
 	if config.Copied {
 		k.MarkCopied()
 	}

@@ -275,3 +275,17 @@ func TestACopyThatLacksItsMarksIsKnownForOne(t *testing.T) {
 	}
 	wantAnswer(t, OpenOffline(t, dir))
 }
+
+// The first release synced with members of other groups, whose grants and revocations this device never holds.
+func TestAnIntactFolderInheritsNoKeeperThatIsNoMember(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	dir, outsider := newClerk(c, "*"), must(tidewatch.DeviceKey(t.TempDir())).String()
+	must(0, importInto(c, dir, exportOf(t, c.Hub)))
+	must(0, os.WriteFile(filepath.Join(dir, "peers.json"), []byte(`{"keys": ["`+outsider+`"], "keepers": ["`+outsider+`"]}`), 0o600))
+	for _, isCopied := range []bool{false, true} {
+		phone := c.Open(dir, tidewatch.Options{Copied: isCopied, Peers: must(c.Hub.Status()).Addrs})
+		wantAnswer(t, phone)
+		awaitLevel(t, phone)
+		must(0, phone.Close())
+	}
+}
