@@ -104,3 +104,15 @@ func TestAWholeFollowerThatLeavesBeforeTheLastKeeperComesStillFills(t *testing.T
 		t.Error("it still waits")
 	}
 }
+
+func TestAFollowerThatLacksWhatItDroppedDoesNotSayThatItWasFilled(t *testing.T) {
+	f := coverage.New(aLog{})
+	f.NoteOpened("south")
+	f.Refresh(coverage.Following{Narrowing: []string{"north"}, IsGranted: true})
+	if !f.State("south", nil, true).WasFilled {
+		t.Fatal("it has forgotten that it was filled")
+	}
+	if f.NoteDropped([]coverage.Had{{Partition: "south", ID: manyIDs(1, 1)[0]}}); f.State("south", nil, true).WasFilled {
+		t.Error("it would fill another follower")
+	}
+}

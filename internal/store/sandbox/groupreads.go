@@ -15,7 +15,8 @@ func (s *Scratch) ReadsGroups(ctx context.Context, sql string) (reads bool, err 
 		return t != nil && t.PartitionColumn() >= 0
 	}
 	s.conn.onRead = func(table, _ string) { reads = reads || isPartitioned(table) || s.catalog.InFullText(table) }
-	defer func() { s.conn.onRead = nil }()
+	s.onChange = func(table string) { reads = reads || isPartitioned(table) } // Such a statement may read no column.
+	defer func() { s.conn.onRead, s.onChange = nil, nil }()
 	err = s.conn.guarded(ctx, func() error {
 		s.conn.compiles(sql) // If it does not, running it will say why.
 		return nil

@@ -103,6 +103,9 @@ func (c *conn) authorizeAction(action sqlite3.AuthorizerActionCode, table, colum
 		}
 		return nil
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
+		if action != sqlite3.AUTH_INSERT && c.scratch != nil && c.scratch.onChange != nil {
+			c.scratch.onChange(table)
+		}
 		return c.authorizeWrite(table)
 	case sqlite3.AUTH_PRAGMA:
 		if table == "data_version" { // a full-text index asks for it

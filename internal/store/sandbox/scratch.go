@@ -35,6 +35,8 @@ type Scratch struct {
 	conn    *conn   // nil once closed
 	version Version // that it forked
 
+	onChange func(table string) // is told of each table that a statement being compiled updates or deletes from
+
 	open       bool
 	aborted    error
 	done       []Step                     // up to the last schema change

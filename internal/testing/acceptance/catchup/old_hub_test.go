@@ -16,6 +16,7 @@ const sheltersAndTasks = `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk
 	CREATE TABLE shelters (id TEXT PRIMARY KEY);
 	CREATE TABLE tasks (org TEXT NOT NULL, id TEXT NOT NULL, shelter TEXT REFERENCES shelters ON DELETE CASCADE, PRIMARY KEY (org, id)) PARTITION BY (org);
 	CREATE POLICY work ON tasks USING (has_role('clerk', org));
+	CREATE TABLE tallies (org TEXT NOT NULL PRIMARY KEY, n INTEGER) PARTITION BY (org);
 	CREATE VIEW busy AS SELECT shelter FROM tasks;`
 
 // The hub comes back with only its key, while the south's only member, who trades by files, is away. Only a query can say that the south is unsynced.
@@ -35,6 +36,7 @@ func TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
 	statements := []string{
 		`SELECT count(*) FROM tasks`, `SELECT * FROM busy`, `SELECT 1 FROM shelters JOIN tasks USING (id)`,
 		`UPDATE tasks SET shelter = 'hall' WHERE id = 'insulin'`, `DELETE FROM shelters WHERE id NOT IN (SELECT shelter FROM tasks)`,
+		`DELETE FROM tallies`, `UPDATE tallies SET n = 0`,
 	}
 	for _, sql := range statements {
 		WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, sql)))
@@ -110,6 +112,7 @@ func TestAPeerThatHasLostItsDiskHasAcknowledgedNothing(t *testing.T) {
 
 func TestADeviceIsSyncedInAGroupThatNobodyHasOpenedAndInOneThatItOpens(t *testing.T) {
 	c := newHub(t, sheltersAndTasks)
+	newClerk(c, "*") // so that not every member who may read the east is heard
 	lead, _ := c.Enrol("lead", "*", "east")
 	Await(t, c.Hub, must(lead.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "clerk", Scope: "east"})))
 	Eventually(t, "both are synced in the east", func() bool { return TasksOf(t, lead).Synced && len(TasksOf(t, c.Hub).UnsyncedGroups) == 0 })
@@ -138,7 +141,7 @@ func TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites(t *testing.T) {
 	if _, err := hub.Exec(t.Context(), `DELETE FROM tasks WHERE org = 'north'`); err != nil {
 		t.Error(err)
 	}
-	must(hub.Exec(t.Context(), `DELETE FROM tasks`))
+	must(hub.Exec(t.Context(), `DELETE FROM tasks WHERE id = 1`))
 }
 
 // The south's member is away, and alone has a delete in the root that has taken a task of the north with it.
