@@ -850,6 +850,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [copy-forgets-absent-keeper](copy-forgets-absent-keeper.md): a copy did not wait for a peer that had been away for ten minutes when the copy was made
 - [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md): a restored phone goes by a relay that was restored too, and still waits
 - [copy-waits-for-cancelled-member](copy-waits-for-cancelled-member.md): a restored folder waited for a key whose grant had been cancelled
+- [copy-waits-for-key-revoked-elsewhere](copy-waits-for-key-revoked-elsewhere.md): a restored device waits for a revoked peer whose grant from rules 1 was in another group
 - [copy-without-marks-is-no-copy](copy-without-marks-is-no-copy.md): a restored copy that lacked `origin*` answered from its old rows
 - [cosign-cannot-use-encrypted-replica](cosign-cannot-use-encrypted-replica.md): `cosign --replica` cannot open an encrypted folder
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
@@ -981,6 +982,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [notice-outlasts-its-cause](notice-outlasts-its-cause.md): a notice of a lost change stayed after the change was back
 - [old-backup-revives-erased-value](old-backup-revives-erased-value.md): an old backup brings an erased value back to a restored device
 - [old-hub-answers-unmarked](old-hub-answers-unmarked.md): a restored hub read its groups without its own writes, through calls that cannot say so
+- [old-hub-changes-all-in-part](old-hub-changes-all-in-part.md): an UPDATE or DELETE with no WHERE ran on a restored hub that lacked a group
 - [old-label-stays-shared](old-label-stays-shared.md): a value that was shared under d1b82ab3 stayed shared after its keeper was revoked
 - [one-call-transaction-is-locked](one-call-transaction-is-locked.md): a libSQL transaction in one call could still fail because of a peer's write
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
