@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -115,11 +116,8 @@ func (e *Expulsion) Plan() Reissue {
 func (e *Expulsion) isExpelled(id op.ID) bool { return e.expelled.Has(e.old.Log().Find(id)) }
 func (e *Expulsion) isLate(id op.ID) bool     { return e.turns[id] > atOnce }
 
-// These are subjects, as are an op.Life, which is a change's name, and an op.Dot.
-type (
-	claimedValue string // under a UNIQUE constraint
-	authorsRow   string // a row, as one author writes it
-)
+// An authorsRow is a row, as one author writes it. That is a subject, and so are a merge.Claim, an op.Dot and a change's name.
+type authorsRow string
 
 // subjectsOf lists what later row changes may rest on in an operation's, and what those rest on themselves. A settlement must
 // descend from its write, a child must be as deep as its parent's insert, and the deeper of two claims wins. An update
@@ -131,7 +129,10 @@ func (e *Expulsion) subjectsOf(o *op.Op, p Pos) (gives, needs []any) {
 	}
 	for place, ch := range op.RowsOf(o.Body) {
 		table := catalog.TableByNumber(ch.Table)
-		both := append(claimsOf(table, &ch), authorsRow(fmt.Sprint(o.Author, table.ID, ch.Key)))
+		both := []any{authorsRow(fmt.Sprint(o.Author, table.ID, ch.Key))}
+		for _, claim := range merge.ClaimsOf(table, &ch) {
+			both = append(both, claim)
+		}
 		gives = append(append(gives, both...), op.LifeOf(o.ID, place))
 		if ch.Verb == op.Insert {
 			gives = append(gives, dotOf(o.Author, o.Depth))
@@ -144,25 +145,6 @@ func (e *Expulsion) subjectsOf(o *op.Op, p Pos) (gives, needs []any) {
 		}
 	}
 	return gives, needs
-}
-
-func claimsOf(t *schema.Table, ch *op.Change) (claims []any) {
-	if len(t.Uniques) == 0 || ch.Verb == op.Delete {
-		return nil
-	}
-	values := make([]op.Value, len(t.Columns))
-	for place, column := range t.Key {
-		values[column] = ch.Key[place]
-	}
-	for _, set := range ch.Sets {
-		values[set.Column] = set.Value
-	}
-	for _, u := range t.Uniques {
-		if value, has := u.Value(slices.Clone(u.ID[:]), values); has {
-			claims = append(claims, claimedValue(value))
-		}
-	}
-	return claims
 }
 
 // expectBack notes that an operation which gives some subjects will be signed again.

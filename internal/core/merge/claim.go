@@ -54,3 +54,25 @@ func ClaimStamp(write Stamp) Stamp {
 	write.Time = 0
 	return write
 }
+
+// ClaimsOf lists the UNIQUE values that a change writes.
+func ClaimsOf(t *schema.Table, c *op.Change) (claims []Claim) {
+	if len(t.Uniques) == 0 || c.Verb == op.Delete {
+		return nil
+	}
+	values := make([]op.Value, len(t.Columns))
+	for i, column := range t.Key {
+		values[column] = c.Key[i]
+	}
+	for _, s := range c.Sets {
+		values[s.Column] = s.Value
+	}
+	for i := range t.Uniques {
+		u := &t.Uniques[i]
+		writes := c.Verb == op.Insert || slices.ContainsFunc(c.Sets, func(s op.Set) bool { return slices.Contains(u.Columns, s.Column) })
+		if claim, has := ClaimOf(u, values); writes && has {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}

@@ -110,7 +110,7 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 			return errOvertaken("%s %.100v", c.TableByID(fk.Parent).Name, key)
 		}
 	}
-	for _, claim := range claimsOf(table, &e.Change) {
+	for _, claim := range merge.ClaimsOf(table, &e.Change) {
 		if m.touched(claimKey(claim), func(merge.Item) bool { return true }) {
 			return errOvertaken("a UNIQUE value of %s %.100v", table.Name, e.Key)
 		}
@@ -187,26 +187,4 @@ func clashes(e *merge.Edit, table *schema.Table, l *layout, it merge.Item) bool 
 		return true
 	}
 	return slices.ContainsFunc(e.Unchanged, isOf) || slices.ContainsFunc(e.Sets, replaces)
-}
-
-// claimsOf lists the UNIQUE values that a change writes.
-func claimsOf(t *schema.Table, c *op.Change) (claims []merge.Claim) {
-	if len(t.Uniques) == 0 || c.Verb == op.Delete {
-		return nil
-	}
-	values := make([]op.Value, len(t.Columns))
-	for i, column := range t.Key {
-		values[column] = c.Key[i]
-	}
-	for _, s := range c.Sets {
-		values[s.Column] = s.Value
-	}
-	for i := range t.Uniques {
-		u := &t.Uniques[i]
-		writes := c.Verb == op.Insert || slices.ContainsFunc(c.Sets, func(s op.Set) bool { return slices.Contains(u.Columns, s.Column) })
-		if claim, has := merge.ClaimOf(u, values); writes && has {
-			claims = append(claims, claim)
-		}
-	}
-	return claims
 }

@@ -96,7 +96,7 @@ func (s *stamper) lostSupports() map[string]merge.Kinds {
 	isOnlyReplaced := map[string]bool{}
 	for i := range s.tx.Edits {
 		e, table := &s.tx.Edits[i], s.tx.Catalog.TableByNumber(s.tx.Edits[i].Table)
-		for _, claim := range claimsOf(table, &e.Change) {
+		for _, claim := range merge.ClaimsOf(table, &e.Change) {
 			lost[claimKey(claim)] = all
 		}
 		// A row that has parents of its own may also have gone by a cascade, which makes no edit.
