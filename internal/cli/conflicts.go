@@ -125,7 +125,7 @@ What applying it does depends on its kind:
   stranded                   make the write to its own row, or to the row given by --row
   hidden                     restore the row, with its children
   saved_back, entered_again  take the counter's value as a recount
-  copied                     take the cancelled writes out of the row, or delete the row`,
+  copied                     give the row the values of the live writes`,
 		Example: `  tidewatch settle 9c41e0.0 apply --row north,hall,water
   tidewatch settle 5be207.0 apply --set bed=7
   tidewatch settle 77d1aa.2 dismiss`,

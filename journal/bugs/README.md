@@ -9,6 +9,7 @@ A † marks a fix that has had no independent check yet.
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
+- [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
@@ -19,6 +20,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [gorm-fails-second-start](gorm-fails-second-start.md): GORM's unchanged `AutoMigrate` fails at the second start if a column is `decimal(10,2)`
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
+- [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
@@ -37,6 +39,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
+- [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
@@ -842,7 +845,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [close-shuts-other-tabs-replica](close-shuts-other-tabs-replica.md): one tab's `close()` could shut another tab's replica for good
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
 - [command-reads-old-copy](command-reads-old-copy.md): a command answered from a restored folder without its own saved write
-- [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [container-ignores-time-zone](container-ignores-time-zone.md): in the container, `revoke --since 14:00` is UTC whatever `TZ` says
@@ -852,6 +854,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [copy-waits-for-cancelled-member](copy-waits-for-cancelled-member.md): a restored folder waited for a key whose grant had been cancelled
 - [copy-waits-for-key-revoked-elsewhere](copy-waits-for-key-revoked-elsewhere.md): a restored device waits for a revoked peer whose grant from rules 1 was in another group
 - [copy-without-marks-is-no-copy](copy-without-marks-is-no-copy.md): a restored copy that lacked `origin*` answered from its old rows
+- [corrected-copy-outlasts-wider-cut](corrected-copy-outlasts-wider-cut.md): once a `copied` conflict was applied, work that a wider cut revived was in no row and no conflict
+- [corrected-copy-wipes-addition](corrected-copy-wipes-addition.md): applying a `copied` conflict wiped what the new phone had added meanwhile
 - [cosign-cannot-use-encrypted-replica](cosign-cannot-use-encrypted-replica.md): `cosign --replica` cannot open an encrypted folder
 - [costly-proof-skips-parent-rule](costly-proof-skips-parent-rule.md): a replica took an invalid operation whose parent was a costly proof
 - [crash-renumbers-rowids](crash-renumbers-rowids.md): a crash gives the latest rows of an indexed table other rowids
@@ -910,6 +914,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [first-run-forgets-value-flags](first-run-forgets-value-flags.md): a first run that fetched no database forgot the flags for values
 - [floods-on-slow-disk](floods-on-slow-disk.md): on a slow disk, replicas take over 30 s to converge after nested forks
 - [former-parent-silences-conflict](former-parent-silences-conflict.md): a row that was moved to a deleted parent vanished unlisted
+- [fresh-row-taken-for-copy](fresh-row-taken-for-copy.md): a row that was entered afresh was listed as `copied`
 - [frozen-page-stops-offline](frozen-page-stops-offline.md): a page that was working offline lost its replica when it was frozen
 - [full-disk-fails-sorted-reads](full-disk-fails-sorted-reads.md): on a full disk, a query that sorts a few megabytes fails
 - [fulltext-copies-stop-every-replica](fulltext-copies-stop-every-replica.md): one long row under many full-text indexes stops a replica for good
@@ -926,7 +931,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [handover-skips-every-trigger](handover-skips-every-trigger.md): an `updated_at` trigger makes `replace` skip every trigger of its table
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
-- [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
@@ -1042,6 +1046,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [roots-command-hides-restore](roots-command-hides-restore.md): after root had run a command in a service's folder, a restored copy passed for a restart
 - [run-saves-twice](run-saves-twice.md): a double click on the console's Run wrote twice under one report
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
+- [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota

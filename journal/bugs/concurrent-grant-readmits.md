@@ -1,6 +1,6 @@
 # concurrent-grant-readmits: a top-up that had not heard of a revocation kept the key a member
 
-**Status:** fixed under rules 3.
+**Status:** open under rules 1 and 2, which are frozen, and fixed under rules 3.
 
 **Found by.** [An independent check of membership](../membership-checked.md).
 

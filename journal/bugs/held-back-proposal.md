@@ -1,6 +1,6 @@
 # held-back-proposal: a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 
-**Status:** fixed under rules 3, from the thief's retirement on. Until then no fix is possible.
+**Status:** open under rules 1 and 2, and until the thief is retired, where no fix is possible. Otherwise it is fixed.
 
 **How it showed.** An honest founder signed a stricter policy that cancelled nothing. A stolen founder's key signed last, waited until a volunteer had reported under the old policy, and sent it as an ordinary operation. The report was cancelled. A signer whose own replica is out of date is misled in the same way.
 

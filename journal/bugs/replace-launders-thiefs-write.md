@@ -8,7 +8,7 @@
 
 **Cause.** Where the owner is in the primary key, the handover inserts the row's present values as the inviter's own write.
 
-**Fix.** Every replica lists that insert as `copied` while its row shows something from a write that the handover took for live, and that is cancelled now. To apply the conflict writes the honest values, or deletes a row that only the thief had inserted.
+**Fix.** Every replica lists that insert as `copied` while its row shows something from a write that the handover took for live, and that is cancelled now. To apply the conflict writes the honest values. An independent check found four faults in that, such as [corrected-copy-outlasts-wider-cut](corrected-copy-outlasts-wider-cut.md).
 A handover is known by its shape: a delete and an insert in one operation, whose keys differ only in an owner. So this needs no new rules, covers the handovers of earlier builds, and follows a row back through eight of them. It does not matter whose write was cancelled, or how.
 
 | design | why it lost |

@@ -58,7 +58,7 @@ func (s *Scan) In(r *Row, isWanted func(*Write) bool) (conflicts []Conflict) {
 		if w.Verb == op.Delete || w.IsApplication || !isWanted(w) {
 			continue
 		}
-		if c, found := f.conflictAt(place); found && !f.isSettled(w) {
+		if c, found := f.conflictAt(place); found && (!f.isSettled(w) || f.isOutdated(&c)) {
 			conflicts = append(conflicts, c)
 		}
 	}

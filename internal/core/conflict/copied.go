@@ -9,7 +9,8 @@ import (
 
 // A replacement hands a row over by deleting it and inserting its values under the new owner's key. Those values are then
 // the inviter's own write. If a write to the old row is cancelled afterwards, the insert is listed, with the values that it
-// would have had. The product writes none of those by itself: a correction would outlast a withdrawal of the revocation.
+// would have had. To apply the conflict writes those just behind the insert, with the insert's time: a correction.
+// The insert and its corrections together are the copy, which is listed whenever it differs from what the live writes give.
 
 // mostHandovers is how many handovers of one row are followed back.
 const mostHandovers = 8
@@ -39,24 +40,49 @@ func (p *replay) set(set op.Set) {
 	p.values[set.Column] = set.Value
 }
 
-// A correction is how an insert would differ without the writes that it has copied, and that have been cancelled since.
-type correction struct {
-	cancelled []*Write
-	isVoid    bool     // there would have been no row to hand over
-	sets      []op.Set // by present column. A counter's is an addition
+// An original is what an insert would have handed over, by the present verdicts.
+type original struct {
+	grounds []*Write // the writes that it has copied, cancelled or not
+	isVoid  bool     // there would have been no row to hand over
+	// values has, by present column, what would take the place of each value that the insert has copied.
+	values map[int]op.Value
 }
 
-// correctionOf is zero for a write that hands nothing over. It follows that many handovers back.
-func (s *Scan) correctionOf(row *Row, insert *Write, handovers int) (c correction) {
+func (o *original) cancelled() []*Write {
+	return slices.DeleteFunc(slices.Clone(o.grounds), func(w *Write) bool { return w.Fate != Cancelled })
+}
+
+// mayBeCorrectedBy reports whether a later write has the form of a correction of this insert.
+func (w *Write) mayBeCorrectedBy(later *Write) bool {
+	return later.Verb == op.Update && later.Pos > w.Pos && later.TimeMs == w.TimeMs+w.Lift
+}
+
+// corrects reports whether the last of a key's writes is a correction: it has that form, and its writer knew of a cancellation,
+// or it follows a correction, as one does that undoes it.
+func (s *Scan) corrects(writes []*Write, insert *Write, o *original) bool {
+	hasForm := func(w *Write) bool {
+		return insert.mayBeCorrectedBy(w) && !slices.ContainsFunc(w.Sets, func(set op.Set) bool { return set.Add })
+	}
+	return hasForm(writes[len(writes)-1]) && slices.ContainsFunc(writes, func(w *Write) bool {
+		if !hasForm(w) {
+			return false
+		}
+		known := s.source.KnownTo(w.Pos)
+		return slices.ContainsFunc(o.grounds, func(ground *Write) bool { return !known.Has(ground.Pos) })
+	})
+}
+
+// originalOf is zero for a write that hands nothing over, or is plainly right. Fellows is the writes to its key. It follows that many handovers back.
+func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers int) (o original) {
 	if insert.Verb != op.Insert || handovers == 0 {
-		return c
+		return o
 	}
 	old := s.source.HandedOver(insert)
 	mayBeWrong := func(w *Write) bool {
 		return w.Fate == Cancelled || w.Verb == op.Insert && len(s.source.HandedOver(w)) > 0
 	}
-	if !slices.ContainsFunc(old, mayBeWrong) {
-		return c
+	if len(old) == 0 || !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
+		return o
 	}
 	known := s.source.KnownTo(insert.Pos)
 	old = slices.DeleteFunc(old, func(w *Write) bool { return w.Pos >= insert.Pos || !known.Has(w.Pos) })
@@ -67,53 +93,106 @@ func (s *Scan) correctionOf(row *Row, insert *Write, handovers int) (c correctio
 		}
 	}
 	var seen, honest, copied replay
-	for _, w := range old {
-		if seen.take(row, w); w.Fate == Cancelled {
-			c.cancelled = append(c.cancelled, w)
+	var earlier original
+	for i, w := range old {
+		if seen.take(row, w); w.Fate == Cancelled || len(earlier.grounds) > 0 && s.corrects(old[:i+1], lastInsert, &earlier) {
 			continue
 		}
 		if honest.take(row, w); w == lastInsert {
-			earlier := s.correctionOf(row, w, handovers-1)
-			c.cancelled, honest.exists = append(c.cancelled, earlier.cancelled...), !earlier.isVoid
-			for _, set := range earlier.sets {
-				honest.set(set)
-			}
+			earlier = s.originalOf(row, w, old, handovers-1)
+			honest.exists = !earlier.isVoid
+			maps.Copy(honest.values, earlier.values)
 		}
 	}
-	c.isVoid = seen.exists && !honest.exists
 	copied.take(row, insert)
-	for _, column := range slices.Sorted(maps.Keys(seen.values)) {
+	o = original{slices.Concat(earlier.grounds, old), seen.exists && !honest.exists, map[int]op.Value{}}
+	for column, was := range seen.values {
 		value, isSet := honest.values[column]
 		if !isSet {
 			value = row.Table.Columns[column].Default
 		}
-		switch was := seen.values[column]; {
-		case value == was:
-		case row.Table.Columns[column].Counter:
-			c.sets = append(c.sets, op.Set{Column: column, Add: true, Value: op.Int(value.Int() - was.Int())})
-		case copied.values[column] == was:
-			c.sets = append(c.sets, op.Set{Column: column, Value: value})
+		if copied.values[column] == was {
+			o.values[column] = value
 		}
 	}
-	return c
+	o.isVoid = o.isVoid && (len(o.values) > 0 || len(seen.values) == 0)
+	return o
 }
 
-// asCopy reports whether the write at a place has handed over something that is cancelled now, and that its row still shows.
+// A copiedValue is one column of a copy.
+type copiedValue struct {
+	value      op.Value
+	others     int64 // for a counter, what the other writes have added by the copy's time
+	isReplaced bool  // by a later write
+}
+
+func (f *finder) copiedValue(place, column int, o *original) (v copiedValue) {
+	insert, isCounter := f.row.Writes[place], f.row.Table.Columns[column].Counter
+	v.value = f.row.Table.Columns[column].Default
+	for i, w := range f.row.Writes {
+		at := slices.IndexFunc(w.Sets, func(set op.Set) bool { return f.row.ColumnOf(&w.Change, set) == column })
+		if at < 0 || w.Fate == InNoRow {
+			continue
+		}
+		switch set := w.Sets[at]; {
+		case i == place && set.Add:
+			v.value = set.Value
+		case i == place:
+			v.value, v.others = set.Value, 0
+		case set.Add:
+			if w.OrderMs <= insert.OrderMs {
+				v.others += set.Value.Int()
+			}
+		case i < place:
+			v.others = set.Value.Int()
+		case !f.corrects(f.row.Writes[:i+1], insert, o):
+			v.isReplaced = true
+		case isCounter:
+			v.value = op.Int(set.Value.Int() - v.others)
+		default:
+			v.value = set.Value
+		}
+	}
+	return v
+}
+
+// asCopy reports whether the write at a place has handed a row over, and the row shows something of that copy which the live writes do not give.
 func (f *finder) asCopy(c *Conflict, place int) bool {
-	found := f.correctionOf(f.row, c.Write, mostHandovers)
-	if c.copied = found.cancelled; found.isVoid {
+	o, columns := f.originalOf(f.row, c.Write, f.row.Writes, mostHandovers), f.row.Table.Columns
+	if c.copied = o.cancelled(); o.isVoid {
 		return true
 	}
-	for _, set := range found.sets {
-		replaces := func(later *Write) bool {
-			_, isSet := later.valueOf(f.row.Table.Columns[set.Column])
-			return isSet && later.Fate != InNoRow
-		}
-		if !set.Add && !slices.ContainsFunc(f.row.Writes[place+1:], replaces) {
-			c.Recounts = append(c.Recounts, set)
-		} else if counts := f.counterOf(set.Column); set.Add && counts.recounted <= place {
-			c.Recounts = append(c.Recounts, op.Set{Column: set.Column, Value: op.Int(counts.totalOf(len(counts.places)) + set.Value.Int())})
+	isWrong := map[int]bool{} // by cell
+	for column, value := range o.values {
+		if v := f.copiedValue(place, column, &o); !v.isReplaced && v.value != value {
+			isWrong[columns[column].Cell] = true
 		}
 	}
+	for number, column := range columns {
+		if !isWrong[column.Cell] {
+			continue
+		}
+		v := f.copiedValue(place, number, &o)
+		value, isCopied := o.values[number]
+		if !isCopied {
+			value = v.value
+		}
+		d := doubt{recount: op.Set{Column: number, Value: value}, atWrite: op.Set{Column: number, Value: value}}
+		if column.Counter {
+			counts := f.counterOf(number)
+			d.recount.Value, d.atWrite.Value = op.Int(counts.totalOf(len(counts.places))+value.Int()-v.value.Int()), op.Int(value.Int()+v.others)
+		}
+		c.add(d)
+	}
 	return len(c.Recounts) > 0
+}
+
+// isOutdated reports whether a copy's dismissal took for live a write that is cancelled now.
+func (f *finder) isOutdated(c *Conflict) bool {
+	dismissal := f.row.settlementOf(f.source, c.Write)
+	if c.Kind != Copied || dismissal == nil {
+		return false
+	}
+	known := f.source.KnownTo(dismissal.Marker.Pos)
+	return slices.ContainsFunc(c.copied, func(w *Write) bool { return known.Has(w.Pos) })
 }

@@ -177,18 +177,22 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 	return s.stageEdits(s.found.Row.MarkerOf(s.found.Write), application)
 }
 
-// correct makes a copied row what it would be without the cancelled writes, by SQL, so that the constraints judge that.
+// correct makes a copy what the live writes give. The values are tried by SQL first, so that the constraints judge them.
+// It removes no row, since no later verdict could bring that back.
 func (s *settler) correct(ctx context.Context) error {
-	key, values := s.found.Row.Key, map[int]op.Value{}
+	values, w := map[int]op.Value{}, s.found.Write
 	for _, set := range s.found.Recounts {
 		values[set.Column] = set.Value
 	}
-	statement := sandbox.DeleteRow(s.table, key)
-	if len(values) > 0 {
-		statement = sandbox.UpdateRow(s.table, key, values)
+	if len(values) == 0 {
+		return fmt.Errorf("%w: the whole row comes from cancelled writes, and may have honest work on it since; "+
+			"delete it with SQL, which is for good, or dismiss the conflict", schema.ErrConstraint)
 	}
-	_, err := s.group.Stage(ctx, s.now, []sandbox.Statement{statement}, "")
-	return err
+	if _, err := s.try(ctx, sandbox.UpdateRow(s.table, s.found.Row.Key, values)); err != nil {
+		return err
+	}
+	s.now = time.UnixMilli(w.TimeMs + w.Lift) // A correction is known by that time, even if this clock is behind it.
+	return s.recount()
 }
 
 // withoutBlanks drops the cells that an insert left at an empty default. An insert writes every column,

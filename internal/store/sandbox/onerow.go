@@ -24,11 +24,6 @@ func UpdateRow(t *schema.Table, key []op.Value, values map[int]op.Value) Stateme
 	return Statement{SQL: sql, Params: append(params, key...)}
 }
 
-// DeleteRow deletes the row.
-func DeleteRow(t *schema.Table, key []op.Value) Statement {
-	return Statement{SQL: "DELETE FROM " + Quote(t.Name) + " WHERE " + joinColumns(t, t.Key, " = ?", " AND "), Params: key}
-}
-
 // InsertRow fails on any clash, and returns every stored column.
 func InsertRow(t *schema.Table, key []op.Value, values map[int]op.Value) Statement {
 	columns, params := inColumnOrder(values)

@@ -61,7 +61,7 @@ function askAndRecount(conflict: Conflict, onSettled: () => void) {
   let shown: Values;
   function show(recounts: Values) {
     shown = recounts;
-    fill(warning, Object.keys(recounts).length > 0 ? "The row will have " : "The row will be deleted", spell(recounts), " on every device.");
+    fill(warning, Object.keys(recounts).length > 0 ? ["The row will have ", spell(recounts), " on every device."] : "There is nothing to correct. Delete the row, or dismiss this.");
   }
   show(conflict.recounts);
   ask(applying[conflict.kind], warning, "Settle it", async () => {

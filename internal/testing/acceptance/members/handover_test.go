@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 const shifts = `CREATE ROLE member GRANTED BY founder;
@@ -143,7 +144,13 @@ func TestAThiefsValueThatAHandoverHasCopiedIsAConflictUntilItIsCorrected(t *test
 			if len(listed) != 1 || listed[0][1].Text() != "copied" || listed[0][2].Text() != story.recounts {
 				t.Fatalf("after %s, the conflicts are %v", story.stolen, listed)
 			}
-			must(c.Hub.Settle(ctx, tidewatch.Settlement{Conflict: listed[0][0].Text(), Decision: tidewatch.Apply}))
+			_, err := c.Hub.Settle(ctx, tidewatch.Settlement{Conflict: listed[0][0].Text(), Decision: tidewatch.Apply})
+			if story.recounts == `{}` {
+				WantCode(t, tidewatch.ErrConstraint, err)
+				Play(t, c.Hub, "DELETE FROM notes\nDELETE FROM shifts WHERE id = 'friday'")
+			} else if err != nil {
+				t.Fatal(err)
+			}
 			Play(t, c.Hub, story.query+"\nSELECT * FROM tidewatch_conflicts => []")
 		}
 	}
@@ -155,4 +162,76 @@ func TestACopiedValueThatIsDismissedOrWrittenOverIsNoConflict(t *testing.T) {
 	id := must(c.Hub.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
 	must(c.Hub.Settle(t.Context(), tidewatch.Settlement{Conflict: id, Decision: tidewatch.Dismiss}))
 	Play(t, c.Hub, "SELECT hours FROM shifts ORDER BY id => [[99] [7]]\nSELECT * FROM tidewatch_conflicts => []")
+}
+
+// A replacedTotal is a total of 4, to which a thief has added 100 and then 1,000, and which has been handed to a new phone.
+type replacedTotal struct {
+	*County
+	stolen tidewatch.Key
+	writes []tidewatch.ID
+	phone  *tidewatch.DB
+}
+
+func replaceTotal(t *testing.T, handOver func(*replacedTotal)) *replacedTotal {
+	r := &replacedTotal{County: foundWithHub(t, shifts)}
+	stolen, _ := r.Enrol("member", "north")
+	for _, sql := range []string{`INSERT INTO totals VALUES (author(), 4)`, `UPDATE totals SET hours = hours + 100`, `UPDATE totals SET hours = hours + 1000`} {
+		written := must(stolen.Exec(t.Context(), sql))
+		Await(t, r.Hub, written)
+		r.stolen, r.writes = stolen.Key(), append(r.writes, *written.Op)
+	}
+	handOver(r)
+	return r
+}
+
+func byReplacement(r *replacedTotal) { r.phone = replaceKeepingAll(r.County, r.stolen) }
+
+func (r *replacedTotal) recutAndSettle(lastKept int, decision tidewatch.Decision) {
+	ctx := r.T.Context()
+	must(r.Hub.Revoke(ctx, tidewatch.Revocation{Key: r.stolen, KeepThrough: r.writes[lastKept : lastKept+1], Move: true}))
+	for _, row := range must(r.Hub.Query(ctx, `SELECT id FROM tidewatch_conflicts`)).Rows {
+		must(r.Hub.Settle(ctx, tidewatch.Settlement{Conflict: row[0].Text(), Decision: decision}))
+	}
+}
+
+func TestACopyIsListedAgainWheneverTheCutMoves(t *testing.T) {
+	r := replaceTotal(t, byReplacement)
+	for lastKept, want := range []string{"[[4]]", "[[104]]", "[[1104]]"} {
+		r.recutAndSettle(1, tidewatch.Apply)
+		r.recutAndSettle(lastKept, tidewatch.Apply)
+		Play(t, r.Hub, "SELECT hours FROM totals => "+want+"\nSELECT * FROM tidewatch_conflicts => []")
+	}
+	r.recutAndSettle(1, tidewatch.Dismiss)
+	Play(t, r.Hub, "SELECT * FROM tidewatch_conflicts => []")
+	r.recutAndSettle(0, tidewatch.Apply)
+	Play(t, r.Hub, "SELECT hours FROM totals => [[4]]")
+}
+
+func TestACorrectedCopyKeepsWhatTheNewPhoneHasAddedMeanwhile(t *testing.T) {
+	r := replaceTotal(t, byReplacement)
+	Await(t, r.phone, must(r.Hub.Exec(t.Context(), `INSERT INTO shifts VALUES ('monday', author(), 1)`)))
+	must(0, errors.Join(r.phone.Ready(t.Context()), r.phone.Pause()))
+	must(r.phone.Exec(t.Context(), `UPDATE totals SET hours = hours + 30`))
+	r.recutAndSettle(0, tidewatch.Apply)
+	Carry(t, r.phone, r.Hub)
+	Play(t, r.Hub, "SELECT hours FROM totals => [[34]]\nSELECT * FROM tidewatch_conflicts => []")
+}
+
+func TestARowThatIsEnteredAfreshForAnotherOwnerIsNoCopy(t *testing.T) {
+	r := replaceTotal(t, func(r *replacedTotal) {
+		must(r.Hub.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: `DELETE FROM totals`}, {SQL: `INSERT INTO totals VALUES (author(), 7)`}}}))
+	})
+	must(r.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: r.stolen, KeepThrough: r.writes[:1]}))
+	Play(t, r.Hub, "SELECT * FROM tidewatch_conflicts => []")
+}
+
+func TestBugARowThatACutBringsBackGoesToTheReplacement(t *testing.T) {
+	knownbug.Expect(t, "revived-row-stays-with-lost-key")
+	c, ctx := foundWithHub(t, shifts), t.Context()
+	stolen, _ := c.Enrol("member", "north")
+	honest := must(stolen.Exec(ctx, `INSERT INTO totals VALUES (author(), 4)`))
+	Await(t, c.Hub, must(stolen.Exec(ctx, `DELETE FROM totals`)))
+	phone := replaceKeepingAll(c, stolen.Key())
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepThrough: []tidewatch.ID{*honest.Op}, Move: true}))
+	WantRows(t, `[[4]]`, must(c.Hub.Query(ctx, `SELECT hours FROM totals WHERE who = ?`, phone.Key())))
 }
