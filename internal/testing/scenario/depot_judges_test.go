@@ -103,16 +103,21 @@ func (d *depot) hasBeenUnder(r, above rowName) bool {
 	})
 }
 
-// judgeRows looks at each live statement whose row is still there. What it added must count,
-// and what it set must show unless a person's later write has set another value.
-func (d *depot) judgeRows() {
-	final, live := d.rowsOn(d.witness), d.liveSteps()
-	var births int64
-	for _, e := range live {
+// birthsAmong is the amounts with which some steps have entered rows.
+func birthsAmong(steps []depotStep) (births int64) {
+	for _, e := range steps {
 		if (e.before[e.row] == depotRow{}) {
 			births |= e.amount
 		}
 	}
+	return births
+}
+
+// judgeRows looks at each live statement whose row is still there. What it added must count,
+// and what it set must show unless a person's later write has set another value.
+func (d *depot) judgeRows() {
+	final, live := d.rowsOn(d.witness), d.liveSteps()
+	births := birthsAmong(live)
 	for i, e := range live {
 		row := final[e.row]
 		digitsOf(row.count) // which fails if an amount counts twice

@@ -61,9 +61,10 @@ type depotStep struct {
 	amount        int64
 	cells         []int
 	before, after depotRows // as its transaction showed them
-	// dismissed is the kind of the conflict that it dismissed, and dismissedAmount that conflict's.
+	// dismissed is the kind of the conflict that it dismissed, and the other two are that conflict's.
 	dismissed       string
 	dismissedAmount int64
+	dismissedOp     op.ID
 }
 
 func newDepot(w *world, seed uint64, rules uint32) *depot {
@@ -290,7 +291,7 @@ func (d *depot) dismiss(name string) {
 	if i := slices.IndexFunc(listed, func(w listedWrite) bool { return w.kind == "hidden" }); i >= 0 {
 		chosen = listed[i]
 	}
-	d.settle(d.people[name], replica.Settlement{Conflict: chosen.id, Dismisses: true}, depotStep{row: chosen.row, dismissed: chosen.kind, dismissedAmount: chosen.amount})
+	d.settle(d.people[name], replica.Settlement{Conflict: chosen.id, Dismisses: true}, depotStep{row: chosen.row, dismissed: chosen.kind, dismissedAmount: chosen.amount, dismissedOp: chosen.id.Op})
 }
 
 // suspect revokes a member with a cut that is too tight, or takes that back.
