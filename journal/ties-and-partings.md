@@ -22,6 +22,9 @@ A *parting* says that a life was hidden when its key was used again, and by whic
 | The parting names its constraints, and holds once one is lost. Whoever drops one overrules the partings from lives that show | Built. It [hid lives that had come back](bugs/late-parting-hides-shown-life.md) whenever the insert had not reached that device |
 | **The parting names its constraints, and those go on judging that one life** | Chosen. Package conflict already works out single lives under any catalog |
 
+**A wrong guess.** Any later value of a named life first made that life a leader. So an update of a row could excuse a hidden life, and add its count. Two of 400 stories of
+`TestASavedWriteIsShownOrReplacedOrRemovedOrListed` showed that. Only a value that the tie can have seen now makes a leader.
+
 **Evidence.** `TestCrowdedHistoriesUnderRules3` has liars sign any ties and partings, and compares the rows and the conflicts with the slow model.
 The searches of depots and of amounts, which know only what SQL showed, run under rules 2 and 3.
 

@@ -21,7 +21,16 @@ func (f *fold) leaders(l *life, columns ...int) (all []*life, binding [][]*life)
 		if !slices.Contains(w.Tie.Yielding, l.name) || !slices.ContainsFunc(w.Tie.Columns, isRead) {
 			continue
 		}
-		isNoLeader := func(other *life) bool { return !slices.Contains(w.lives, other.name) || lastSet(other) <= lastSet(l) }
+		isNoLeader := func(other *life) bool {
+			for place := lastSet(l) + 1; place <= lastSet(other) && slices.Contains(w.lives, other.name); place++ {
+				later := f.writes[place]
+				sets := slices.ContainsFunc(later.Sets, func(set wire.Set) bool { return isRead(set.Column) })
+				if later.Depth < w.Depth && (place == lastSet(other) || sets && slices.Contains(later.lives, other.name)) {
+					return false
+				}
+			}
+			return true
+		}
 		if leaders := slices.DeleteFunc(slices.Clone(f.lives), isNoLeader); len(leaders) > 0 {
 			if all = append(all, leaders...); w.Tie.Binds {
 				binding = append(binding, leaders)

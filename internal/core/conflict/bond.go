@@ -143,7 +143,7 @@ func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 		var leaders []*life
 		own := l.lastToSet(columns)
 		for name := range w.Hosts.All() {
-			if other := k.life(name); other != nil && other.lastToSet(columns) != nil && other.lastToSet(columns).follows(own) {
+			if other := k.life(name); other != nil && other.leads(own, columns, w.Depth) {
 				leaders = append(leaders, other)
 			}
 		}
@@ -152,6 +152,22 @@ func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 		}
 	}
 	return lists
+}
+
+// leads reports whether the life has had a value in some columns that follows a write, and that a tie of some depth can have seen.
+func (l *life) leads(yielded *Write, columns []int, depth uint32) bool {
+	k, last := l.key, l.lastToSet(columns)
+	if last == nil || !last.follows(yielded) {
+		return false
+	}
+	return last.Depth < depth || slices.ContainsFunc(k.writes, func(w *Write) bool {
+		isRead := func(set op.Set) bool {
+			column := w.Own.Columns[set.Column]
+			return slices.Contains(columns, k.table.ColumnByID(column.ID)) && !w.leavesBlank(column)
+		}
+		isOwn := w.Depth < depth && !w.IsApplication && w.Hosts.Has(l.name)
+		return isOwn && w.follows(yielded) && slices.ContainsFunc(w.Sets, isRead) && k.view.has(w)
+	})
 }
 
 func (l *life) yields(columns []int) bool { return len(l.leaders(columns, false)) > 0 }

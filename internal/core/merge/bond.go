@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -48,13 +49,14 @@ func (r *Row) HasBonds() bool { return r.bonded }
 type Bonds struct {
 	ties     []tie
 	partings map[op.Parting]bool
-	log      Log
+	census   *Census
 }
 
 type tie struct {
 	slots           []int
 	named, yielding []*Life
 	binds           bool
+	depth           uint32
 }
 
 // Bonds reads the key's live ties, and the partings of its present inserts.
@@ -62,7 +64,7 @@ func (c *Census) Bonds() (Bonds, error) {
 	if !c.row.bonded {
 		return Bonds{}, nil
 	}
-	b := Bonds{partings: map[op.Parting]bool{}, log: c.log}
+	b := Bonds{partings: map[op.Parting]bool{}, census: c}
 	var damage error
 	err := c.row.walk(c.archive, c.log, laneOf(bonds, Note), &Stamp{}, func(write Stamp, it Item) {
 		in := codec.NewReader([]byte(it.Note))
@@ -70,7 +72,7 @@ func (c *Census) Bonds() (Bonds, error) {
 		case !c.log.Live(write.Pos):
 		case kind != partingNote:
 			t := c.readTie(&in, c.row.livesOf(it))
-			t.binds = kind == bindingNote
+			t.binds, t.depth = kind == bindingNote, write.Depth
 			b.ties, damage = append(b.ties, t), cmp.Or(damage, in.Err())
 		case write.After(c.row.Winner(deletes), c.log):
 			for parting := range op.Partings(in.Take(in.Len())).All() {
@@ -110,24 +112,62 @@ type Yield struct {
 }
 
 // Yields lists what the ties make of a constraint that reads some elected slots.
-func (b Bonds) Yields(slots []int) (yields []Yield) {
-	written := map[*Life]Stamp{}
-	byValue := func(x, y *Life) int { return written[x].Compare(written[y], b.log) }
+func (b Bonds) Yields(slots []int) (yields []Yield, err error) {
+	var earlier map[op.Life][]Stamp // nil until it is needed
 	for _, t := range b.ties {
-		if !slices.ContainsFunc(t.slots, func(slot int) bool { return slices.Contains(slots, slot) }) {
+		if !slices.ContainsFunc(t.slots, func(slot int) bool { return slices.Contains(slots, slot) }) || len(t.yielding) == 0 {
 			continue
 		}
-		for _, life := range slices.Concat(t.named, t.yielding) {
-			written[life] = life.lastToSet(slots)
+		log := b.census.log
+		first := slices.MinFunc(t.yielding, func(x, y *Life) int { return x.lastToSet(slots).Compare(y.lastToSet(slots), log) }).lastToSet(slots)
+		places := map[*Life]Stamp{} // of the last values that the tie can have seen
+		for _, life := range t.named {
+			switch last := life.lastToSet(slots); {
+			case last.Depth < t.depth:
+				places[life] = last
+			case last.After(first, log):
+				if earlier == nil {
+					earlier, err = b.census.lastByDepth(slots)
+				}
+				if i := sort.Search(len(earlier[life.Name]), func(i int) bool { return earlier[life.Name][i].Depth >= t.depth }); i > 0 {
+					places[life] = earlier[life.Name][i-1]
+				}
+			}
 		}
-		named := slices.SortedFunc(slices.Values(t.named), byValue)
+		named := slices.SortedFunc(slices.Values(t.named), func(x, y *Life) int { return places[x].Compare(places[y], log) })
 		for _, life := range t.yielding {
-			if i := slices.IndexFunc(named, func(other *Life) bool { return byValue(other, life) > 0 }); i >= 0 {
+			own := life.lastToSet(slots)
+			if i := slices.IndexFunc(named, func(other *Life) bool { return places[other].After(own, log) }); i >= 0 {
 				yields = append(yields, Yield{life, named[i:], t.binds})
 			}
 		}
 	}
-	return yields
+	return yields, err
+}
+
+// lastByDepth lists by depth, for each life, those of the live writes that name it and set one of some slots which follow all the shallower ones.
+func (c *Census) lastByDepth(slots []int) (_ map[op.Life][]Stamp, err error) {
+	writes := map[op.Life][]Stamp{}
+	for i := 0; i < len(slots) && err == nil; i++ {
+		err = c.row.walk(c.archive, c.log, laneOf(slots[i], Set), &Stamp{}, func(write Stamp, it Item) {
+			for name := range c.row.livesOf(it).All() {
+				if c.log.Live(write.Pos) {
+					writes[name] = append(writes[name], write)
+				}
+			}
+		})
+	}
+	for name, all := range writes {
+		slices.SortFunc(all, func(x, y Stamp) int { return cmp.Compare(x.Depth, y.Depth) })
+		rising := all[:1]
+		for _, write := range all[1:] {
+			if write.After(rising[len(rising)-1], c.log) {
+				rising = append(rising, write)
+			}
+		}
+		writes[name] = rising
+	}
+	return writes, err
 }
 
 // lastToSet is the last of the writes that give the life its values in some elected slots.

@@ -61,16 +61,20 @@ func (f *fold) familyOf(t *table, key []op.Value, row *merge.Row, columns []int)
 	}
 	family.bonds, err = census.Bonds()
 	if f.db.ok(asDamage(err)) && row.HasBonds() {
-		family.findYields(t)
+		f.db.ok(asDamage(family.findYields(t)))
 	}
 	return family
 }
 
 // findYields works out what the ties make of each constraint that can hide a life.
-func (family *family) findYields(t *table) {
+func (family *family) findYields(t *table) error {
 	yielded := map[*merge.Life]map[[16]byte]merge.Reliance{}
 	for _, h := range t.hiders() {
-		for _, y := range family.bonds.Yields(t.slotsOf(t.outsideKey(h.columns))) {
+		yields, err := family.bonds.Yields(t.slotsOf(t.outsideKey(h.columns)))
+		if err != nil {
+			return err
+		}
+		for _, y := range yields {
 			if yielded[y.Life] == nil {
 				yielded[y.Life] = map[[16]byte]merge.Reliance{}
 			}
@@ -82,6 +86,7 @@ func (family *family) findYields(t *table) {
 	for i := range family.lives {
 		family.lives[i].yielded = yielded[family.lives[i].Life]
 	}
+	return nil
 }
 
 // fetchedFamilyOf is familyOf outside a step. It fetches the writes that it needs.

@@ -14,13 +14,25 @@ func (l *life) leaders(columns []int, onlyBinding bool) (lists [][]*life) {
 			continue
 		}
 		leaders := slices.DeleteFunc(slices.Clone(l.row.lives), func(other *life) bool {
-			return !other.exists || !slices.Contains(w.lives(), other.name) || comparePlaces(other, l, columns...) <= 0
+			return !other.exists || !slices.Contains(w.lives(), other.name) || !other.leads(l, columns, w)
 		})
 		if len(leaders) > 0 {
 			lists = append(lists, leaders)
 		}
 	}
 	return lists
+}
+
+// leads holds if a life has had a later value in some columns than another has, from a write that is shallower than a tie.
+func (l *life) leads(other *life, columns []int, tie write) bool {
+	yielded := other.lastToSet(columns)
+	return comparePlaces(l, other, columns...) > 0 && slices.ContainsFunc(l.row.writes, func(w write) bool {
+		isRead := func(set op.Set) bool {
+			return slices.Contains(columns, l.row.columnOf(w, set)) && !w.leavesBlank(set.Column)
+		}
+		isOwn := w == l.lastToSet(columns)[0] || slices.ContainsFunc(w.Sets, isRead) && slices.Contains(w.lives(), l.name)
+		return isOwn && w.by.depth < tie.by.depth && slices.CompareFunc([]write{w}, yielded, compareWrites) > 0
+	})
 }
 
 func (l *life) yields(columns []int) bool { return len(l.leaders(columns, false)) > 0 }

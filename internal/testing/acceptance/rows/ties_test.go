@@ -137,3 +137,14 @@ func TestUnderRulesTwoAWriterWhoMayNotDeleteAParentIsNotToldOfTies(t *testing.T)
 	_, err := twinTasks(t, "").member.Exec(t.Context(), closeTheGym)
 	WantCode(t, tidewatch.ErrForbidden, err)
 }
+
+// The member's life is hidden by a move that is later than the tie. The founder's next move must not bring it back.
+func TestAnUpdateAddsNoHiddenLifeByAnOldTie(t *testing.T) {
+	p, _ := twinsAndAThief(t)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, closeTheGym)
+	p.write(p.member, `UPDATE t SET shelter = 'gym'`)
+	p.want(`[["hall" NULL 5 0]]`, selectTask)
+	p.write(p.founder, `UPDATE t SET shelter = NULL`)
+	p.want(`[[NULL NULL 5 0]]`, selectTask)
+}
