@@ -322,6 +322,9 @@ Both now tell the replica that it is taking a crowd's backlog. Their assertions 
 `TestADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop` now founds its database under rules 2, with the same story and assertions.
 Under rules 3 the old row is [parted](ties-and-partings.md), so there is nothing to refuse.
 
+The tests of many stolen keys now also run under rules 1, where they expect a refusal, raise the rules, and go on as before.
+Under rules 3, the depot's judge of rows lets an insert's NULL lose to another insert's value, which is the rule for blanks. It is unchanged under rules 2.
+
 ## The test of a folder with an invalid operation
 
 `TestBugHonestWorkAfterAnInvalidOperationReachesOthers` asked a bare ledger to pass on a write under its old id, which [no fix can do](bugs/invalid-ancestor-strands-work.md). The test of that name in internal/store/replica asks that another replica show the write's rows and the same hash, and that the invalid row be gone.

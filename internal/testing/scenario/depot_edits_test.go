@@ -32,13 +32,13 @@ func (d *depot) noteCancelledEntries(keys map[rowName]bool) {
 	}
 }
 
-// judgeEdits looks at each live statement that only set cells, and whose row is no longer there. The row is known by the amounts
-// with which it was entered. Someone who held the edit must have seen the row go, unless the edit or a row above it is listed or dismissed.
+// judgeEdits looks at each live statement that only set cells, and whose row is no longer there. The row is known by the entries
+// of its key that the writer held, since an edit also names hidden ones as spares.
+// Someone who held the edit must have seen the row go, unless the edit or a row above it is listed or dismissed.
 func (d *depot) judgeEdits(blurred map[rowName]bool) {
 	final, live, listed := d.rowsOn(d.witness), d.liveSteps(), d.conflictsOn(d.witness)
-	births := birthsAmong(live)
 	for _, e := range live {
-		entered := e.after[e.row].count & births
+		entered := birthsAmong(slices.DeleteFunc(slices.Clone(live), func(other depotStep) bool { return other.row != e.row || !e.heard[other.place] }))
 		isThere := func(rows depotRows) bool {
 			row, shows := rows[e.row]
 			return row.count&entered != 0 || shows && (entered == 0 || blurred[e.row])

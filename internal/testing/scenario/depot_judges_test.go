@@ -128,6 +128,9 @@ func (d *depot) judgeRows() {
 			panic(fmt.Sprintf("the amount %v is missing from its row", digitsOf(e.amount)))
 		}
 		for _, cell := range e.cells {
+			if d.rules >= 3 && e.amount&births != 0 && e.after[e.row].cells[cell] == "NULL" {
+				continue // What an insert leaves empty replaces no other insert's value.
+			}
 			gives := func(other depotStep) bool {
 				mayBeLater := other.place >= e.place || d.hasWrongClocks && !e.heard[other.place]
 				return mayBeLater && other.row == e.row && slices.Contains(other.cells, cell) &&
