@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -27,7 +28,11 @@ var triedAtEverySite = map[string]bool{"revoke": true, "grants": true, "status r
 // that it starts. Nothing may panic or hang, and a call that reports no error must give its usual answer.
 func TestNoFailedOrInterruptedReadCausesAPanicOrAWrongAnswer(t *testing.T) {
 	t.Parallel()
-	for name, call := range newEventfulPast(t).calls() {
+	searchReads(t, newEventfulPast(t).calls())
+}
+
+func searchReads(t *testing.T, calls map[string]sabotagedCall) {
+	for name, call := range calls {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			survey := new(disktest.Saboteur)
@@ -83,7 +88,13 @@ func (c sabotagedCall) startAndRun(t *testing.T, s *disktest.Saboteur) (answer s
 	if c.withStart {
 		fs.SetHook(hook)
 	}
+	valuesPath := c.on.config.ValuesPath
+	if valuesPath != "" {
+		valuesPath = t.TempDir()
+		must(0, os.CopyFS(valuesPath, os.DirFS(c.on.config.ValuesPath)))
+	}
 	n, err := Start(Config{
+		ValuesPath: valuesPath, Values: c.on.config.Values, Follow: c.on.config.Follow,
 		Folder: fs, Scratch: t.TempDir(), Signer: c.on.config.Signer, Offline: true, Listen: []string{"127.0.0.1:0"},
 		Logger: slog.New(slog.DiscardHandler), log: ledgertest.Uncached,
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/cdproto/inspector"
 	"github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
@@ -107,12 +108,15 @@ func (b *Tab) NewTab() *Tab {
 	next := b.NewUnwatchedTab()
 	var mu sync.Mutex
 	var faults []string
+	var crashes []time.Time // Some tests kill their browsers.
 	must(0, chromedp.Listen(next.ctx, func(event any) {
 		mu.Lock()
 		defer mu.Unlock()
 		switch e := event.(type) {
 		case *runtime.EventExceptionThrown:
 			faults = append(faults, string(must(json.Marshal(e.ExceptionDetails))))
+		case *inspector.EventTargetCrashed:
+			crashes = append(crashes, time.Now())
 		case *log.EventEntryAdded:
 			if e.Entry.Source == log.EntrySourceSecurity {
 				faults = append(faults, e.Entry.Text)
@@ -122,6 +126,9 @@ func (b *Tab) NewTab() *Tab {
 	b.t.Cleanup(func() {
 		mu.Lock()
 		defer mu.Unlock()
+		if b.t.Failed() && crashes != nil {
+			b.t.Logf("a tab's renderer died at %v", crashes)
+		}
 		for _, fault := range faults {
 			b.t.Errorf("in the page: %s", fault)
 		}
@@ -143,7 +150,9 @@ func Run[T any](b *Tab, action chromedp.Action[T]) T {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	result, err := chromedp.Run(ctx, action)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		b.t.Fatalf("%v\n%s", err, b.postMortem())
+	} else if err != nil {
 		b.t.Fatal(err)
 	}
 	return result
