@@ -47,6 +47,7 @@ Only the last was built. The figures are worked out, and not measured. A keeper 
 | --- | --- | --- | --- |
 | `TestNoStoryLosesALastCopy`: four real keepers, with modelled rows, disks, links and time | write, delete, revive, leave, follow, cache, evict, crash, restore, reinstate, sync and lose the disk | 21 of 40 seeds fail | none of 2,000 |
 | `TestNoStoryLosesABackupOrPassesAPartForTheWhole`: the real commands | write, delete, revoke, unrevoke, migrate, three kinds of export, damage, cut files, restore | 20 of 20 fail | none of 100 |
+| `TestNoStoryOfRealReplicasLosesAWantedValue`: a real hub and phone | write, delete, revoke, unrevoke, leave, narrow, drop, evict, migrate, back up, restore, lose the tables | not run. It fails if a backup leaves out unnamed values | none of 80 |
 
-The second found one more bug, in `export --sqlite`. Neither has a liar, a real drop or an earlier build.
+The second found one more bug, in `export --sqlite`. None has a liar or an earlier build. Only the first has kills, and waits that end.
 An independent check on the real program then found eight, four of them caused by these fixes. Most took a drop, an earlier build or a fault of the disk, and each now has a test of its own.

@@ -14,7 +14,7 @@ So `disktest.Saboteur` names a read by its stack, and by whether that stack is r
 | `TestNoFailedOrInterruptedReadCausesAPanicOrAWrongAnswer`, in node | 43 kinds of call, with starts, alerts, saves and sync in both directions | one read fails, all later ones fail, or the caller hangs up | [revoked-device-crashes-on-damage](bugs/revoked-device-crashes-on-damage.md), and a panic and a wrong answer of [failed-read-panics](bugs/failed-read-panics.md) |
 | `TestNoFailedReadOfTheLogCausesAPanicOrASave`, in core/ledger | appending, foreseeing, explaining, past views, writing and planning, on random histories | one read fails, or all later ones | a panic and a hang of [failed-read-panics](bugs/failed-read-panics.md) |
 
-CI takes an even sample of the sites. `go test ./internal/node -run TestNoFailedOrInterrupted -read-trials 0` takes them all, in about five minutes of one core. The sweep of erasable values, tickets and the drop of a group are in none of the searches.
+CI takes an even sample of the sites. `go test ./internal/node -run TestNoFailedOrInterrupted -read-trials 0` takes them all, in about five minutes of one core. That includes the sweep and the backup of erasable values, an inviter's side of a ticket, and the drop of a group. A joiner's side is in no search.
 
 **The cures.**
 

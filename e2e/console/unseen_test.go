@@ -109,3 +109,18 @@ func carry(from, to *replica) {
 	must(0, from.Export(from.t.Context(), &file, tidewatch.Holdings{}))
 	must(to.Import(to.t.Context(), &file, 0, nil))
 }
+
+func TestTheEditorDeletesOnlyARowThatItHasShown(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, cotsSchema)
+	r.exec(addCots)
+	page.Open(r.link()).Press("Edit")
+	page.Press("Delete")
+	r.exec(`UPDATE supplies SET quantity = quantity + 60`)
+	page.Press("Delete it on every device")
+	page.See("quantity is now 100. It is not deleted yet")
+	r.wantRows(`SELECT quantity FROM supplies`, `[[100]]`)
+	page.Press("Delete it on every device")
+	page.SeeNo("Delete this row?")
+	r.wantRows(`SELECT quantity FROM supplies`, `[]`)
+}

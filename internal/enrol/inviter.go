@@ -215,7 +215,7 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 			return unfollowed
 		}
 		result, err := in.host.StageAction(time.UnixMilli(c.Date), grantsOf(c.Offer, c.Key))
-		if err == nil {
+		if err = cmp.Or(err, r.Log.Err()); err == nil {
 			made, to = *result.Op, c.Key
 		}
 		return err

@@ -847,6 +847,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [command-reads-old-copy](command-reads-old-copy.md): a command answered from a restored folder without its own saved write
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
+- [console-deletes-unseen-write](console-deletes-unseen-write.md): the console's Delete removed a row that had changed since it was shown
 - [container-ignores-time-zone](container-ignores-time-zone.md): in the container, `revoke --since 14:00` is UTC whatever `TZ` says
 - [contents-null-until-it-comes](contents-null-until-it-comes.md): `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`
 - [copy-forgets-absent-keeper](copy-forgets-absent-keeper.md): a copy did not wait for a peer that had been away for ten minutes when the copy was made
@@ -906,6 +907,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [export-takes-replicas-name](export-takes-replicas-name.md): `export` could take a name in the folder that the replica had yet to use
 - [extra-live-query-restarts-all](extra-live-query-restarts-all.md): a 4,097th live query made the client restart all the others without end
 - [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
+- [failed-read-crashes-inviter](failed-read-crashes-inviter.md): a failed read of the log's index crashed an inviter while it honoured a ticket
 - [failed-read-panics](failed-read-panics.md): a failed read of the log could panic or hang a call, or falsify its answer
 - [failing-tab-keeps-replica](failing-tab-keeps-replica.md): a tab that could not start the Worker kept the replica from the tabs that could
 - [false-counted-twice](false-counted-twice.md): with groups, two first counts were called a conflict, and one wiped a first note

@@ -32,3 +32,5 @@ Under `gc()` with nothing kept, `getDirectory`, `getDirectoryHandle`, an iterato
 **After the fix** the unchanged test passed 30 times in a row on a busy machine. Before it, the test had also failed once among the other tests of its package, at the same line and after the same 72 s as in CI, with no dump.
 
 **Unexplained.** With the fix, `TestBrowsersThatAreKilledUnderLoadAmongLiarsLoseNothing` once met its deadline while it added a peer. The page ran no script at all afterwards, so its renderer had died or stopped, which is not this hang. About 400 further runs of that step, with Chromium's log kept, all passed.
+Eight runs of the whole test, at a load of about 200 on 32 cores, passed too. The cause is still unknown.
+A script that meets its deadline now prints whether the page answers, who holds its locks, whether the renderer has died, and how long each of the renderer's threads has run and queued.

@@ -9,7 +9,7 @@
 **Cause.** Only a device's own rows may condemn its own value, and it no longer gets that group's rows.
 
 **What was tried.** Erasing on a hub's word was built, and [a stolen hub's key then destroyed the only copy of a live photo](../last-copies-of-values.md). A device without the rows hears the same from a liar as from an honest follower, so no rule that goes by a peer's word can be safe.
-Nothing else has been built.
+Believing only a sole founder, who may delete any row anyway, was considered. It would pass the test and help few networks. Nothing else has been built.
 
 **Left to try.** A device that still has its grant could follow the group again now and then, while it holds values there. That fetches a group which its owner has chosen to leave or drop.
 A device with no grant cannot, and needs a command by which its owner erases its values in a group.

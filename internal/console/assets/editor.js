@@ -125,7 +125,12 @@ export function editRow(table, values) {
     return write({ sql: `UPDATE ${quote(table.name)} SET ${sets} WHERE ${sql}`, params: [...edits.map((e) => e.value), ...params] }, replaced);
   }
 
-  const remove = () => write({ sql: `DELETE FROM ${quote(table.name)} WHERE ${where}`, params: key });
+  async function remove() {
+    const change = !doubtful && await seen.describeChange(table.columns.map(({ name }) => name), "It is not deleted yet. Confirm again to delete it.");
+    if (change) throw new Error(change);
+    return write({ sql: `DELETE FROM ${quote(table.name)} WHERE ${where}`, params: key });
+  }
+
   const askFirst = () => askToDelete(table.name, table.key.map((name, i) => `${quote(name)} = ?${i + 1}`).join(" AND "), key, remove);
   const { close } = dialog(values ? "Edit a row" : "Add a row", form("form.stack", save,
     controls.map((control, i) => field(table.columns[i].name, control.element)),

@@ -18,8 +18,13 @@ export class SeenRow {
     };
   }
 
-  /** Says why that condition has found no row. The values that the answer names then count as seen. */
+  /** Says why that condition has found no row. */
   async explainMiss(columns: string[]): Promise<string> {
+    return await this.describeChange(columns, "Yours is not saved yet. Save again to replace theirs.") ?? "No row was written.";
+  }
+
+  /** Says how the row has changed in some columns, if it has. The values that the answer names then count as seen. */
+  async describeChange(columns: string[], advice: string): Promise<string | undefined> {
     const { rows: [row] } = await query(`SELECT ${[...columns.map(quote), 1]} FROM ${quote(this.table)} WHERE ${this.key.sql}`, this.key.params);
     if (!row) return "That row is gone: another device has deleted it, or changed its key.";
     const news = [];
@@ -27,7 +32,7 @@ export class SeenRow {
       if (stringify(row[i]) !== stringify(this.seen.get(column))) news.push(`${column} is now ${spell(row[i])}`);
       this.seen.set(column, row[i]);
     }
-    if (news.length === 0) return "No row was written.";
-    return `Someone has just changed this row: ${news.join(", and ")}. Yours is not saved yet. Save again to replace theirs.`;
+    if (news.length === 0) return undefined;
+    return `Someone has just changed this row: ${news.join(", and ")}. ${advice}`;
   }
 }
