@@ -12,7 +12,7 @@
 The page already trusts that site for its code. With no answer, only running time counts.
 
 **Test.** `TestWithNoUptimeAWrongClockAndALiarEraseNoOthersValueEarly` and `TestAPageThatIsMostlyClosedErasesOthersValuesByItsHubsAndItsSitesTime`, in internal/values.
-The model of erasure now also has a browser with both a wrong clock and a liar.
+`TestABrowserNotesItsSitesTimeWhileAValueWaits` has a real browser. The model of erasure now also has a browser with both a wrong clock and a liar.
 
 **Cost.** While a value waits and a peer is linked, each sweep makes a `HEAD` request for the Worker's script: about one a minute.
 

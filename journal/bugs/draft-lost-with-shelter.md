@@ -10,7 +10,7 @@
 
 **Fix.** The sheet stays until a person closes it, even if no shelter is left. It says that the shelter has been removed, and shows only the note or the delivery that is being typed, which can be copied.
 
-**Test.** `TestADraftOutlastsItsShelter`, in e2e/field.
+**Test.** `TestADraftOutlastsItsShelter`, in e2e/field. It fails on the app of 2b182f6b, from before the fix.
 
 **Cost.** One tap to close the sheet of a removed shelter.
 
