@@ -29,10 +29,7 @@ func TestAStrandedDeliveryCanMoveToAShelterThatLacksItsItem(t *testing.T) {
 func TestUnderRulesTwoTheAppDoesNotEnterAClearedNoteAgain(t *testing.T) {
 	phone := countApart(t)
 	phone.See("was overwritten", "GAS LEAK")
-	phone.Eval(`location.reload()`)
-	phone.See("86 places")
-	phone.pressEach("Riverside Gym", "4 arrived") // By the end of a write of her own, the app has had time for any other.
-	phone.See("18 of 100")
+	phone.Eval(`new Promise((done) => setTimeout(done, 5000))`) // The app checks its notices about twice a second.
 	if note := phone.noteIn("reports"); note != "" {
 		t.Errorf("the app has entered the note %q by itself", note)
 	}

@@ -10,8 +10,8 @@
 
 **Fix.** The write is gone, since a write that the app adds by itself must never beat a person's. The app tells the writer that the note was overwritten. The inserts that it made before moving a stranded change went for the same reason: see [moved-first-count-wipes-note](moved-first-count-wipes-note.md).
 
-**Test.** `TestTheAppTellsOfANoteThatAnothersFirstCountHasCleared`, in e2e/field, demands the notice. It also passed once with the write in place, so a test that demands the absence of the write is still needed. The case that first showed the bug now passes.
+**Test.** `TestUnderRulesTwoTheAppDoesNotEnterAClearedNoteAgain`, in e2e/field, fails on the app of eb74dbe3, which had the write. A first version passed there, since it ended before the app had checked its notices.
 
-**Cost.** A cleared note stays cleared until a person enters it again: [first-count-still-wipes-note](first-count-still-wipes-note.md).
+**Cost.** Under rules 2 a cleared note stays cleared until a person enters it again: [first-count-still-wipes-note](first-count-still-wipes-note.md).
 
 **Rejected.** Restoring only while in sync. The newer note may be on a phone that is offline.
