@@ -25,6 +25,8 @@ A *parting* says that a life was hidden when its key was used again, and by whic
 **A wrong guess.** Any later value of a named life first made that life a leader. So an update of a row could excuse a hidden life, and add its count. Two of 400 stories of
 `TestASavedWriteIsShownOrReplacedOrRemovedOrListed` showed that. Only a value that the tie can have seen now makes a leader.
 
+A parted life was first judged under the insert's own catalog. That may have constraints which were dropped earlier, and which later writes had rightly ignored. One story in 1,000 showed that, so it is the last catalog to have the ground.
+
 **Evidence.** `TestCrowdedHistoriesUnderRules3` has liars sign any ties and partings, and compares the rows and the conflicts with the slow model.
 The searches of depots and of amounts, which know only what SQL showed, run under rules 2 and 3.
 

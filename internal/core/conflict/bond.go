@@ -35,7 +35,7 @@ func (l *life) isParted() bool {
 	for _, w := range k.bonds[l.name] {
 		for parting := range w.Partings.All() {
 			isDue := parting.Life == l.name && !v.scan.hasGround(v.catalog, parting.Ground) && v.has(w) && w.follows(k.deleted)
-			if isDue && (v.isFormer || v.former(w.Catalog, parting.Ground).hides(l)) {
+			if isDue && !v.isFormer && v.former(w, parting.Ground).hides(l) {
 				return true
 			}
 		}
@@ -58,8 +58,12 @@ type formerName struct {
 	ground  op.Ground
 }
 
-// former is the view under another catalog, of just the operations that had not heard of the loss of one of its grounds.
-func (v *view) former(catalog *schema.Catalog, ground op.Ground) *view {
+// former is the view that judges one of an insert's partings: the last catalog to have its ground, and the operations that had not heard of the loss.
+func (v *view) former(insert *Write, ground op.Ground) *view {
+	catalog := v.catalog.BeforeLosing(ground)
+	if catalog == nil || !insert.Catalog.IsWithin(catalog) {
+		catalog = insert.Catalog
+	}
 	name := formerName{catalog, ground}
 	if v.formers == nil {
 		v.formers = map[formerName]*view{}

@@ -19,7 +19,7 @@ type view struct {
 	// restores, unless it is nil, reports whether a key's lives that hide themselves are to count as showing.
 	restores func(*trail) bool
 
-	// isFormer says that the view judges a parting of another view. Its own partings hold without being judged.
+	// isFormer says that the view judges a parting of another view. No parting holds in it.
 	isFormer bool
 	formers  map[formerName]*view
 

@@ -70,7 +70,7 @@ func (db *database) isParted(l *life) bool {
 			break
 		}
 		for parting := range w.Partings.All() {
-			if parting.Life == l.name && !db.catalog.Grounds()[parting.Ground] && (db.isFormer || db.formerlyHides(w, parting)) {
+			if parting.Life == l.name && !db.catalog.Grounds()[parting.Ground] && !db.isFormer && db.formerlyHides(w, parting) {
 				return true
 			}
 		}
@@ -78,9 +78,12 @@ func (db *database) isParted(l *life) bool {
 	return false
 }
 
-// formerlyHides folds, under an insert's catalog, the operations that had not heard of the loss of a parting's ground.
+// formerlyHides folds, under the last catalog to have it, the operations that had not heard of the loss of a parting's ground.
 func (db *database) formerlyHides(insert write, parting op.Parting) bool {
-	former := &database{catalog: insert.by.catalog, isFormer: true}
+	former := &database{catalog: db.catalog.BeforeLosing(parting.Ground), isFormer: true}
+	if former.catalog == nil || !insert.by.catalog.IsWithin(former.catalog) {
+		former.catalog = insert.by.catalog
+	}
 	former.playAll(slices.DeleteFunc(slices.Clone(db.live), func(n *node) bool {
 		return len(op.RowsOf(n.Body)) > 0 && !n.catalog.Grounds()[parting.Ground] && !n.catalog.IsWithin(former.catalog)
 	}))

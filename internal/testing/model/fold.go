@@ -92,7 +92,7 @@ type database struct {
 	live     []*node
 	rows     map[schema.TableID]map[string]*row
 	markers  []write // of the live settlements
-	isFormer bool    // it judges a parting of another database, and takes its own to hold
+	isFormer bool    // it judges a parting of another database, and no parting holds in it
 
 	// Only the conflicts need these.
 	history  *History

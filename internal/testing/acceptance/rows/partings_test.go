@@ -142,3 +142,14 @@ func TestATighterCheckPartsNoLifeThatHasBeenMended(t *testing.T) {
 	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 1, 5)`, `ALTER TABLE t ALTER CHECK (size < 50) TO (size < 40)`)
 	p.want(`[[1 405]]`, `SELECT size, hours FROM t`)
 }
+
+// The tag is set once no UNIQUE is left for it to claim.
+func TestAPartingIsNotJudgedByAConstraintThatWasDroppedEarlier(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, tasksAtShelters, "INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL)\nINSERT INTO t VALUES ('sweep', 'gym', 'a', 400)")
+	p.write(p.member, `UPDATE t SET shelter = 'hall'`)
+	p.write(p.founder, closeTheGym, `INSERT INTO t VALUES ('sweep', 'hall', 'b', 5)`)
+	p.want(`[["hall" "b" 405 0]]`, selectTask)
+	p.write(p.founder, `ALTER TABLE t DROP UNIQUE (tag)`, `UPDATE t SET tag = 'c'`, `ALTER TABLE t DROP FOREIGN KEY (shelter)`)
+	p.want(`[["hall" "c" 405 0]]`, selectTask)
+}
