@@ -306,6 +306,7 @@ An independent reader judged the first form of these changes. [The sixth check](
 | `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` | The member that waits is now the log's real one, so every member is linked, as in the bug's story. With a member away, the old form demanded [a wrong answer](bugs/copy-goes-by-waiting-relay.md) |
 | `TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup` | The south's member trades by files. The old form demanded answers from the root while a past peer was away. `TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot` has that story, with a write in the root that only that peer has |
 | `TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers` | The write that must be refused is in the south, which lacks the device's write. It was in the north, which is whole |
+| `TestATicketIsNotHonouredUntilItsGroupHasBeenSynced` | The device that joined always syncs, and comes back with the hub. It had been closed at once, and the restored inviter rightly waited for it whenever their link had opened first. The assertions are the same |
 | Helpers that ask whether a replica holds an operation, in internal/node, acceptance, released and check/agent | They use the stale form of the call, which answers as the plain form did |
 
 ## A story that the refusal of transactions in parts changed
