@@ -149,7 +149,12 @@ func (db *database) formerParent(s *sight, r *row, fk schema.ForeignKey) (parent
 	for _, was := range former.table.ForeignKeys {
 		values, winners := initialValues(former.table, former.key), []write{}
 		for _, column := range was.Columns {
-			byWinner := func(a, b *life) int { return comparePlaces(a, b, column) }
+			byWinner := func(a, b *life) int {
+				if slices.Contains(former.table.Key, column) { // The last insert sets such a column.
+					return compareWrites(a.winners[column], b.winners[column])
+				}
+				return comparePlaces(a, b, column)
+			}
 			latest := slices.MaxFunc(former.shownLives(), byWinner)
 			values[column], winners = latest.values[column], append(winners, latest.winners[column])
 		}
