@@ -33,6 +33,3 @@ The searches of depots and of amounts, which know only what SQL showed, run unde
 **What it costs.** Two fields of a change. Under rules 2, a request that needs a tie is refused. A key that has a tie or a parting has all its lives judged at each insert.
 The loss of a ground judges again each table whose partings name it. From then on, each change that was made under an older catalog costs a look-up,
 and has the partings below its row judged again. None of this was timed. The tables' format is as it was, since no earlier file has either field.
-
-**A lead.** Of the seeds 70,000 to 70,999 of `TestASavedWriteIsShownOrReplacedOrRemovedOrListed`, 70,103 and 70,671 fail, alike under rules 2 and 3. In both, a revocation is withdrawn, and a revived write with a fast clock
-beats an insert whose device had been sent that write while it was cancelled. Whether the device had admitted the write, and so whether the writer or the judge is wrong, has not been worked out.

@@ -40,6 +40,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key
+- [revived-write-shares-fast-clock](revived-write-shares-fast-clock.md): a revived write beats a later one if both followed a fast clock
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
