@@ -53,6 +53,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [twin-starves-on-slow-line](twin-starves-on-slow-line.md): while a folder and its copy both run, their backlogs barely reach a hub on slow lines
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 
 ## Fixed: saved writes, repair and backups
