@@ -359,7 +359,7 @@ The model's conflicts were read beside docs/protocol/tables.md, and agree with i
 | "they do so under rules 1" no longer sent the one transaction | It must be refused first |
 
 `TestRules2` also broke `valid-taken`, 1 and 3 times in 18,000: rules 2 now [refuse a request that needs a tie](ties-and-partings.md), which d1b82ab3 took.
-The judge allows that refusal under rules 2 alone, for a row of several lives that point different ways. **That is less strict than at d1b82ab3, and has had no second reader.**
+The judge allows that refusal under rules 2 alone, for a row of several lives that point different ways. **That is less strict than at d1b82ab3.** It has since had [a second reader](#a-seventh-independent-check).
 
 These are weaker still:
 
@@ -388,3 +388,26 @@ The last two also run under rules 3, with the new result. `TestTwoFirstCountsAdd
 ## The model of erasure
 
 Its browsers now hear [their site's clock](bugs/browser-erases-others-value-early.md), and one of them has both a wrong clock and a liar. `TestNoStoryLosesALastCopy` restores the list of erased values too. No seed or limit has changed.
+
+## A seventh independent check
+
+It read the diffs of existing tests, judges and models from e946c47a to 164cc3c5, but no new file of a model or a judge. What is not named below is as strict, or stricter.
+
+- **The five `TestBug…` that went** have successors with the same stories and assertions: the first count, the stranded delivery, the wordy row, the rowids and the seventy groups.
+- **The allowance for rules 2 in check/judge/ties.go has had a second reader,** who found that it needs the row's several lives and the documented refusal.
+- **The models'** blanks, leaders, former views and dismissals changed together with docs/protocol/tables.md, and their diffs agree with it. The exception for key columns in `formerParent` was not compared with the protocol.
+
+These are weaker:
+
+| test | what it no longer asks |
+| --- | --- |
+| `TestAThiefsValueThatAHandoverHasCopiedIsAConflictUntilItIsCorrected` | That applying the conflict removes a row which the thief made. Two of four stories now demand a refusal, and delete the row themselves |
+| `TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites` | That a `DELETE` with no `WHERE` succeeds. That form [now counts as a read](bugs/old-hub-changes-all-in-part.md), so it could be refused wrongly |
+| The depot's `judgeRows` | Under rules 3 it skips every NULL of an insert that enters a row. That includes `stock.tag` while it is `UNIQUE`, where a NULL is no blank |
+| The successors for the first count and the stranded delivery | They run under rules 3. Rules 2 keep both flaws, with no expected failure and no known issue. Tests hold them as they are |
+| `TestTheAppSaysThatItCannotReadAListAndRecovers` | That one statement deletes 72 MB in time. It takes 18, and asks the same of the app |
+| `TestATicketIsNotHonouredUntilItsGroupHasBeenSynced` | That the hub alone makes the inviter synced, since the first device now returns too. Both refusals are still demanded |
+
+**Seed 35643 of the floor's `TestRandomStories`,** beyond the usual range, fails by the judge's fault. A founder gives up a write that no device has, and then imports a file whose writer only says that it lacks that write.
+The floor rightly ignores that. The judge keeps no record of what was given up, so `noteSource` takes it for news. The judge is unchanged, and the seed still fails.
+With a restart before the import the floor forgets too, which is [a bug](bugs/given-up-loss-returns.md) that this judge cannot see.
