@@ -1,6 +1,6 @@
 # first-count-still-wipes-note: a first count clears a first note that it has not seen
 
-**Status:** fixed.
+**Status:** open. Rules 3 fix it, and rules 2 keep it.
 
 **Found by.** An independent check of the fixes to the screens, in a real browser.
 
@@ -16,3 +16,7 @@
 
 **What failed, and wrong guesses.** Three fixes looked for the cause in the app, which cannot make a row without giving every column. Having it enter the note again [beat newer notes](restored-note-beats-newer-note.md), which is worse.
 A trigger cannot make the report with its shelter, since the two are in different partitions. Putting the count back in the insert loses as much, and brings back [a false conflict](false-counted-twice.md).
+
+**What is still open.** Rules 2: `TestBugUnderRulesTwoAFirstCountClearsAnUnseenNote`, in internal/testing/acceptance/rows.
+
+**Left to try.** Keeping the app's notes in a table of their own, with a migration that founders run. That would mend only this app, and asks as much of the founders as raising the rules.

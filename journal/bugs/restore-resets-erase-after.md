@@ -17,3 +17,5 @@ Of several backups it takes the greatest, so their order does not matter. The qu
 
 **Rejected.** Having a restored folder erase nothing until it is given a wait. Most owners never set one, so personal data would stay for good.
 Taking the backup's wait whenever it is longer would let an old backup undo an owner's later choice.
+
+**What it caused.** [old-backup-shortens-erase-after](old-backup-shortens-erase-after.md).
