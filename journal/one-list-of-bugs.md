@@ -15,9 +15,5 @@ These reports have no entry of their own:
 | rules-1-keeps-wrong-rows, convergence-over-30-s | Each names several bugs, which are listed one by one |
 | A wrong count in 2 of 120 histories under rules 1, with tags and hashes forced to collide ([checking-from-outside.md](checking-from-outside.md)) | It is a lead. It took a patched build, the replicas matched the model, and it has been neither repeated nor traced. Next: force one kind of tag at a time, and shrink the history |
 
-**A lead: twin-starves-on-slow-line.** An independent check ran a folder and its copy at once, as real processes on lines of 40 kB/s, each with 2,500 writes for a hub. After 60 s the hub had 4 and 1,337 of them (P8). One at a time, each took about 16 s. Nothing was lost.
-The likely cause, not traced, is that the transport keeps one link for a key (`errReplaced`), so the two keep displacing each other. It has no test, and so no entry: the simulator lacks that part of the transport, and keeps both links.
-There the two backlogs took 57 s, together or in turn. Under two keys they took 25 s, and that difference is not traced either. Next: show it over the real transport, and try not displacing a link that is bringing operations.
-
 **The list of promises** had come to allow rewording, and eight promises were narrowed in that commit. It forbids that again. P84, P117, P128 and P130 have lost their exceptions, and are broken by open bugs. P115 has its aim of 0.75 s back.
 Three keep what was added. The exception in P67 is what P146 promises, P90's is a refusal that protects the giver, and P94's says what becomes of counters. P33 has since been rewritten with the fixes to restores.
