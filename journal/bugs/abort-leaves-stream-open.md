@@ -11,3 +11,5 @@
 **Fix.** Each wait of a try goes through an `Exchange`, which watches the signal itself and cancels the body. Redirects are `manual`, and count as `unreachable`.
 
 **Test.** "a stream is closed although fetch has lost hold of its signal" in clients/typescript/test/links.test.ts.
+
+**An independent try at breaking it.** `fates`, `changes` and `subscribe` were aborted after forced collections; each returned, and closed its connection.

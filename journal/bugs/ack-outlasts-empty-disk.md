@@ -13,3 +13,5 @@
 **Test.** `TestAPeerThatHasLostItsDiskHasAcknowledgedNothing` in internal/testing/acceptance/catchup fails without the fix.
 
 **Cost.** After such an event, writes that the peer still holds in groups that it has left count as unacknowledged.
+
+**An independent try at breaking it.** The phone was off while the hub was emptied, and was killed again after they had linked; it counted its write as unacknowledged.

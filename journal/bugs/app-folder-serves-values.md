@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/app.txtar.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A link to `values`, `values/.` and the folder above were refused, and a link inside the app's folder served no value.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** cli/testdata/dump.txtar.
+
+**An independent try at breaking it.** The real dump of a database with an overwritten page, and a dump with no COMMIT; both failed with the reason. Tables named `é` and `É` loaded rightly.

@@ -15,3 +15,5 @@
 **Cost.** Firefox prompts its user.
 
 **What else was considered.** A browser may refuse, as Chromium does for a site that is little used and not installed. An eviction is then the loss of the device's disk, which no page can prevent, and `persist()` tells the app of the risk. Refusing writes until the browser agrees would stop offline work on most first visits. No interface lets a page flush the browser's own index of files, so a loss of power stays untested.
+
+**An independent try at breaking it.** With a request for lasting storage that was never answered, `putValue` and `importOps` each asked once and succeeded, and a query did not ask. No eviction was provoked.

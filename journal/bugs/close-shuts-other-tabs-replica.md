@@ -11,3 +11,5 @@
 **Fix.** A tab gives the order straight to its own Worker, and stops that Worker when it has answered.
 
 **Test.** `TestATabClosesOnlyItsOwnWorker` in e2e/browser.
+
+**An independent try at breaking it.** Three of four tabs each called `close()` twice, and one was frozen; the fourth's writes reached the hub.

@@ -26,3 +26,5 @@ A concurrent grant of *another* role or scope is a decision of its own, perhaps 
 **Test.** internal/core/ledger/topups_test.go has `TestATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn`, rules 2, and random histories against the slow model. `TestARevocationEndsATopUpThatWasMadeMeanwhile`, in internal/testing/acceptance/members, uses the public API.
 
 **Cost.** Grants have a long form, and the tables have format 24. A top-up has one more parent and three or four more bytes. One proposal can top up the grants of about a thousand operations, and a larger one is refused.
+
+**An independent try at breaking it.** 65 random histories of top-ups, revocations, withdrawals and kills under rules 2 and 3; grants, rows, hashes, dry runs and verify agreed.

@@ -11,3 +11,5 @@
 **Fix.** The decoder works from the top down, and revives only the values of such objects. Its mark for a large integer is no possible name.
 
 **Test.** "a conflict may have written columns that are called blob and bigint" in clients/typescript/test/client.test.ts.
+
+**An independent try at breaking it.** Counters and columns called `blob`, `amounts` and `__proto__`, with a blob for a key and large integers, in conflicts and histories; all decoded rightly.

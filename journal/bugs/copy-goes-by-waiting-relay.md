@@ -16,3 +16,5 @@
 
 **Cost.** While some member is away, a lying keeper can prolong a restore until the owner's word. It could do that already by staying away, and it can still stop no replica that answers.
 To make its word a doubt was rejected: the phone would have answered without its write, and forked its key.
+
+**An independent try at breaking it.** Restored the hub and its phones together in those rounds; each came back with its writes. Behind an emptied hub that waits for an unused key, the restored phones wait too.

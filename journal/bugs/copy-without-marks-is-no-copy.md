@@ -15,3 +15,5 @@
 **Cost.** An intact folder whose stamp is deleted waits as a copy. A backup of a folder that only an earlier build has opened has no such record.
 
 **An independent try at breaking it.** A copy whose `origin` was empty still passed (copy-with-empty-mark-is-no-copy), so an empty mark now counts as a missing one. A backup with no marks, copied over the folder without its times, leaves the folder's own marks, and belongs under [rollback-unnoticed](rollback-unnoticed.md).
+
+**An independent try at breaking it.** Four ways of restoring, each with four kinds of missing mark; 11 of 16 waited. An empty mark, and cp -r over the folder, passed for no copy (copy-with-empty-mark-is-no-copy).

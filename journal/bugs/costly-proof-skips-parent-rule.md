@@ -26,3 +26,5 @@
 | a search that is resumed, or begins at a recent base | an operation's past is fixed, and a doubt widens the search | no: its histories are too short |
 | an operation that is paged out | its stub covers every byte, and its verdict stays in memory | no |
 | a batch of signatures | only the check of a single one ever refuses | no |
+
+**An independent try at breaking it.** The proof, an invalid merge and that merge's child were sent in one burst; the child never showed, and the replicas agreed, verified and restored.

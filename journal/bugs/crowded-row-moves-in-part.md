@@ -13,3 +13,5 @@
 **Test.** `TestARowOfMoreLivesThanAChangeCanNameStaysWhole`.
 
 **Cost.** Over 1 KB for each 128 lives, at each such change. If they do not fit in an operation, the transaction is refused.
+
+**An independent try at breaking it.** 260 devices, and a move that also adds to the counter; the addition counted once, and no child or count was lost.

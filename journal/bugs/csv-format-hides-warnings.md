@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** cli/testdata/csv_warnings.txtar. The import's note has no test.
+
+**An independent try at breaking it.** A counter was saved back in a transaction, with RETURNING; the warning went to standard error, and the records were clean.

@@ -13,3 +13,5 @@
 **Cost.** `24:00` and other centuries' Julian days are refused.
 
 **Test.** `TestATimeThatSQLWouldMisreadIsRefused` in internal/transfer.
+
+**An independent try at breaking it.** Eleven more times at the edges; just `9999-12-31T23:59:59-05:00` was saved and read as NULL.

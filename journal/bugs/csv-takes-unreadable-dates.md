@@ -13,3 +13,5 @@
 **Cost.** More refusals.
 
 **Test.** `TestAValueIsStoredAsItsTypeOrRefused` and `TestADoubtfulFileIsRefusedWithItsLineAndCause` in internal/transfer.
+
+**An independent try at breaking it.** Seventeen more spellings; `24:30` was saved and read as NULL, and `2012027` as the year 796 (csv-takes-hour-24).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestNoLineSilentlyTakesThePlaceOfARowOfTheFile` in internal/transfer.
+
+**An independent try at breaking it.** A clash through a column's default was refused. So, newly, was a good line whose trigger has its own OR IGNORE (csv-update-overrules-triggers-clause).

@@ -13,3 +13,5 @@
 **Cost.** A swap takes two imports.
 
 **Test.** `TestNoLineSilentlyTakesThePlaceOfARowOfTheFile` in internal/transfer.
+
+**An independent try at breaking it.** A rotation of three rows and a new key were refused; a new line with an empty key still wiped a row (csv-update-keyless-line-wipes-row).

@@ -13,3 +13,7 @@
 **Test.** `TestACutThatCancelsALeaversWorkMustBeConfirmed`, in internal/node. The story replaced-grant.txt, in internal/testing/scenario, has the second case: it now expects the refusal, and then confirms.
 
 **Cost.** A revocation also needs confirming if the thief had enrolled a key that was revoked earlier, and that key has written since.
+
+**An independent try at breaking it.** The same, by `revoke` and by `recut`; each was refused until confirmed.
+
+**An independent try at breaking it.** A dry run of a revocation, and a move of a cut, over a leaver's work; both warned, and the move was refused without confirmation.

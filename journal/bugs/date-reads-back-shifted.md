@@ -15,3 +15,5 @@
 **Cost.** A JavaScript program that passed a `Date` gets an error. A page that reads Go's times with `new Date` gets none, and must take the changelog's step.
 
 **What else was considered.** A space with a `Z` reads back, but makes `at >= ?` miss a row at exactly that time. The client cannot turn times into dates by itself, since an answer has no column types.
+
+**An independent try at breaking it.** A Date by name, in a transaction and in a live query was refused, and times in a summer-time gap read back rightly; a year below 100 with a zone read as 19xx or 20xx.

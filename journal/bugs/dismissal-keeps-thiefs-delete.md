@@ -9,3 +9,5 @@
 **Cause and fix.** Those of [dismissal-silences-moved-row](dismissal-silences-moved-row.md).
 
 **Test.** `TestADismissalDoesNotStandForARowThatAThiefHadDeleted`.
+
+**An independent try at breaking it.** Nine stories each under CASCADE and SET NULL, with moves, a thief's dismissal and a concurrent restore; only what had been dismissed was in no row and no list.

@@ -13,3 +13,5 @@
 **Test.** `TestAWriteThatNobodySawRemovedStaysListed` has the case, and `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` searches for the whole kind.
 
 **Cost.** A dismissal in the root knows nothing of the groups, so their rows below it are listed. See [when a write has been removed on purpose](../removed-on-purpose.md).
+
+**An independent try at breaking it.** Eleven stories, with notes, older children, two dismissers, a revoked dismisser and revived work; eight held. A row that was moved under the hidden row, or that a revoked thief had deleted or moved away, was in no row and no conflict (dismissal-silences-moved-row, dismissal-keeps-thiefs-delete).

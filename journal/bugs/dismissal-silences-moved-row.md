@@ -14,3 +14,5 @@ To restore the dismissed row alone is simpler, but would list a child of two hid
 **Test.** `TestADismissalDoesNotStandForARowThatIsMovedUnderItsOwn`. `TestADismissalStandsForARowThatAnotherConflictHidesToo` guards the other side.
 
 **Cost.** More is listed, also of old histories. No row changes. A dismissed row takes two more views to examine.
+
+**An independent try at breaking it.** Nine stories each under CASCADE and SET NULL, with moves, a thief's dismissal and a concurrent restore; only what had been dismissed was in no row and no list.

@@ -13,3 +13,5 @@
 **Test.** `TestADismissalUndoesNoApplication` and `TestUnderRulesTwoAnApplicationThatADismissalUndidIsListedAgain`.
 
 **Cost.** Under rules 2, earlier builds do not list that write.
+
+**An independent try at breaking it.** Over 2,000 random applications and dismissals on devices that were apart; replicas agreed on rows, and the new builds on conflicts. Two older bugs showed (delete-revives-lapsed-application, tightening-hides-settled-row).

@@ -15,3 +15,5 @@
 **Cost.** One tap to close the sheet of a removed shelter.
 
 **Not changed.** By reading, a person's sheet closes in the same way if their grant leaves the list while their name is being corrected. That was not reproduced.
+
+**An independent try at breaking it.** The shelter was deleted and then entered again; the draft stayed through both.

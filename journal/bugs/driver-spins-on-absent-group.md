@@ -13,3 +13,5 @@
 **Test.** `TestAWriteThatAReadyReplicaPutsOffRestsAndSaysWhy` in sqldriver.
 
 **Cost.** A write may start up to half a second after its group is back.
+
+**An independent try at breaking it.** Eight callers at once, with RETURNING, reads, prepared statements and transactions; each kind took 0.02 s of processor time at most, and gave a reason.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAUsersTableIsNotTakenForTheInsideOfAnIndex` in internal/transfer.
+
+**An independent try at breaking it.** Nine dumps with other options and names; no table was dropped in silence, but a vacuumed database's dump could not be loaded (vacuumed-dump-cannot-load).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestEncryptRefusesAKeyThatIsALink`.
+
+**An independent try at breaking it.** A linked value, a linked `values` and a dangling link were refused, and a linked folder was encrypted whole. A hard link from outside kept the plain log, as a copy would.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestEncryptRefusesASubfolderOfTheOwners` in the root package.
+
+**An independent try at breaking it.** hidden, nested and linked subfolders were refused; a key or a log that is a symbolic link stayed plain (encrypt-leaves-linked-files-plain).

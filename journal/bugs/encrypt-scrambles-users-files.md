@@ -13,3 +13,5 @@
 **Cost.** A new kind of file must be added to that list, or `encrypt` refuses the folder.
 
 **Test.** `TestAFolderWithAForeignFileIsLeftAlone` in internal/store/crypt. The released folders are encrypted in internal/testing/released.
+
+**An independent try at breaking it.** Eight names close to the replica's, one of them in `values`; each was refused and left as it was.

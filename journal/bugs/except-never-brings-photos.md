@@ -15,3 +15,5 @@
 **Cost.** 19 bytes of holdings for each missing value, up to 184,000. d1b82ab3's API refuses holdings that have the field, and its command ignores it.
 
 **What failed, and wrong guesses.** Whole handles would have shown the exporter those of groups that it may not read.
+
+**An independent try at breaking it.** A file cut short within a photo, then a part; the photo came.

@@ -13,3 +13,5 @@
 **Test.** `TestADeviceThatIsRevokedAlreadyCanStillBeReplaced` and the test after it, in internal/testing/acceptance/members.
 
 **Cost.** The key gets a second revocation, which can only tighten the cut.
+
+**An independent try at breaking it.** A revocation, a replacement and then a wider cut, and two open tickets; the cut moved, and the rows stayed with the first to join. A row that a later cut revives stays with the revoked key.

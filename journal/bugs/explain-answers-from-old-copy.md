@@ -13,3 +13,5 @@
 **Test.** `TestAWaitingCopyDoesNotCallLiveWhatItHasCancelled` in internal/testing/acceptance/catchup.
 
 `verify` and `tickets` still answer. They speak of the folder's own files, and not of the database.
+
+**An independent try at breaking it.** Both lookups on a waiting copy, with stale true, false, malformed and absent; only the stale forms answered.

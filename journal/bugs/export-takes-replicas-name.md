@@ -15,3 +15,7 @@
 **Cost.** None.
 
 **What a later check showed.** The name of an encryption's draft was still allowed, and the next command deleted the export. Those names are now refused too.
+
+**An independent try at breaking it.** Unused names through a symbolic link to the folder; refused.
+
+**An independent try at breaking it.** Nineteen names in the folder, also in another case and through a link; all were refused or survived, but for `ops.log~encrypted`, which the next command deleted.

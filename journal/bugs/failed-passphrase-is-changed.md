@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAFailedChangeOfSecretLeavesTheOldOne` in internal/store/crypt.
+
+**An independent try at breaking it.** With either key file missing or the copy damaged, and 0 to 2 free blocks; all nine changes failed, and only the old passphrase worked.

@@ -11,3 +11,5 @@
 **Fix.** A tab holds the lock for one Worker's life, and then queues again.
 
 **Test.** `TestATabThatCannotStartTheWorkerLeavesTheReplicaToAnother` in e2e/browser.
+
+**An independent try at breaking it.** Three tabs with no engine came first; a fourth saved writes, also after a reload.

@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/copy.txtar, whose first folder has no other member.
 
 **Cost.** The owner of a database with one device has to give `--accept-old-disk` once after copying its folder.
+
+**An independent try at breaking it.** Restored a folder that had only made its key, with its peer up; its first answer had its write.

@@ -20,3 +20,5 @@ A trigger cannot make the report with its shelter, since the two are in differen
 **What is still open.** Rules 2: `TestBugUnderRulesTwoAFirstCountClearsAnUnseenNote`, in internal/testing/acceptance/rows.
 
 **Left to try.** Keeping the app's notes in a table of their own, with a migration that founders run. That would mend only this app, and asks as much of the founders as raising the rules.
+
+**An independent try at breaking it.** Fourteen stories, with REPLACE, deletes, revocations, constraints and a new column; replicas agreed, and each result was as documented. An insert's NULL still clears an unseen value in a UNIQUE column.

@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/value_settings.txtar.
 
 **Cost.** A folder that is given such settings has `values/` even if its database has no values.
+
+**An independent try at breaking it.** Killed the first run; the next still had its cache.

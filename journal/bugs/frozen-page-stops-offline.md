@@ -17,3 +17,5 @@
 **What else was considered.** The Cache API would take those 60 MB from the quota that saved writes need, and must be kept in step with the site. Leaving the Worker running in a frozen tab would lock out any tab that opened later.
 
 At first the copies were finished after the engine had started, and a page that went offline at once had none. A start now waits for them, and for two more requests of small scripts. On a busy machine, the median of seven starts to a first answer went from 0.25 s to 0.45 s.
+
+**An independent try at breaking it.** The site answered everything with a login page, through three freezes; each write was saved.

@@ -15,3 +15,5 @@ The same check found that a transaction's snapshot is from `BEGIN`, where SQLite
 **Cost.** None.
 
 **Test.** `TestAFullTextIndexRefusesARank` in acceptance/schemas/unlike_test.go.
+
+**An independent try at breaking it.** Set by a SELECT and in capitals, it was refused. Tuning still passed, unless `rank` was in double quotes.

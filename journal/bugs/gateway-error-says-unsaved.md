@@ -13,3 +13,5 @@
 **Test.** "a gateway's JSON is not taken for the replica's refusal" in clients/typescript/test/links.test.ts.
 
 **Cost.** A code that a later build adds is `unreachable` to this client.
+
+**An independent try at breaking it.** Nine other answers of a gateway; seven were retried and saved once. A 504 with the code `timeout` was called unsaved, and a 200 with an error passed for success (gateway-timeout-says-unsaved).

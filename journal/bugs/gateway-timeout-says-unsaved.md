@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** "a gateway's JSON is not taken for the replica's refusal" in clients/typescript/test/links.test.ts.
+
+**An independent try at breaking it.** Thirteen more answers of a gateway; nine were retried and saved once. A 503 with `timeout` or `not_found` was still called unsaved, and a success with `{}` or `null` gave no operation.

@@ -11,3 +11,5 @@
 **Fix.** That path is gone, and each call says only how its answer is read.
 
 **Test.** "calls that carry files are retried" in clients/typescript/test/links.test.ts.
+
+**An independent try at breaking it.** The answers of all three calls were cut in mid-body; each was retried, and came whole.

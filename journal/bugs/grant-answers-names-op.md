@@ -15,3 +15,5 @@
 **Cost.** To wait for the name on another replica, give `ops` as `after`.
 
 A proposal's answer has no `group` for such a grant because it is made in the root. That is as documented.
+
+**An independent try at breaking it.** Three named grants in three groups in one call, retried after a kill; `op` was the grants' operation both times.

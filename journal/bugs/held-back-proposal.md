@@ -33,3 +33,5 @@ No other way of signing helps. A further round, such as a last signature by the 
 **Attempts to break it.** An independent check looked for a design that it missed, on paper only, and found none. The two histories are indeed the same to every replica. A change in two steps, announced first and in force later, has a second step that can be held back just as well. Barring only the writes that a later revocation disowns, or letting the founders spare a write afterwards, would tell the two histories apart only by a person's word, and the first breaks the promise about concurrent writes.
 
 An independent check asked whether a succession helps. To retire the thief does not void what it holds, whose past lacks the succession. A succession that cancelled such operations would cancel an honest submitter's too, and would give the tie that [succession.md](../succession.md) avoids. The argument stands.
+
+**An independent try at breaking it.** Sent a held policy before and after its signer's retirement, and ran 215 random histories with two active founders, policies, retirements and kills; the writes came back, and hashes and verify agreed, also in the 25 that ended with a disarmed policy.

@@ -35,3 +35,5 @@ So can all, on the peers of a liar who has over 2,048 keys, delivers most of the
 **Test.** `TestHonestWritesShowOnceTheyStopThoughAThiefWritesOn` in internal/history/silence_test.go fails without the rule, in all four of its cases. The four tests in waits_test.go whose names begin with `TestBug` are expected to fail.
 
 **Cost.** A replica that keeps up while thousands of writers lag by over 8 s shows their heads, and its next write needs merges. So it does for a thief's thousands of idle keys, after 8 s in place of a minute.
+
+**An independent try at breaking it.** 150 authors' concurrent writes reached a busy replica; all showed within a second, so the rule for a silent author was not reached.

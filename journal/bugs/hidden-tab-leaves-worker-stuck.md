@@ -13,3 +13,5 @@
 **Test.** `TestAHiddenTabStopsItsStuckWorker` in e2e/browser, with Chromium's five minutes shortened to a second.
 
 **What else was considered.** The first try used `AbortSignal.timeout`, and the reproduction still failed. In a throttled minute, waits of 950 ms ended 7 times by `setTimeout`, 5 times by `AbortSignal.timeout`, and 59 times from a message's task. A second Worker could pace the pings, but it is one more file to publish and to load.
+
+**An independent try at breaking it.** The visible tab was reloaded while its statement stuck; it had answers again after 18 s.

@@ -13,3 +13,5 @@
 **Test.** `TestIdleTransactionsThatHaveOnlyReadGiveUpTheirPlaces` and `TestATransactionWaitsForAPlace` in acceptance/calls.
 
 **Cost.** A transaction that only reads is now rolled back after an idle minute, as the documents said.
+
+**An independent try at breaking it.** 32 readers left open by SAVEPOINT, by a cursor, after an error and by a second BEGIN; a new transaction worked after a minute.

@@ -15,3 +15,5 @@
 **Test.** `TestOrIgnoreSkipsNoRowForAKeyThatSQLiteWouldTake` in acceptance/schemas/unlike_test.go.
 
 **What a later check showed.** `CHECK (id = 1 AND v > 0)` escaped. Under `OR IGNORE`, a `CHECK` that prefers the key 1 to the random one now fails the insert too.
+
+**An independent try at breaking it.** Nine cases, with triggers, views, DEFAULT VALUES and a SELECT; a CHECK that also reads another column still skipped the row (ignore-still-drops-row-for-random-key).

@@ -29,3 +29,5 @@ On real processes, two replicas of d1b82ab3 took the operation from a liar and w
 
 **Cost.** One copy of the log, and one rebuild of the tables. The work has new ids, though a retried request still answers with the old one. Work that had to wait may fork its key once.
 An author's rows are missing until its device is upgraded, and stay only in the file if that device is gone. The founders must repeat their proposals, and a cut keeps none of the expelled work until it is moved. An export that was made before the upgrade is still refused from the invalid operation on. The alert `expelled_work` says so.
+
+**An independent try at breaking it.** Upgraded two released folders that held an invalid operation and had built on each other's rows; they agreed, verify passed and a retry doubled nothing, but a policy change that was signed again cancelled work that it had seen (reissued-policy-cancels-seen-work), and a child, a UNIQUE row and a settlement left the tables (reissue-forgets-others-work).

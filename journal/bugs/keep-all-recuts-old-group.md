@@ -17,3 +17,5 @@
 **Not chosen.** Copying the absent mark into the new revocation would need no refusal. But a thief's mark far ahead would then let the key go on writing under an honest revoker's signature. Leaving the revoked grant out would let the key back in if the first revocation fell.
 
 **What is left.** Work of which no mark tells is cancelled if it has not arrived, as the dry run says. Its `last_sync_ms` is still the latest time over all groups.
+
+**An independent try at breaking it.** `--keep-live`, `replace`, `recut` and `--keep-through` from the hub that lacked the work were refused; `--since` warned, and cancelled it.

@@ -13,3 +13,5 @@
 **Test.** `TestARevokedDeviceStillHandsOverTheValuesOfItsLiveRows`, and `TestADryRunDoesNotCallADevicesWorkHereWhileAValueIsNot`.
 
 **Cost.** A revoker with a cache is warned of each large value that it has not fetched, though a hub may have it.
+
+**An independent try at breaking it.** Revoked an unlinked device whose photo had come in part by file; it warned.

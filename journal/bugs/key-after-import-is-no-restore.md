@@ -11,3 +11,5 @@
 **Fix.** Such a folder counts as restored from its key, unless `new-key` names the key.
 
 **Test.** `TestAKeyThatIsPutInAfterTheImportCountsAsRestored` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** Put the key in after a backup with a short wait for erasure; the wait was lost (late-key-forgets-erase-after).

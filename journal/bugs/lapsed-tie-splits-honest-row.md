@@ -17,3 +17,5 @@ A thief may also have moved the life itself away from the gym, so that no life w
 
 **Cost.** The fold reads the last 64 writes of a row of several lives when a life joins it, if a constrained cell has been written again. That was not timed.
 The second kind of tie is left out under rules 2, or if the writer may not update the row. The life then goes with its deleted parent after the revocation, as a row of one life would, and is listed as `stranded`.
+
+**An independent try at breaking it.** 367 random histories that compared each statement with SQLite, and stories with offline moves; no statement split a row, but a tie that is only prudent lets a concurrent cascade hide a life that stands (prudent-tie-hides-moved-row).

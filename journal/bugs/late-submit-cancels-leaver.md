@@ -15,3 +15,5 @@
 **Cost.** The founders need `force`, also if the unseen work is that of a puppet which was revoked earlier. The review of a proposal that cancels seen work reads all grants once.
 
 **The same mistake elsewhere.** A direct revocation's `Cut.Bystanders` leaves out leavers too: [cut-cancels-leaver](cut-cancels-leaver.md), which this fix does not reach.
+
+**An independent try at breaking it.** With groups, and with a leaver under `--keep-live`; `submit` was refused, and her work stayed.

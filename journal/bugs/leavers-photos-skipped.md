@@ -13,3 +13,5 @@
 **Test.** `TestAFileBringsTheValuesOfCancelledWrites`.
 
 **Cost.** A thief's values in such a file stay for one wait, within its quota.
+
+**An independent try at breaking it.** The same, with the author revoked between the two files; the photo came.

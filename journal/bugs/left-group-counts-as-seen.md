@@ -13,3 +13,5 @@
 **Test.** `TestAWriteThatNobodySawRemovedStaysListed` has the case, and `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` searches for the whole kind.
 
 **Cost.** Where an earlier release signed no merge, every write to the removed rows is listed. The bytes of such a delete are the same whether or not it saw the group, and a needless line can be dismissed.
+
+**An independent try at breaking it.** A former hub, a REPLACE, a grandparent's delete, and a member who came back to the group before or after deleting; just the unseen writes were listed.

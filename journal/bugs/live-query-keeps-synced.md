@@ -15,3 +15,5 @@
 **Cost.** One wake-up a second for each live query, and one more run a second at most while links flap. A subscriber gets updates with nothing added or removed, as it did for a change of order.
 
 **What else was considered.** A signal from each place that changes the coverage would save the wake-ups. But a missed place would bring the bug back, and a hub's 600 groups would need a limit on the rate anyway.
+
+**An independent try at breaking it.** A group was opened elsewhere, and the only peer stopped and came back; each of those sent an event with the right coverage.

@@ -13,3 +13,5 @@
 **Test.** `TestALiveQueryAndATransactionStopAnsweringOnceTheDiskProvesOld` in internal/testing/acceptance/catchup fails without the fix.
 
 **Cost.** One uncontended lock for each run.
+
+**An independent try at breaking it.** With a list of rows in place of a count; nothing was sent while queries were refused.

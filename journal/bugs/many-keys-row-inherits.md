@@ -37,3 +37,5 @@ It spares tables without counters or children. To refuse every marked cause was 
 `TestUnderRulesOne` runs both tests above, and `TestNoNumberOfThievesDeletesMakesARetypedRowInherit`.
 
 **Cost.** Under rules 1, such a key cannot be used until the raise. What earlier builds have signed stays as it is.
+
+**An independent try at breaking it.** Under rules 1, 22 honest devices entered and removed one key in turn; nothing was inherited, and the seventeenth and all after it were refused. One device did so 45 times with no refusal.

@@ -13,3 +13,5 @@
 **Test.** `TestGrantsThatNeedManyOfTheGrantersOwnAreSplit`, in internal/node.
 
 **Cost.** None.
+
+**An independent try at breaking it.** 135 named grants, and the new device's join; it got all 135.

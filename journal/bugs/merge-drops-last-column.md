@@ -17,3 +17,5 @@
 **Test.** `TestAMergeKeepsATablesLastColumns` in acceptance/schemas, and `TestAMergeHasRoomForAllThatEachFounderMayAdd` in core/schema.
 
 **What a later check showed.** Six founders who each dropped the same first columns were each given that room. Only later additions now count towards a share, which `TestDroppingAFirstColumnGivesAFounderNoRoom` tests.
+
+**An independent try at breaking it.** Six founders each filled their share while apart, under rules 2 and 3; every value was kept. When all six first dropped the same columns, the merge lost values again (shared-drops-overflow-merge).

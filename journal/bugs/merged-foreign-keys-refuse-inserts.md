@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestForeignKeysBeyondTheLimitOfOneFounderWork` in acceptance/schemas.
+
+**An independent try at breaking it.** Three founders gave a table 180 foreign keys; an insert set them all, a cascade through the last one worked, and a peer verified.

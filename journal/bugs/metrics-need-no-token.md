@@ -13,3 +13,5 @@
 **Test.** `TestOnlyATokenGetsTheMetricsThatNameKeys` in internal/api.
 
 **Cost.** A scraper that wants the keys needs the read-only token.
+
+**An independent try at breaking it.** No token, an empty one and a wrong one, on `/metrics` and `/readyz`, during an alert; none named the key or its group.

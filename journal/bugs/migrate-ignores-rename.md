@@ -13,3 +13,5 @@
 **Cost.** Such a file must be written as its outcome.
 
 **Test.** `TestAMigrationIsRefusedIfItsTextCanBeReadInTwoWays` in acceptance/schemas/unlike_test.go.
+
+**An independent try at breaking it.** Swapped columns, swapped tables, and a name used again in another case; all were refused. So is an unchanged founding file that rebuilds a table as Prisma does.

@@ -13,3 +13,5 @@
 **Cost.** A file that is already out of order must be put in order once.
 
 **Test.** `TestAMigrationIsRefusedIfTheTableWouldNotBeAsItsTextSays` in acceptance/schemas/unlike_test.go.
+
+**An independent try at breaking it.** A new column before a generated one, in a table with no key and after a drop, and STRICT added; each was refused, and the printed schema could always be given back.

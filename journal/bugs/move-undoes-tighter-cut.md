@@ -13,3 +13,5 @@
 **Test.** `TestHonestWorkIsCancelledOnlyWhenSomeoneAsksForThat`, in internal/core/ledger, a seeded search of revocations, moves and late proposals by revokers who hear only some groups.
 
 **Cost.** To overrule the other revoker takes a second command.
+
+**An independent try at breaking it.** With cuts across two groups, the tighter held through two moves; a move to `--keep-none` withdraws it, and says so, and a move back then revives everything.

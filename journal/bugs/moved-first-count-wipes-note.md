@@ -15,3 +15,5 @@
 **Cost.** To clear such a column by a settlement, give the value in `set`. stranded-delivery-cannot-move is open again. A stranded insert that is moved to a row which the device lacks is still an insert there, and so is a case of [first-count-still-wipes-note](first-count-still-wipes-note.md).
 
 **Rejected.** Leaving out every default. An operation does not say which columns its statement named, and 'open' or a priority of 3 may well have been meant. Hiding the blank insert's card would not have helped a first delivery, whose amount is in its insert.
+
+**An independent try at breaking it.** Two stranded counts and the start of the headcount were moved; the total was right, and the note stayed.

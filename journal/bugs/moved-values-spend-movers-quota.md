@@ -13,3 +13,5 @@
 **Test.** `TestAValueCountsAgainstItsFirstWriterAfterAnotherHasMovedItsRow`, in internal/testing/acceptance/values.
 
 **Cost.** One more look at the log's index for each named value in a census. Files that are already stored keep their labels.
+
+**An independent try at breaking it.** Cancelled the first write of a handle that another's row still names; a new hub fetched the value and both hubs kept it.

@@ -13,3 +13,5 @@
 **Test.** internal/cli/testdata/values.txtar.
 
 **Cost.** None.
+
+**An independent try at breaking it.** An export after the left group's photo was handed over; the old file was kept.

@@ -11,3 +11,5 @@
 **Fix.** Such a keeper offers its heads in those groups as the link opens. It has not been asked while one of those is missing, for up to 30 seconds after its last offer.
 
 **Test.** `TestAnEmptiedHubWaitsForWhatANarrowedKeeperHandsOver` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** A restored and an emptied hub whose peers could not reach each other, and a lost revocation; no old answer came.

@@ -13,3 +13,5 @@
 **Test.** `TestAStrangersGrantDoesNotTakeThePlaceOfAFirstThatIsCancelled`, in internal/core/ledger.
 
 **Cost.** Such a device must accept an honest new granter's grant by one command. A founders' grant and a ticket need none.
+
+**An independent try at breaking it.** With groups, a grant planted before, after and beside the first, and with the first revoked; the device used none without `accept`.

@@ -13,3 +13,5 @@
 **Test.** `TestATransactionInOneCallReadsAgainIfItsFirstWriteComesTooLate` and `TestATransactionInOneCallOutlastsAMemberWhoKeepsWriting` in internal/api/hrana.
 
 **What else was considered.** A script in `database/sql` is still an interactive transaction. It fails with nothing saved, and says to run it again.
+
+**An independent try at breaking it.** Nested and repeated savepoints, ROLLBACK TO and END, while a peer wrote; all twelve saved once, with answers that fitted. Twelve with a failed statement were refused whole, as documented.

@@ -16,3 +16,5 @@
 **Cost.** The commands read up to 32 MiB of the file that they replace. A backup that has lost both its first frame and its end mark is still not recognised.
 
 **Rejected.** Refusing to replace any file, which breaks scripts that write one name twice.
+
+**An independent try at breaking it.** Zeroed 512 bytes, and cut off the first 100; the file was left alone. A small backup with 4,096 zeroed bytes, end mark included, was replaced, as the fix's cost says.

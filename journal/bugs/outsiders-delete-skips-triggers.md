@@ -13,3 +13,5 @@
 **Cost.** With such a trigger, only a device that follows every group can delete the parent.
 
 **Test.** `TestADeleteThatWouldFireTriggersInAnUnseenGroupIsRefused` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** Seven ways to remove the parent, with REPLACE, views and grandparents, under four spellings of triggers; all 28 were refused.

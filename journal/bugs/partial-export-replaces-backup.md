@@ -15,3 +15,7 @@
 **Cost.** A partial export reads the file that it replaces.
 
 **What failed, and wrong guesses.** The first fix only compared the files. The comparison goes by the old file's last operations, and a part can have those without their ancestors, so the test still lost its backup.
+
+**An independent try at breaking it.** A part written to a symbolic link to the backup; refused.
+
+**An independent try at breaking it.** Two partial exports over each of eleven old files, whole and partial; only a part that the folder still held was replaced.

@@ -13,3 +13,5 @@
 **Cost.** Such a query is slower.
 
 **Test.** `TestARowHasOneRowIDInAPastView` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** Five other spellings and places of the rowid, each in a fresh view; the look-up agreed with the whole view.

@@ -15,3 +15,5 @@
 **Cost.** With an exception, Java and Swift do not get the report's counts.
 
 **What else was considered.** Reading the answer's last line in the binding would have missed `/v1/changes`, which has no line for an error.
+
+**An independent try at breaking it.** An empty file, a bare header, a lost last byte, flipped bits, a zeroed tail and another database's file; all seven threw.

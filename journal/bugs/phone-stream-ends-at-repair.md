@@ -13,3 +13,5 @@
 **Test.** `TestAStreamOfChangesLastsThroughARepair` in mobile.
 
 **Cost.** After a cut the app hears old changes again, as a TypeScript app does.
+
+**An independent try at breaking it.** With damage in two places, and the peer away for 20 s; the stream and the live query were current afterwards.

@@ -15,3 +15,5 @@
 **Cost.** An accidental double tap counts twice, as it does on +. The total shows it.
 
 **Rejected.** Sparing every button whose words have not changed. That would make two top-ups of a double tap, and those cannot be undone.
+
+**An independent try at breaking it.** Twelve taps on two buttons, 0 to 300 ms apart; all 72 people were counted.

@@ -13,3 +13,5 @@
 **Test.** `TestAMoveThatRevivesAGranterLetsNoThiefBackIn`, in internal/core/ledger.
 
 **Cost.** A later grant that happens to be cancelled at the time of a move is ended too.
+
+**An independent try at breaking it.** With groups, and with the move made by another revoker, the key stayed out; a grant that arrived only after the move was live, with the alert `still_member`.

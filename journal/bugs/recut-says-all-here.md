@@ -13,3 +13,5 @@
 **Test.** `TestADryRunSaysThatAllWorkIsHereOnlyIfTheDeviceHasJustSaidSo`, in internal/node.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A linked member with cancelled work in one group and a new grant in another; neither `recut` nor `revoke` said that all its work was here.

@@ -13,3 +13,5 @@
 **Cost.** Such a transaction has to be run again, even if it never read the group.
 
 **Test.** `TestATransactionIsRefusedIfItWritesOverARowOfAGroupThatIsRegained` in internal/testing/acceptance/rows. Its second case had expected the commit to pass.
+
+**An independent try at breaking it.** A new grant, a grant of `*`, a savepoint, a gain between statements, and a loss and a gain within one transaction; all six were refused whole.

@@ -13,3 +13,5 @@
 **Test.** `TestAPeerThatBeginsANewSessionOnItsLinkGetsValues`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Two revocations and withdrawals, with the revoker killed between; the next photo came in 1 s.

@@ -15,3 +15,5 @@ The first version put waiting operations after all the others, on one branch. Th
 **Test.** `TestWorkThatRestsOnAnothersExpelledWorkKeepsItsMeaning` and the two tests after it, in internal/store/replica.
 
 **Cost.** Such a transaction is missing until the other author is upgraded. A delete waits for nobody, so another author's expelled write that it had seen is listed as `stranded`, to be dismissed.
+
+**An independent try at breaking it.** The first case again, with kills in place of stops and the devices in the other order; the tables were unchanged.

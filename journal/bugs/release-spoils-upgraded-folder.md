@@ -13,3 +13,5 @@
 **Test.** `TestAnOpenedFolderHasAHeaderThatNoReleaseReads` in internal/testing/released.
 
 **Cost.** There is no way back to d1b82ab3 but a backup, as the manual says of any migration.
+
+**An independent try at breaking it.** Eighteen kills at writes, fsyncs and renames of the first open, in plain and encrypted folders, and two old backups copied over upgraded folders; no row was lost, and the released build refused each folder afterwards.

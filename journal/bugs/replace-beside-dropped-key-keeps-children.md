@@ -13,3 +13,5 @@
 **Test.** `TestAReplaceCascadesInTheTransactionThatDropsAForeignKey` and `TestARowThatIsEnteredAgainWithinOneMillisecondOutlastsItsForeignKey`.
 
 **Cost.** See [adjustments](../adjustments.md).
+
+**An independent try at breaking it.** A replacement by UNIQUE, by UPDATE OR REPLACE and by delete and insert, with a new child, and rolled back; the children were right on the writer and a peer. A REPLACE before the drop was refused.

@@ -13,3 +13,5 @@
 **Test.** `TestAWriteThatNobodySawRemovedStaysListed` has the case, and `TestAnAmountIsShownOrListedUnlessSomeoneWhoSawItRemovedIt` searches for the whole kind.
 
 **Cost.** See [when a write has been removed on purpose](../removed-on-purpose.md).
+
+**An independent try at breaking it.** With partitioned tables, ON UPDATE CASCADE and tables rebuilt after a kill, by recut and by unrevoke; the revived work was listed as two conflicts each time.

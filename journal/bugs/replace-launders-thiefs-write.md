@@ -19,3 +19,5 @@ A handover is known by its shape: a delete and an insert in one operation, whose
 **Test.** `TestAThiefsValueThatAHandoverHasCopiedIsAConflictUntilItIsCorrected` and the test after it, in internal/testing/acceptance/members. The slow models do not have this kind of conflict.
 
 **Cost.** The fold looks at the verbs of each operation with several changes, and at the keys of one that both deletes and inserts. The honest values come from the old row's writes in order, with no regard to its lives.
+
+**An independent try at breaking it.** Eleven stories; a handover by the released build was listed and corrected. Applying the conflict wiped an offline addition, and outlasted a wider cut; a second cut after a settlement went unlisted; and a fresh row was taken for a copy.

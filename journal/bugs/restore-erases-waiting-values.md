@@ -13,3 +13,5 @@
 **Test.** `TestARestoreBringsBackTheValuesOfRowsThatWereJustDeleted`, `TestOnlyAnErasureIsListedInABackup` and internal/cli/testdata/values.txtar.
 
 **Cost.** 48 bytes in the folder, and about 100 in each backup, for each erased value. After a lost disk, an old backup brings erased values back for one more wait.
+
+**An independent try at breaking it.** Restored during the wait, then cancelled the delete; the value was there.

@@ -15,3 +15,5 @@
 **Cost.** A device that is restored from its key now waits for its past peers, as a copy does. With no address it also waits for keys that were never used.
 
 **What remains.** A peer of which nobody within reach has a trace: [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md).
+
+**An independent try at breaking it.** 41 rounds that restored or emptied one to three of five devices and restarted them in random order, and restores beside peers of the released build; no own write was missing and no key forked. A keeper that ran with --follow counted as asked too soon (narrowed-keeper-counts-as-asked), a reinstated one was not asked (reinstated-keeper-goes-unasked), and 64 revoked peers left a copy waiting (revoked-peers-overflow-keepers).

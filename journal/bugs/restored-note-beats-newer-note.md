@@ -15,3 +15,5 @@
 **Cost.** Under rules 2 a cleared note stays cleared until a person enters it again: [first-count-still-wipes-note](first-count-still-wipes-note.md).
 
 **Rejected.** Restoring only while in sync. The newer note may be on a phone that is offline.
+
+**An independent try at breaking it.** The offline volunteer also counted, and had two pages open; the newer note stayed on both replicas.

@@ -20,3 +20,5 @@ Counting such values as the hub's unshared ones would fail every `sync` of a gro
 
 **Left to try.** Having the revoker fetch such values first, and hold them outside its cache until a keeper has them.
 Or refusing only `--keep-all`, which is how an honest device leaves, unless the owner accepts the loss. A thief could still be cut at once. `replace --keep-all` needs the same.
+
+**An independent try at breaking it.** replace, and a keeper that is switched off; both warned. A keeper with a cache or --follow did not (declining-keeper-takes-last-copies).

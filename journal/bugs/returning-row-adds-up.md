@@ -18,3 +18,5 @@ What someone writes to the old row while it has returned is listed as `stranded`
 **What is still open.** An insert that is signed under rules 2 has no partings: `TestBugUnderRulesTwoARowThatReturnsAddsUp`. That fold is frozen, and neither writer can refuse just the write that goes wrong.
 The phone has not heard of the drop, so it would have to refuse every use of a key that a cascade has emptied. The submitter has not heard of the insert, and a raise just before the drop does not reach the phone either.
 The phone could delete the old life as it enters the new one, but revoking a thief must bring back what the thief's cascade removed.
+
+**An independent try at breaking it.** Drops and rewordings against offline inserts, moves and revocations; a parting that arrives after the change hides a life that was showing, even after a mere tightening (late-parting-hides-shown-life).

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Rejected.** Adding the deficit to the next arrival. Two phones would each add it.
+
+**An independent try at breaking it.** With a count of -7 and the capacity then lowered to 5, the map, the list and the sheet said 5 places.

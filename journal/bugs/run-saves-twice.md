@@ -13,3 +13,5 @@
 **Test.** `TestTheSQLBoxReportsEachWriteAndRunsADoubleClickOnce`, in e2e/console.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A triple click wrote once. Enter, held on the Run button, wrote five times, with five reports.

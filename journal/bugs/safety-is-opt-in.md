@@ -19,3 +19,5 @@ Left to try: number each log from a new offset, in every interface, so that no p
 **Cost.** The schema's text has one more line.
 
 **Test.** `TestAnEditedSchemaUndoesNoLaterChange` in acceptance/calls. `TestBugABarePositionMissesChanges` there is expected to fail.
+
+**An independent try at breaking it.** The first form of the comment made every `based_on` fail, let a dropped trigger or policy come back, and refused a second edit of a kept file. The scripts for all three pass on the second form.

@@ -16,3 +16,5 @@
 
 **What is still open.** Rules 2 are frozen: `TestBugUnderRulesTwoASecondSettlementCountsTwice`. The second device has not heard of the first, so it could only refuse every settlement.
 Both could give the application the original's time, but that is usually before the new row's insert, where it does not count.
+
+**An independent try at breaking it.** Over 2,000 random applications and dismissals on devices that were apart; replicas agreed on rows, and the new builds on conflicts. Two older bugs showed (delete-revives-lapsed-application, tightening-hides-settled-row).

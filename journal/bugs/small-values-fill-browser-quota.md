@@ -11,3 +11,5 @@
 **Fix.** That of [thousand-values-crash-tab](thousand-values-crash-tab.md).
 
 **Test.** `TestAFileIsClosedWithItsLastUser` in internal/store/volume.
+
+**An independent try at breaking it.** 1,300 values that the page put itself left the site at 7 MiB.

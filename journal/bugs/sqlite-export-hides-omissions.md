@@ -15,3 +15,5 @@
 **Test.** `TestAnExportListsWhatAPlainSQLiteCannotUse` in internal/testing/acceptance/schemas.
 
 **What a later check showed.** A trigger that calls `author()` was not listed. The export now lists each table whose writes SQLite cannot compile.
+
+**An independent try at breaking it.** A delete's trigger and a view of a view that need `author()` were listed; a view's INSTEAD OF trigger was not.

@@ -15,3 +15,5 @@ The key's id alone would not do: a draft under the right key would still put an 
 **Cost.** `encrypt` reads each file twice.
 
 **Test.** `TestDraftsThatABackupHasKeptReplaceNothing` and `TestAnEncryptionThatD1b82ab3LeftUnfinishedIsFinished` in internal/store/crypt.
+
+**An independent try at breaking it.** The drafts of three killed tries were put back after an encryption, a new passphrase and more writes; the key and all rows stayed, and the folder verified.

@@ -15,3 +15,5 @@
 **Cost.** A misspelt name shows as `syntax` only once the replica has caught up.
 
 **What failed.** At first a broken view's error was put off too, which the tests of released folders caught. The unknown name must now be in the statement itself.
+
+**An independent try at breaking it.** A query of a late column in a renamed table waited, and gave rows.

@@ -13,3 +13,5 @@
 **Test.** `TestAStalledDownloadOfTheEngineIsGivenUp` in e2e/browser.
 
 **Cost.** A first download that pauses for so long starts again.
+
+**An independent try at breaking it.** The data file stalled in mid-body, and each of the two scripts before its headers; the other tab saved a write within 17 s.

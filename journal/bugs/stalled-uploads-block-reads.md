@@ -15,3 +15,5 @@
 **Cost.** A few changes of a deadline in each call, with no system call. A client must take 64 KiB of an answer in 30 s.
 
 **What else was considered.** An idle connection between calls holds no share, and is left open: closing it could fail the next write of a client that cannot retry.
+
+**An independent try at breaking it.** Thirty stalled bodies of 7 MB and six unread answers; other reads went on, and the connections were closed after 30 s.

@@ -15,3 +15,5 @@
 **Cost.** A program that always sets the option now waits at a later restore.
 
 **What is left.** An empty folder, or a backup from before the flag was first given, cannot tell a flag that was left from one that was just added. Only a flag that names its event, by a code from the refusal, would end that. It would break every documented use, and was not built.
+
+**An independent try at breaking it.** A backup of a killed service, restored and started twice with the flag; it waited both times.

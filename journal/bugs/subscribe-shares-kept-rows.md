@@ -13,3 +13,5 @@
 **Test.** `TestASubscriberMayChangeItsAnswer` in acceptance/calls.
 
 **Cost.** One more allocation for each row of an update. Texts and blobs are not copied.
+
+**An independent try at breaking it.** The caller swapped the values of an update's added rows; the next answer and difference were right.

@@ -13,3 +13,5 @@
 **Test.** `TestAValueIsUnsharedOnceItsKeeperHasLostItsDisk`, `TestAValueIsUnsharedWhileANewHubAwaitsIt` and `TestAValueIsUnsharedOnceItsKeeperIsRevoked`.
 
 **Cost.** Two kinds of message. On each new link, at most 45 bytes for each own value, and a round trip for each 160.
+
+**An independent try at breaking it.** Sync to a hub that was restored from a copy and still waited; it got the row and the photo.

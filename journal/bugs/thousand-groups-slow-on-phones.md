@@ -32,3 +32,5 @@ Grants in the root take as long: 16 s for 1,100 groups, 28 for 2,000 and 34 for 
 **Test.** `TestGrantsWithinOverAThousandGroupsConvergeOnPhonesLines` in internal/testing/sim/manygroups_test.go, which was expected to fail, and those in internal/sync/engine/recall_test.go. The case was not run again on real processes.
 
 **Cost.** A feature on the wire. A link may keep 512 KiB more in each direction, and has four times as many small credentials to look at, for which its peer is now charged. A link to an earlier build repeats the large operations as before.
+
+**An independent try at breaking it.** 1,100 groups under rules 1, on real processes at 0.75 Mbit/s; two members converged in 5 s, and 4 s after three broken links. Rows also passed to and from the released build, whichever side dialled.

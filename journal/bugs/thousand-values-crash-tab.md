@@ -15,3 +15,5 @@
 **Cost.** Each read of a value opens its file again, which takes two round trips to the browser's process.
 
 **What else was considered.** More openings made [collected-handle-hangs-browser](collected-handle-hangs-browser.md) likelier, so the two fixes belong together.
+
+**An independent try at breaking it.** The page itself put 1,300 values, a hundred at a time, exported them and read them all at once, with 1,024 open files; all worked and reached the hub.

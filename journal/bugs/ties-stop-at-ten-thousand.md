@@ -13,3 +13,5 @@
 **Test.** `TestADeleteTiesMoreRowsThanAnOperationHolds`.
 
 **Cost.** They are charged to the deleter's allowance.
+
+**An independent try at breaking it.** 21,000 rows, a REPLACE of the empty parent and a kill straight after; the total held on the writer and a peer.

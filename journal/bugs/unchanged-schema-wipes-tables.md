@@ -13,3 +13,5 @@
 **Cost.** To make a table anew, leave out `IF EXISTS`.
 
 **Test.** `TestAMigrationIsRefusedIfItsTextCanBeReadInTwoWays` in acceptance/schemas/unlike_test.go.
+
+**An independent try at breaking it.** With a byte-order mark, comments, another case, DROP VIEW first, and inside BEGIN; the rows stayed. One more DROP without IF EXISTS makes the file a change, which empties the table.

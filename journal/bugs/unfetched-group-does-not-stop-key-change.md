@@ -13,3 +13,5 @@
 **Test.** `TestAHubThatHasNeverFetchedAGroupChangesNoKeyOfTheRoot` in internal/testing/acceptance/catchup fails without the fix.
 
 **Cost.** Whoever may open groups can have such changes refused, until the hub's owner gives `--accept-old-disk`.
+
+**An independent try at breaking it.** A cascaded change of key, an upsert and a guarded delete, while serving, by command after a kill, and after a restart; all were refused.

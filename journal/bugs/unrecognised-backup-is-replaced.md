@@ -15,3 +15,7 @@
 **Cost.** An unrelated file of that name is kept too.
 
 **What failed, and wrong guesses.** The first fix let `export --sqlite` replace a backup whose first bytes were damaged, which the search of backups found at seed 29. It now replaces only a SQLite database. `value get` and `propose` still replace such a file if they are given its name.
+
+**An independent try at breaking it.** An export over a backup with 4,096 zeroed bytes; the old file was kept.
+
+**An independent try at breaking it.** Exports over appended, gzipped, zeroed and cut files, a peer's and another database's; every one was kept.

@@ -19,3 +19,5 @@
 **An independent try at breaking it.** 27 forms of INSERT beside d1b82ab3, and an upsert of two rows beside plain SQLite; nothing had broken.
 
 **What a later check showed.** A list of the forms that pass a value on missed `CAST`, `COLLATE`, `+` and `likely`. Now only an operator or a JSON function is trusted not to.
+
+**An independent try at breaking it.** Seventeen upserts beside SQLite; `excluded` under a CAST, a COLLATE, a plus or `likely` was still quoted (upsert-still-quotes-json).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** cli/testdata/dump.txtar.
+
+**An independent try at breaking it.** With two indexes, statistics, a name with an accent and a space, and a row that looks like a definition; all loaded. An index with an apostrophe in its name was refused, as before.

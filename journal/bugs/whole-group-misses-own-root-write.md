@@ -13,3 +13,5 @@
 **Test.** `TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot` in internal/testing/acceptance/catchup.
 
 **Cost.** A restored hub answers nothing while any past peer is away, until its owner's word.
+
+**An independent try at breaking it.** A restored and an emptied hub whose peers could not reach each other, and a lost revocation; no old answer came.
