@@ -711,8 +711,8 @@ var Tidewatch = class {
     return this.#act({ withdraw: revocation }, options);
   }
   /**
-   * Changes the schema to this whole new text, if that is safe. A text from `schema` ends with a line that names its versions,
-   * so the call fails with `constraint` if it would undo a change that has come since.
+   * Changes the schema to this whole new text, if that is safe. A text from `schema` begins with a line that names its versions,
+   * so the call fails with `constraint` if the schema has changed since. It could undo that change.
    */
   migrate(schema, { after, ...options } = {}) {
     return this.#write(options, (request_id) => actionRequest({ schema }, { request_id }, after));
