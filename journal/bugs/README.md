@@ -14,6 +14,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
 - [declining-keeper-takes-last-copies](declining-keeper-takes-last-copies.md): the last holder of a former member's photo went unmentioned once it had a cache, or had left the group
+- [dismissed-copy-misses-wider-cut](dismissed-copy-misses-wider-cut.md): a corrected copy that was once dismissed is not listed when the cut widens
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
@@ -58,6 +59,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
+- [top-up-drains-first-reserve](top-up-drains-first-reserve.md): after a top-up, a granter's reserve may not pay to revoke everyone
 - [twin-starves-on-slow-line](twin-starves-on-slow-line.md): while a folder and its copy both run, their backlogs barely reach a hub on slow lines
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 

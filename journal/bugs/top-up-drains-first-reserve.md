@@ -1,0 +1,16 @@
+# top-up-drains-first-reserve: after a top-up, a granter's reserve may not pay to revoke everyone
+
+**Status:** open.
+
+**Found by.** An independent try at breaking the fix of [reserve-too-small](reserve-too-small.md), on real processes.
+
+**How it showed.** A coordinator enrolled 1,279 observers, got a top-up, and enrolled 1,279 more. It revoked the second lot, and could then enrol another 149. Of the 1,428 who were left it could revoke only 1,281 before `allowance_spent`.
+Another top-up paid for the other 147. If it enrolled nobody in between, it could revoke all 2,558.
+
+**Cause.** Each grant keeps a reserve for those who were enrolled under it, but any grant may pay for a revocation. The figures fit the first grant paying for the second lot. That frees the second grant's reserve for enrolling, while the first lot has none left.
+
+**Fix.** None was built. Left to try: keep one reserve over all of a key's grants of the role, or pay from the grant that the revoked member was enrolled under.
+
+**Test.** `TestBugTheReservePaysToRevokeEveryoneAfterATopUp`, in internal/core/ledger.
+
+**Cost.** None.
