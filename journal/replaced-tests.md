@@ -411,3 +411,8 @@ These are weaker:
 **Seed 35643 of the floor's `TestRandomStories`,** beyond the usual range, fails by the judge's fault. A founder gives up a write that no device has, and then imports a file whose writer only says that it lacks that write.
 The floor rightly ignores that. The judge keeps no record of what was given up, so `noteSource` takes it for news. The judge is unchanged, and the seed still fails.
 With a restart before the import the floor forgets too, which is [a bug](bugs/given-up-loss-returns.md) that this judge cannot see.
+
+## A cascade that fails halfway
+
+`TestACascadeThatFailsHalfwaySavesNothing` expected the transaction to be aborted, since SQLite could not take that statement back. Every trigger's `WHEN` now calls a function, and SQLite does take it back.
+The test now demands the whole rows, both inside the transaction and after it has saved another write. It has had no second reader, and no longer reaches the guard that aborts.

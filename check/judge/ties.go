@@ -40,7 +40,7 @@ func (j *judge) lacksTie(replica int, t app.Transaction, refusal string) bool {
 			}
 		}
 	}
-	needsRaise := j.world.Founding[0].Rules == 2 && strings.Contains(refusal, "raise the database to rules 3")
+	needsRaise := strings.Contains(refusal, "raise the database to rules 3") && j.world.Founding[0].Rules == 2
 	isTrue := reason == "use a device" && org != app.Org(replica) || reason == "first set" && (isAnchored || needsRaise)
 	return lives > 1 && len(pointsThere) == 2 && isTrue
 }

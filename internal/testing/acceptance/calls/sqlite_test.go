@@ -294,8 +294,10 @@ func TestACascadeThatFailsHalfwaySavesNothing(t *testing.T) {
 		INSERT INTO c VALUES (1, 1)
 		BEGIN
 		DELETE FROM p WHERE id = 1 => !FOREIGN KEY
-		COMMIT => !aborted
-		SELECT * FROM p, c => [[1 1 1]]`)
+		SELECT * FROM p, c => [[1 1 1]]
+		INSERT INTO p VALUES (2)
+		COMMIT
+		SELECT * FROM p, c ORDER BY p.id => [[1 1 1] [2 1 1]]`)
 }
 
 func TestARenameKeepsTheOrderOfTriggers(t *testing.T) {
