@@ -875,6 +875,7 @@ components:
         keep_through: {$ref: "#/components/schemas/Prefixes"}
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
         cancel_bystanders: {type: boolean, description: "Also cancel the work of other keys that stay members, where the revocation would otherwise be refused."}
+        abandon_values: {type: boolean, description: "With keep_all, keep_live or keep_cancelled, go ahead although the device may have the last copies of some erasable values."}
         partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused."}
         move: {type: boolean, description: "Replace the cut of the key's standing revocations with this one."}
         tips: {type: array, items: {$ref: "#/components/schemas/Prefix"}, description: "The tips of a dry run's cut. They keep just what that showed."}

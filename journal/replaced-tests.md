@@ -416,3 +416,11 @@ With a restart before the import the floor forgets too, which is [a bug](bugs/gi
 
 `TestACascadeThatFailsHalfwaySavesNothing` expected the transaction to be aborted, since SQLite could not take that statement back. Every trigger's `WHEN` now calls a function, and SQLite does take it back.
 The test now demands the whole rows, both inside the transaction and after it has saved another write. It has had no second reader, and no longer reaches the guard that aborts.
+
+## Last copies and restored waits
+
+`TestOnlyADevicesOwnSoundBackupSetsAWaitThatItsOwnerHasNotChosen` expected a restore to bring back a wait of one hour, which was [a bug](bugs/old-backup-shortens-erase-after.md).
+It now demands the default there, and makes each of its other demands of a wait of 1,000 hours.
+
+`TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf`, `TestADryRunDoesNotCallADevicesWorkHereWhileAValueIsNot` and `TestARevokedDeviceStillHandsOverTheValuesOfItsLiveRows` revoke a device with a last copy,
+which is [now refused](bugs/retired-keeper-takes-last-copies.md). They give `AbandonValues`, and assert what they did before.

@@ -1,10 +1,12 @@
 package field_test
 
 import (
+	"bytes"
 	"strconv"
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
+	"tidewatch.example/tidewatch/examples"
 )
 
 // takePhoto hands the page's first chooser of files a picture, as a camera would.
@@ -60,4 +62,26 @@ func TestAPhotoTakenOfflineReachesAnotherPhone(t *testing.T) {
 	vera.Press("Remove")
 	vera.Press("Remove for everyone")
 	sam.Front().SeeNo("Vera Lind")
+}
+
+func TestTheAppAsksBeforeAPhoneLeavesWithTheLastCopyOfAPhoto(t *testing.T) {
+	b := browser.New(t)
+	w := foundHamletWith(t, examples.Flood+`CREATE TABLE scans (id TEXT PRIMARY KEY, scan ERASABLE TEXT);
+		CREATE POLICY anyone ON scans USING (has_role('volunteer'));`)
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	other, _ := w.enrol(w.hq, "volunteer", "north", "Sam")
+	must(vera.Exec(t.Context(), `INSERT INTO scans VALUES ('roof', ?)`, must(other.PutValue(t.Context(), "", []byte("roof"))))) // So no file brings it.
+	var file bytes.Buffer
+	must(0, vera.Export(t.Context(), &file, must(w.hq.Holdings())))
+	must(w.hq.Import(t.Context(), &file, 0, nil))
+
+	phone := w.beginRevoking(b)
+	phone.Press("They are leaving")
+	phone.See("last copies of 1 ")
+	if phone.Eval(`document.querySelector("button.danger.primary").disabled`) != "true" {
+		t.Error("the phone can be revoked without an answer")
+	}
+	phone.Press("Give up those photos")
+	phone.Press("Revoke this phone")
+	phone.See("The old phone is shut out")
 }

@@ -180,6 +180,7 @@ type revocation struct {
 	KeepCancelled    bool `json:"keep_cancelled"`
 	CancelUnordered  bool `json:"cancel_unordered"`
 	CancelBystanders bool `json:"cancel_bystanders"`
+	AbandonValues    bool `json:"abandon_values"`
 	Partial          bool `json:"partial"`
 	Move             bool `json:"move"`
 }
@@ -221,7 +222,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
 		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
-		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled,
+		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled, AbandonValues: in.AbandonValues,
 	}
 	if in.Tips != nil && err == nil {
 		var tips []tidewatch.ID

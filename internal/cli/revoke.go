@@ -37,7 +37,7 @@ If the cut would cancel the work of other members too, because they have used a 
 beyond it, the command needs your answer or --yes.
 
 Work that has not reached this device is always cancelled, so have a device that is leaving
-sync first.
+sync first. --keep-all is refused while the device may have the last copy of a photo.
 
 --since goes by when each operation reached this device. If some operations claim a time on
 the other side of the cut, the command lists them and asks for the last one to keep.`,
@@ -89,6 +89,7 @@ type cutFlags struct {
 	since           string
 	none, all, live bool
 	cancelUnordered bool
+	abandonValues   bool
 	partial         bool
 	moves           bool // the command is recut
 }
@@ -107,6 +108,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
 	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, except what is cancelled already")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
+	flags.BoolVar(&f.abandonValues, "abandon-values", false, "with --keep-all or --keep-live, go ahead although the device may have the last copies of photos or other values")
 	flags.BoolVar(&f.partial, "partial", false, "go ahead although the key may keep a grant that this device cannot see, or cannot pay to end")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
@@ -139,6 +141,9 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 	body := client.Object{"key": args[0]}
 	if f.cancelUnordered {
 		body["cancel_unordered"] = true
+	}
+	if f.abandonValues {
+		body["abandon_values"] = true
 	}
 	if f.partial {
 		body["partial"] = true

@@ -26,6 +26,9 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 		if _, err := n.vet(ctx, a); err != nil {
 			return replica.Result{}, err
 		}
+		if err := n.values.vetRevocation(ctx, a.Revoke); err != nil {
+			return replica.Result{}, err
+		}
 		return n.saveAct(ctx, func(now time.Time) (replica.Result, error) { return n.stageAction(now, a) })
 	})
 	if a.Revoke != nil && result.Op != nil {
@@ -115,7 +118,7 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, er
 			effect.Cut, effect.Warning = planned.Cut, planned.Warning
 		}
 		if err == nil && effect.Cut != nil {
-			err = n.values.noteMissing(ctx, a.Revoke.Key, &effect)
+			err = n.values.previewRevocation(ctx, a.Revoke, &effect)
 		}
 		return effect, err
 	})
@@ -125,6 +128,9 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, er
 func (n *Node) Propose(ctx context.Context, a replica.Action) (apitype.Proposal, error) {
 	return ready(ctx, n, a.After, func(ctx context.Context) (apitype.Proposal, error) {
 		if _, err := n.vet(ctx, a); err != nil {
+			return apitype.Proposal{}, err
+		}
+		if err := n.values.vetRevocation(ctx, a.Revoke); err != nil {
 			return apitype.Proposal{}, err
 		}
 		draft := func() (apitype.Proposal, error) {

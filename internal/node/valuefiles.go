@@ -126,6 +126,9 @@ func (v *valueHost) warnOfMissing(ctx context.Context, report *apitype.ImportRep
 		if len(missing) > 0 {
 			warnOfLack(&report.Warning, len(missing), "its rows name; sync, or import a file from a device that has them")
 		}
+		if doubt := keeper.DoubtAboutWait(); doubt != "" {
+			addWarning(&report.Warning, doubt)
+		}
 		return err
 	})
 }

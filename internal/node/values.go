@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -108,7 +107,10 @@ func (v *valueHost) openFor(hasValue bool) (*values.Keeper, error) {
 		return nil, err
 	}
 	if n.config.Copied {
-		keeper.RestartWaits()
+		keeper.RestartWaits(v.settings.EraseAfter)
+	}
+	if doubt := keeper.DoubtAboutWait(); doubt != "" {
+		n.logger.Warn(doubt)
 	}
 	v.keeper.Store(keeper)
 	n.querier.keeper.Store(keeper)
@@ -139,29 +141,6 @@ func (v *valueHost) saveSettings() error {
 		return nil
 	}
 	return err
-}
-
-// noteMissing tells the preview of a key's revocation of the values that the key's live rows name, and that are not here.
-// It also tells of those that only that key may keep. The caller holds no lock.
-func (v *valueHost) noteMissing(ctx context.Context, key op.Key, effect *apitype.Effect) error {
-	return v.use(func(keeper *values.Keeper) error {
-		count, err := keeper.MissingOf(ctx, key)
-		if count > 0 {
-			effect.Cut.Linked = false
-			warnOfLack(&effect.Warning, count, "the device has written, and a revoked device hands them over only while it stays linked, or by export")
-		}
-		v.node.mu.Lock()
-		access := v.node.history.Access(key, limit.Rules, nil)
-		v.node.mu.Unlock()
-		orphans, pollErr := keeper.CountOrphansOf(ctx, key, func(group string) bool {
-			return access.Member && (access.All || group == schema.Root || slices.Contains(access.Groups, group))
-		})
-		if orphans > 0 {
-			addWarning(&effect.Warning, fmt.Sprintf("the device may have the last copies of %d of former members' values; "+
-				"before it is wiped, import its export on a device with no --value-cache", orphans))
-		}
-		return cmp.Or(err, pollErr)
-	})
 }
 
 // addWarning adds to a warning, which may be empty.

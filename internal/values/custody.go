@@ -10,7 +10,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/vault"
-	"tidewatch.example/tidewatch/internal/values/erasure"
 )
 
 // This file alone decides that a copy of a value may go.
@@ -170,14 +169,6 @@ func (k *Keeper) standings() func(group string) Standing {
 		}
 		return known[group]
 	}
-}
-
-// RestartWaits is for a folder that was copied, since its waits were measured by another machine's uptime.
-func (k *Keeper) RestartWaits() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.countdown, k.handOver, k.disowning = erasure.Countdown{}, erasure.Countdown{}, erasure.Countdown{}
-	k.hasEndedWait = true
 }
 
 // markCached takes the mark of a cached copy off what the device now keeps, since it will tell its peers so.

@@ -106,7 +106,7 @@ func (s *session) answerAudit(in inspection) {
 		w := declines
 		switch {
 		case isOverQuota || !s.mayVouch(h, e, in.group):
-			if e.IsWhole && s.mayKnow(h, e, in.group) {
+			if e.IsWhole || !s.mayKnow(h, e, in.group) {
 				w = holds
 			}
 		case e.IsWhole && !in.isUnread[h]:

@@ -127,7 +127,7 @@ const (
 
 // A Keeper looks after one replica's values. Its methods are safe on any goroutine.
 type Keeper struct {
-	// Restore changes EraseAfter and QuotaBytes, while it holds both sweeping and mu.
+	// applySources changes EraseAfter and QuotaBytes, while it holds both sweeping and mu.
 	Settings
 	host   Host
 	self   op.Key

@@ -13,65 +13,95 @@ import (
 
 // A value is an orphan once its author is revoked. No author then sees to it that a member keeps the value, so whoever revokes a keeper must.
 
-const (
-	// pollPatience is how long CountOrphansOf waits for the peers' answers.
-	pollPatience = 3 * time.Second
-	// The numbers of a poll's messages are above firstPoll, and so are none of an audit's.
-	firstPoll = 1 << 32
-)
+// The numbers of a poll's messages are above firstPoll, and so are none of an audit's.
+const firstPoll = 1 << 32
 
-// CountOrphansOf counts the named orphans of which a member may have the last copy: neither this device nor another linked member keeps them,
-// and that member does not deny holding them. MayRead says which groups the member may read.
-func (k *Keeper) CountOrphansOf(ctx context.Context, member op.Key, mayRead func(group string) bool) (int, error) {
+// LastCopiesOf lists the named values that may be lost if a member is revoked and wiped: neither this device nor another linked member
+// keeps them, and the member says that it has a copy. For orphans and the member's own values, silence counts as that word.
+// MayRead says which groups the member may read. Peers have until the end of patience to answer, and to send what this device is fetching.
+func (k *Keeper) LastCopiesOf(ctx context.Context, member op.Key, mayRead func(group string) bool, patience time.Duration) ([]value.Handle, error) {
 	if err := k.ReviewAll(ctx); err != nil {
-		return 0, err
+		return nil, err
 	}
-	byGroup, atRisk := k.listOrphans(member), map[value.Handle]bool{}
-	maps.DeleteFunc(byGroup, func(group string, _ []value.Handle) bool { return !mayRead(group) })
-	for _, orphans := range byGroup {
-		for _, h := range orphans {
-			atRisk[h] = true
+	k.mu.Lock()
+	atRisk := maps.Clone(k.named)
+	k.mu.Unlock()
+	maps.DeleteFunc(atRisk, func(h value.Handle, n Naming) bool { return k.hasLastingCopy(h) || !mayRead(n.Group) })
+	asking, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	for len(atRisk) > 0 && k.awaitsSession() && sleep(asking, leastRest) {
+	}
+	askingMember, stop := context.WithTimeout(asking, patience/2)
+	defer stop()
+	k.strikeUnheld(askingMember, member, atRisk)
+	k.strikeKept(asking, member, atRisk)
+	for h := range atRisk {
+		k.mu.Lock()
+		w := k.wants[h]
+		k.mu.Unlock()
+		if w != nil && k.isSought(w) {
+			_ = k.await(asking, w, 0) // A value that does not come stays at risk.
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollPatience)
-	defer cancel()
-	var polls sync.WaitGroup
-	var counting sync.Mutex
-	for _, s := range *k.sessions.Load() {
-		polls.Go(func() {
-			peer := s.currentPeer()
-			words := s.poll(ctx, peer, byGroup)
-			counting.Lock()
-			defer counting.Unlock()
-			for h, w := range words {
-				if isOther := peer.Key != member; isOther && w == keeps || !isOther && w != keeps && w != holds {
-					delete(atRisk, h)
-				}
-			}
-		})
-	}
-	polls.Wait()
-	return len(atRisk), nil
+	return slices.DeleteFunc(slices.Collect(maps.Keys(atRisk)), k.hasLastingCopy), ctx.Err()
 }
 
-// listOrphans lists, by group, the named orphans that this device does not keep. It leaves out those of one author.
-func (k *Keeper) listOrphans(except op.Key) map[string][]value.Handle {
-	k.mu.Lock()
-	unkept := maps.Clone(k.named)
-	k.mu.Unlock()
-	isRevoked, orphans := map[op.Key]bool{except: false}, map[string][]value.Handle{}
-	for h, n := range unkept {
-		if e, _ := k.vault.Entry(h); e.IsWhole && !e.IsCached {
-			continue
+func (k *Keeper) hasLastingCopy(h value.Handle) bool {
+	e, _ := k.vault.Entry(h)
+	return e.IsWhole && !e.IsCached
+}
+
+// strikeUnheld removes the values of which a member is taken to have no copy.
+func (k *Keeper) strikeUnheld(ctx context.Context, member op.Key, atRisk map[value.Handle]Naming) {
+	words := map[value.Handle]word{}
+	for _, s := range *k.sessions.Load() {
+		if peer := s.currentPeer(); peer.Key == member {
+			maps.Copy(words, s.poll(ctx, peer, listByGroup(atRisk)))
+		}
+	}
+	isRevoked := map[op.Key]bool{member: true}
+	maps.DeleteFunc(atRisk, func(h value.Handle, n Naming) bool {
+		if w, isAnswered := words[h]; isAnswered {
+			return w != keeps && w != holds
 		}
 		if _, isKnown := isRevoked[n.Author]; !isKnown {
 			isRevoked[n.Author] = k.host.IsRevoked(n.Author)
 		}
-		if isRevoked[n.Author] {
-			orphans[n.Group] = append(orphans[n.Group], h)
+		return !isRevoked[n.Author]
+	})
+}
+
+// strikeKept removes the values that a linked member keeps, other than the member that is leaving.
+func (k *Keeper) strikeKept(ctx context.Context, leaver op.Key, atRisk map[value.Handle]Naming) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	byGroup := listByGroup(atRisk)
+	var polls sync.WaitGroup
+	var striking sync.Mutex
+	for _, s := range *k.sessions.Load() {
+		peer := s.currentPeer()
+		if peer.Key == leaver {
+			continue
 		}
+		polls.Go(func() {
+			words := s.poll(ctx, peer, byGroup)
+			striking.Lock()
+			defer striking.Unlock()
+			maps.DeleteFunc(atRisk, func(h value.Handle, _ Naming) bool { return words[h] == keeps })
+			if len(atRisk) == 0 {
+				stop()
+			}
+		})
 	}
-	return orphans
+	polls.Wait()
+}
+
+func listByGroup(named map[value.Handle]Naming) map[string][]value.Handle {
+	byGroup := map[string][]value.Handle{}
+	for h, n := range named {
+		byGroup[n.Group] = append(byGroup[n.Group], h)
+	}
+	return byGroup
 }
 
 // poll asks the peer about those of some values that it may read. It returns the answers that have come by the end of ctx.
@@ -96,6 +126,10 @@ func (s *session) poll(ctx context.Context, peer *Peer, byGroup map[string][]val
 
 // ask returns the data of the answer to one kindAudit, or nil.
 func (s *session) ask(ctx context.Context, group string, handles []value.Handle) []byte {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	for !s.isOpen() && sleep(ctx, leastRest) {
+	}
 	number, answer := firstPoll+s.pollCount.Add(1), make(chan []byte, 1)
 	s.polls.Store(number, answer)
 	defer s.polls.Delete(number)

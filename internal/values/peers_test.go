@@ -40,12 +40,15 @@ type network struct {
 	revoked sync.Map // by key
 	origins sync.Map // the first Naming of each handle
 	// These hold for the devices that start from now on.
+	eraseAfter                       time.Duration
 	cacheBytes                       int64
 	hasNoUptime, haveLeft, areBehind bool
 }
 
 func inNetwork(t *testing.T, test func(*testing.T, *network)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &network{t: t, named: map[value.Handle]Naming{}}) })
+	synctest.Test(t, func(t *testing.T) {
+		test(t, &network{t: t, eraseAfter: 20 * time.Minute, named: map[value.Handle]Naming{}})
+	})
 }
 
 type device struct {
@@ -120,7 +123,7 @@ func (n *network) start(key op.Key, folder *disktest.FS) *device {
 	d := &device{net: n, disk: folder}
 	d.hasLeft.Store(n.haveLeft)
 	d.isBehind.Store(n.areBehind)
-	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: 20 * time.Minute, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
+	d.Keeper = must(Open(folder, d, key, Settings{EraseAfter: n.eraseAfter, CacheBytes: n.cacheBytes}, slog.New(slog.DiscardHandler)))
 	d.uptime = func() time.Duration { return time.Since(time.Unix(0, 0)) }
 	if n.hasNoUptime {
 		d.uptime = func() time.Duration { return 0 }

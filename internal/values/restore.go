@@ -1,6 +1,7 @@
 package values
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/values/erasure"
 )
 
 // A Backup is what this device has signed in one of its backups.
@@ -27,15 +29,45 @@ func (k *Keeper) Restore(ctx context.Context, b Backup) error {
 	defer k.sweeping.Unlock()
 	k.mu.Lock()
 	k.sources.Restored.raise(b.Custody)
-	settings := k.sources.settings()
-	k.EraseAfter, k.QuotaBytes = settings.EraseAfter, settings.QuotaBytes
-	err := remember(k.folder, k.state())
+	err := k.applySources()
 	k.mu.Unlock()
-	if err != nil {
-		err = fmt.Errorf("saving the settings for values: %w", err)
-	}
 	signal(k.rejudged) // The next sweep may be due sooner.
 	return errors.Join(err, k.eraseAgain(ctx, b))
+}
+
+// applySources puts changed sources in force, and saves them. The caller holds k.sweeping and k.mu.
+func (k *Keeper) applySources() error {
+	settings := k.sources.settings()
+	k.EraseAfter, k.QuotaBytes = settings.EraseAfter, settings.QuotaBytes
+	if err := remember(k.folder, k.state()); err != nil {
+		return fmt.Errorf("saving the settings for values: %w", err)
+	}
+	return nil
+}
+
+// RestartWaits is for a folder that was copied, since its waits were measured by another machine's uptime.
+// The copy may be an old backup, so its length of the wait counts only as restored. Given is this run's choice, or zero.
+func (k *Keeper) RestartWaits(given time.Duration) {
+	k.sweeping.Lock()
+	defer k.sweeping.Unlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.countdown, k.handOver, k.disowning = erasure.Countdown{}, erasure.Countdown{}, erasure.Countdown{}
+	k.hasEndedWait = true
+	k.sources.Restored.EraseAfter = cmp.Or(k.sources.Chosen.EraseAfter, k.sources.Restored.EraseAfter)
+	k.sources.Chosen.EraseAfter = given
+	_ = k.applySources() // If that fails, the first sweep saves the settings.
+}
+
+// DoubtAboutWait says so if a backup's short wait is not in force, and is otherwise empty.
+func (k *Keeper) DoubtAboutWait() string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	restored := k.sources.Restored.EraseAfter
+	if k.sources.Chosen.EraseAfter != 0 || restored == 0 || restored >= k.EraseAfter {
+		return ""
+	}
+	return fmt.Sprintf("the backup's --erase-after of %v may have been raised since, so this folder waits %v until serve or sync is given that flag", restored, k.EraseAfter)
 }
 
 func (s *Settings) raise(c opfile.Custody) {

@@ -44,7 +44,11 @@ type sources struct {
 
 var defaults = Settings{EraseAfter: defaultEraseAfter, QuotaBytes: defaultQuota}
 
-func (s sources) settings() Settings { return s.Chosen.or(s.Restored).or(defaults) }
+// settings lets no backup shorten the wait, since the owner may have raised the wait after the backup.
+func (s sources) settings() Settings {
+	s.Restored.EraseAfter = max(s.Restored.EraseAfter, defaultEraseAfter)
+	return s.Chosen.or(s.Restored).or(defaults)
+}
 
 // sourcesOf takes each setting that is not the default for the owner's choice.
 func sourcesOf(s Settings) *sources {

@@ -34,7 +34,7 @@ type story struct {
 // A shot is a value that the story has made.
 type shot struct {
 	handle value.Handle
-	author int
+	author *device
 	// deletedAt is when its row first went, or zero.
 	deletedAt time.Time
 	isNamed   bool
@@ -42,27 +42,39 @@ type shot struct {
 	mayBeGone bool
 }
 
-func TestNoStoryLosesALastCopy(t *testing.T) {
+type step struct {
+	name string
+	take func(device int)
+}
+
+func TestNoStoryLosesALastCopy(t *testing.T) { search(t, func(s *story) { s.tell() }) }
+
+func TestNoStoryOfLeaversAndOldBackupsLosesALastCopy(t *testing.T) {
+	search(t, func(s *story) {
+		leaves := step{"leaves and is replaced", s.replace}
+		s.tell(leaves, leaves, leaves, step{"writes", s.write}, step{"gets or loses a cache", s.toggleCache}, step{"is restored after a raise", s.restoreOld})
+	})
+}
+
+func search(t *testing.T, tell func(*story)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inNetwork(t, func(_ *testing.T, n *network) {
-				(&story{network: n, rng: rand.New(rand.NewPCG(seed, 7)), devices: []*device{n.add(), n.add(), n.add(), n.add()}}).tell()
+				tell(&story{network: n, rng: rand.New(rand.NewPCG(seed, 7)), devices: []*device{n.add(), n.add(), n.add(), n.add()}})
 			})
 		})
 	}
 }
 
-func (s *story) tell() {
-	steps := []struct {
-		name string
-		take func(device int)
-	}{
+func (s *story) tell(more ...step) {
+	steps := []step{
 		{"writes", s.write}, {"writes", s.write}, {"deletes or revives a row", s.toggleRow}, {"deletes or revives a row", s.toggleRow},
 		{"links", s.link}, {"links", s.link}, {"reads and evicts", s.readAndEvict}, {"leaves or follows", s.toggleFollowing},
 		{"gets or loses a cache", s.toggleCache}, {"crashes", s.crash}, {"is restored", s.restore}, {"syncs and loses its disk", s.retire},
 		{"is revoked and let back in", s.reinstate}, {"waits", func(int) { time.Sleep(time.Duration(s.rng.IntN(25)) * time.Minute) }},
 	}
+	steps = append(steps, more...)
 	for range 40 {
 		step, i := steps[s.rng.IntN(len(steps))], s.rng.IntN(len(s.devices))
 		s.t.Log(time.Now().Format(time.TimeOnly), "device", i, step.name)
@@ -77,7 +89,7 @@ func (s *story) write(i int) {
 	d := s.devices[i]
 	if !d.hasLeft.Load() {
 		size := []int{100, value.SmallBytes + 1, value.SmallBytes + 1}[s.rng.IntN(3)]
-		s.shots = append(s.shots, &shot{handle: d.name(must(d.Put("north", photo[:size])), "north"), author: i, isNamed: true})
+		s.shots = append(s.shots, &shot{handle: d.name(must(d.Put("north", photo[:size])), "north"), author: d, isNamed: true})
 	}
 }
 
@@ -88,7 +100,7 @@ func (s *story) toggleRow(int) {
 	}
 	v := s.shots[s.rng.IntN(len(s.shots))]
 	if v.isNamed = !v.isNamed; v.isNamed {
-		s.devices[v.author].name(v.handle, "north")
+		v.author.name(v.handle, "north")
 		return
 	}
 	if s.deleteRow(v.handle); v.deletedAt.IsZero() {
@@ -176,6 +188,46 @@ func (s *story) restore(i int) {
 	}
 }
 
+// restoreOld stands for an owner who raised the wait after the backup, and who gives the new folder no wait for a while.
+func (s *story) restoreOld(i int) {
+	wait := s.eraseAfter
+	s.eraseAfter = 0
+	s.restore(i)
+	s.eraseAfter = wait
+	had := s.devices[i].vault.Entries()
+	time.Sleep(wait + 3*sweepGap)
+	if len(s.devices[i].vault.Entries()) < len(had) {
+		s.t.Fatal("a value was erased by the wait of an old backup")
+	}
+	s.crash(i)
+}
+
+// replace has another device revoke this one, unless that is refused. The disk is then wiped, and a new key takes its place.
+func (s *story) replace(i int) {
+	d, revoker := s.devices[i], s.devices[(i+1+s.rng.IntN(len(s.devices)-1))%len(s.devices)]
+	if revoker.hasLeft.Load() { // It may revoke only in the groups that it follows.
+		return
+	}
+	for _, peer := range s.devices {
+		if s.rng.IntN(2) == 0 {
+			s.join(revoker, peer)
+		}
+	}
+	if len(must(revoker.LastCopiesOf(s.t.Context(), d.self, func(string) bool { return true }, time.Minute))) > 0 {
+		return
+	}
+	isAsked := slices.ContainsFunc(revoker.Peers(), func(p Peer) bool { return p.Key == d.self })
+	for _, v := range s.shots {
+		hasForgetfulAuthor := slices.ContainsFunc(s.devices, func(a *device) bool { return a.self == v.author.self && !a.vault.Has(v.handle) })
+		if d.vault.Has(v.handle) && !s.isKeptBesides(d, v.handle) && (!v.isNamed || hasForgetfulAuthor && !isAsked) {
+			v.mayBeGone = true
+		}
+	}
+	s.revoked.Store(d.self, true)
+	s.reboot(i, disktest.New(), d.CacheBytes, false).stop()
+	s.devices[i] = s.add()
+}
+
 // isKeptBesides reports whether a device other than this one follows the group, and is a lasting home for a value that it has.
 func (s *story) isKeptBesides(d *device, h value.Handle) bool {
 	return slices.ContainsFunc(s.devices, func(other *device) bool {
@@ -197,7 +249,7 @@ func (s *story) retire(i int) {
 		if !d.vault.Has(v.handle) || s.isKeptBesides(d, v.handle) {
 			continue
 		}
-		if v.author == i && v.isNamed && !v.mayBeGone {
+		if v.author.self == d.self && v.isNamed && !v.mayBeGone {
 			s.t.Fatalf("a sync has ended well, though no peer keeps value %d", n)
 		}
 		v.mayBeGone = true

@@ -25,7 +25,7 @@ const (
 	keeps
 	awaits   // It lacks the value, and would keep it.
 	needless // It says that no row names the value.
-	holds    // It declines, but has a copy for now.
+	holds    // It declines, but has a copy for now, or may not say whether it has.
 )
 
 const (

@@ -13,7 +13,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
-- [declining-keeper-takes-last-copies](declining-keeper-takes-last-copies.md): the last holder of a former member's photo went unmentioned once it had a cache, or had left the group
 - [dismissed-copy-misses-wider-cut](dismissed-copy-misses-wider-cut.md): a corrected copy that was once dismissed is not listed when the cut widens
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
@@ -37,13 +36,11 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
 - [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
-- [old-backup-shortens-erase-after](old-backup-shortens-erase-after.md): a restore from an old backup brings back a short wait for erasure that its owner has since raised
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
-- [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key
@@ -890,6 +887,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [damaged-line-keeps-out-all-values](damaged-line-keeps-out-all-values.md): one bad bit in a backup's list of erased values kept every value out
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
+- [declining-keeper-takes-last-copies](declining-keeper-takes-last-copies.md): the last holder of a former member's photo went unmentioned once it had a cache, or had left the group
 - [delete-revives-lapsed-application](delete-revives-lapsed-application.md): deleting one row added an old amount to another
 - [deleted-row-history-differs](deleted-row-history-differs.md): replicas with one hash mark different winners in the history of a deleted row
 - [dismissal-keeps-thiefs-delete](dismissal-keeps-thiefs-delete.md): a row that a thief had deleted under a dismissed one was never listed
@@ -995,6 +993,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
 - [notice-outlasts-its-cause](notice-outlasts-its-cause.md): a notice of a lost change stayed after the change was back
 - [old-backup-revives-erased-value](old-backup-revives-erased-value.md): an old backup brings an erased value back to a restored device
+- [old-backup-shortens-erase-after](old-backup-shortens-erase-after.md): a restore from an old backup brings back a short wait for erasure that its owner has since raised
 - [old-hub-answers-unmarked](old-hub-answers-unmarked.md): a restored hub read its groups without its own writes, through calls that cannot say so
 - [old-hub-changes-all-in-part](old-hub-changes-all-in-part.md): an UPDATE or DELETE with no WHERE ran on a restored hub that lacked a group
 - [old-label-stays-shared](old-label-stays-shared.md): a value that was shared under d1b82ab3 stayed shared after its keeper was revoked
@@ -1044,6 +1043,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md): a restored device does not wait for a peer of which its folder has no trace
 - [restored-note-beats-newer-note](restored-note-beats-newer-note.md): the app entered an old note again, and that beat a person's newer one
 - [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
+- [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
 - [reused-keys-time-out-conflicts](reused-keys-time-out-conflicts.md): after 1,500 writes to 20 reused keys, the list of conflicts only timed out
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process

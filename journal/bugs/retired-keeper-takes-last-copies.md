@@ -1,6 +1,6 @@
 # retired-keeper-takes-last-copies: a group's only keeper left with the last copies of former members' photos, and nothing said so
 
-**Status:** open. `revoke` warns, which is no fix.
+**Status:** fixed.
 
 **Found by** an independent check of the operator's tools, on the real program.
 
@@ -8,17 +8,20 @@
 
 **Cause.** Only an author asked who keeps its values. Once it was revoked, nobody did.
 
-**Tried.** The preview of a revocation asks the linked members about the former members' values that the revoker does not keep. It counts those that no other member keeps and that the key does not deny keeping, and says how to save them. The revocation still goes through, and no member fetches the values.
+**Fix.** The cuts by which an honest device leaves, `keep_all`, `keep_live` and `keep_cancelled`, are refused while the device may have the last copy of a named value. The node refuses, so `revoke`, `replace`, `propose`, their dry runs and every client do.
+A value is safe if the revoker has a lasting copy, or another linked member has read its copy and says that it keeps it. The leaver is asked first what it has. If it is silent, it is taken to have its own values and those of former members.
+The ways out are a sync with a keeper, an import of the leaver's export, and `abandon_values`, which the app and the console offer as a box to tick. A thief's cuts are never refused, so claiming a photo gains a thief nothing.
 
-**Test.** `TestBugRevokingTheLastKeeperLosesAFormerMembersValue`, in internal/testing/acceptance/values, demands that the revocation is refused or that the photo outlasts the keeper. It passes if the revoker fetches everything.
-`TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf` shows the warning.
+The leaver's own values count too, or the same two revocations in the other order would lose the photo. So do the values of authors that are still members, if the leaver says that it has them: an author may have lost its disk.
 
-**Cost.** Such a preview may take 3 s longer. If the key and every keeper are out of reach, it warns though another copy may exist.
+**Test.** `TestRevokingTheLastKeeperLosesNoFormerMembersValue` and `TestADeviceLeavesOnlyOnceAnotherKeepsItsLastCopies`, in internal/testing/acceptance/values, and the search `TestNoStoryOfLeaversAndOldBackupsLosesALastCopy`. The command, the app and the console each have one too.
 
-**Rejected.** Refusing the revocation, which would let a thief keep its grant by claiming a photo. A revocation deletes nothing, and the product cannot stop a wipe.
-Counting such values as the hub's unshared ones would fail every `sync` of a group's only hub.
+**Cost.** A revoker with a cache must be linked to a keeper, and may take 25 s to ask. Replacing a broken phone with unsent photos needs the flag.
+While a row names a former member's value that is lost for good, so does revoking any reader of that group which is not linked.
 
-**Left to try.** Having the revoker fetch such values first, and hold them outside its cache until a keeper has them.
-Or refusing only `--keep-all`, which is how an honest device leaves, unless the owner accepts the loss. A thief could still be cut at once. `replace --keep-all` needs the same.
+**What it does not cover.** A member that falsely says that it keeps a value. A keeper that is not linked, with the last copy of a value whose author is still a member and has lost its own. The values of deleted rows. A proposal is checked when it is drafted, and not at `submit`.
 
-**An independent try at breaking it.** replace, and a keeper that is switched off; both warned. A keeper with a cache or --follow did not (declining-keeper-takes-last-copies).
+**Rejected.** A warning alone was the first attempt, and a script never reads one. Having the revoker fetch the values would put a hub's whole store on a phone, and does nothing for a keeper that is switched off.
+Counting such values as the hub's unshared ones would fail every `sync` of a group's only hub. Taking a silent leaver to have every value would refuse whenever anybody's photo is on its way.
+
+**An independent try at breaking the warning.** replace, and a keeper that is switched off; both warned. A keeper with a cache or --follow did not (declining-keeper-takes-last-copies).

@@ -203,6 +203,8 @@ export type Revocation = Cut & {
   partial?: boolean;
   /** Go ahead although other keys that stay members lose work. */
   cancel_bystanders?: boolean;
+  /** With `keep_all`, `keep_live` or `keep_cancelled`, go ahead although the device may have the last copies of some erasable values. */
+  abandon_values?: boolean;
   /** Replace the cut of the key's standing revocations with this one. */
   move?: boolean;
 };

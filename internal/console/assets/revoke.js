@@ -90,6 +90,8 @@ export function revoke(key, { move, sinceMs } = {}) {
   const replace = h("input", { type: "checkbox" });
   const partial = h("input", { type: "checkbox" });
   const partly = h("fieldset", { hidden: true }, h("label", partial, "Go ahead, though this device has left out some groups, or cannot pay to end every grant"));
+  const abandon = h("input", { type: "checkbox" });
+  const abandoning = h("fieldset", { hidden: true }, h("label", abandon, "Give up the photos and other values that only the device may have"));
   const since = h("input", {
     type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
     oninput: () => {
@@ -125,14 +127,20 @@ export function revoke(key, { move, sinceMs } = {}) {
       proposed.disputed.map((e) => choice({ keep_through: e.op }, "Keep up to ", h("bdi", e.summary), h("span.muted", "says ", time(e.time_ms), ", arrived ", time(e.received_ms)))));
   }
 
-  const dryRun = (cut) => post("/v1/revocations", { key, ...cut, move, partial: partial.checked || undefined, dry_run: true }).catch(async (error) => {
-    // The choice is offered only if it would overcome the refusal.
-    if (error.code === "forbidden") {
-      await post("/v1/revocations", { key, ...cut, move, partial: true, dry_run: true });
-      partly.hidden = false;
-    }
-    throw error;
-  });
+  function dryRun(cut) {
+    const body = { key, ...cut, move, partial: partial.checked || undefined, abandon_values: abandon.checked || undefined, dry_run: true };
+    return post("/v1/revocations", body).catch(async (error) => {
+      // A choice is offered only if it would overcome the refusal.
+      if (error.code === "forbidden") {
+        await post("/v1/revocations", { ...body, partial: true, abandon_values: true });
+        partly.hidden = false;
+      } else if (error.code === "constraint") {
+        await post("/v1/revocations", { ...body, abandon_values: true });
+        abandoning.hidden = false;
+      }
+      throw error;
+    });
+  }
 
   async function preview() {
     cuts.hidden = !stolen.checked;
@@ -166,6 +174,7 @@ export function revoke(key, { move, sinceMs } = {}) {
     cuts,
     disputes,
     partly,
+    abandoning,
     !move && h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
   ], { done: (answer) => answer.ticket ? showTicket(answer) : replace.checked && warn(answer.warning) });
 }

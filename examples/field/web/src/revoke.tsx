@@ -18,11 +18,16 @@ const reasons = {
 
 type Reason = keyof typeof reasons;
 
+/** The switches without which a cut would be refused. */
+type Waivers = { partial?: true; abandon_values?: true };
+
 /** Whether a cut has been refused because it leaves something open that only a person can decide. */
 function needsChoice(cut: Cut, error: unknown): boolean {
   const isOpen = "keep_through" in cut ? !("cancel_unordered" in cut) : "keep_all" in cut;
-  return isOpen && error instanceof TidewatchError && error.code === "constraint";
+  return isOpen && isConstraint(error);
 }
+
+const isConstraint = (error: unknown) => error instanceof TidewatchError && error.code === "constraint";
 
 const isForbidden = (error: unknown): error is TidewatchError => error instanceof TidewatchError && error.code === "forbidden";
 
@@ -37,7 +42,8 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
   const [dispute, setDispute] = useState<ProposedCut>(); // of the time that was last chosen
   const [isOutdated, setOutdated] = useState(false);
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
-  const [effect, setEffect] = useState<Effect & { partial?: true }>();
+  const [effect, setEffect] = useState<Effect & Waivers>();
+  const [givesUpPhotos, setGivesUpPhotos] = useState(false);
   const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
   const [done, setDone] = useState<{ ticket?: Ticket; warning?: string; whyNoTicket?: string }>();
   // A revocation ends only the grants that this phone outranks, in the groups that it follows.
@@ -49,14 +55,16 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
     setEffect(undefined);
     setForbidden(undefined);
     setOutdated(false);
+    setGivesUpPhotos(false);
     let current = true;
-    // A phone that has left out some of its groups may revoke only in the others.
-    async function tryOut(cut: Cut) {
+    async function tryOut(cut: Cut, waivers: Waivers = {}): Promise<Effect & Waivers> {
       try {
-        return await db.dryRun({ revoke: { key: person.key, ...cut, move } });
+        return { ...await db.dryRun({ revoke: { key: person.key, ...cut, move, ...waivers } }), ...waivers };
       } catch (error) {
-        if (!isForbidden(error)) throw error;
-        return { ...await db.dryRun({ revoke: { key: person.key, ...cut, move, partial: true } }), partial: true as const };
+        // A phone that has left out some of its groups may revoke only in the others.
+        if (isForbidden(error) && !waivers.partial) return tryOut(cut, { ...waivers, partial: true });
+        if (isConstraint(error) && keepsWork(cut) && !waivers.abandon_values) return tryOut(cut, { ...waivers, abandon_values: true });
+        throw error;
       }
     }
     async function preview(cut: Cut) {
@@ -115,9 +123,9 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
     const revocation = { key: person.key, tips: effect!.cut!.tips, partial: effect!.partial, move };
     // Work may have arrived since the preview. What was shown is signed, so work that is to be kept must be shown first.
     // A thief's is only counted, or a thief who kept writing could never be revoked.
-    const { key, tips, partial } = revocation;
-    const now = await db.dryRun({ revoke: { key, ...keepsWork(cut!) ? cut! : { tips }, partial, move } });
-    setEffect({ ...now, partial });
+    const { key, tips, partial } = revocation, { abandon_values } = effect!;
+    const now = await db.dryRun({ revoke: { key, ...keepsWork(cut!) ? cut! : { tips }, partial, abandon_values, move } });
+    setEffect({ ...now, partial, abandon_values });
     if (keepsWork(cut!) && String(now.cut!.tips) !== String(tips)) return setOutdated(true);
     let whyNoTicket: string | undefined;
     try {
@@ -163,7 +171,13 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
           {stillWorks ? `, but this phone still ${stillWorks}` : `, and nothing more from this phone will count${mayWorkElsewhere ? " in the groups that you follow" : ""}.`}
         </p>
       )}
-      <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>
+      {effect?.abandon_values && (
+        <label className="row">
+          <input type="checkbox" aria-label="Give up those photos" checked={givesUpPhotos} onChange={() => setGivesUpPhotos(!givesUpPhotos)} />
+          <span className="grow">Give up those photos<small>To keep them, link their phone and this one to a laptop that keeps all photos, and begin again</small></span>
+        </label>
+      )}
+      <button className="primary danger" disabled={!effect || busy || effect.abandon_values && !givesUpPhotos} onClick={() => attempt(revoke)}>
         {move ? "Keep just this work" : effect?.partial ? "Revoke it from here all the same" : "Revoke this phone"}
       </button>
     </>

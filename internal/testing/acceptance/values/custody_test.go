@@ -72,7 +72,7 @@ func TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf(t *testing.T) {
 	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: author.Key(), KeepAll: true}))
 	must(0, author.Close())
 	isWarnedOf := func(d *device) bool {
-		effect := must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: d.Key(), KeepAll: true}}))
+		effect := must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: d.Key(), KeepAll: true, AbandonValues: true}}))
 		return strings.Contains(effect.Warning, "last copies of 1 ")
 	}
 	if !isWarnedOf(keeper) {

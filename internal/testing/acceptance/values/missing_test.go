@@ -39,7 +39,7 @@ func TestADryRunDoesNotCallADevicesWorkHereWhileAValueIsNot(t *testing.T) {
 	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20})
 	leaver, photo := c.enrol("north", 0), photoOf("roof", 99_000)
 	dryRun := func() tidewatch.Effect {
-		return must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: leaver.Key(), KeepAll: true}}))
+		return must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: leaver.Key(), KeepAll: true, AbandonValues: true}}))
 	}
 	c.eventually("the leaver's work is here", func() bool { return dryRun().Cut.Linked })
 	handle := leaver.admit("north", "ana", photo)

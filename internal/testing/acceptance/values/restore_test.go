@@ -64,22 +64,24 @@ func TestOnlyADevicesOwnSoundBackupSetsAWaitThatItsOwnerHasNotChosen(t *testing.
 			t.Errorf("after %s the wait is %v, and not %v", what, d.rememberedWait(), want)
 		}
 	}
-	long, short := backUpWith(9000*time.Hour), backUpWith(time.Hour)
+	long, middling, short := backUpWith(9000*time.Hour), backUpWith(1000*time.Hour), backUpWith(time.Hour)
 	must(hub.take(long))
 	expectWait("a choice and an older backup", hub, time.Hour)
-	must(other.take(short))
+	must(other.take(middling))
 	expectWait("another device's backup", other, 336*time.Hour)
 
 	hub.loseDisk()
-	forged := bytes.Replace(short, []byte("custody 3600"), []byte("custody 1"), 1)
+	forged := bytes.Replace(middling, []byte("custody 3600"), []byte("custody 7200"), 1)
 	if expectCode(t, "a forged backup", second(hub.take(forged)), tidewatch.ErrBadRequest); !hub.has(handle) {
 		t.Error("damage to the settings has kept a value out")
 	}
 	expectWait("a forged backup", hub, 336*time.Hour)
 	must(hub.take(short))
-	expectWait("a restore", hub, time.Hour)
+	expectWait("a restore of a short wait", hub, 336*time.Hour)
+	must(hub.take(middling))
+	expectWait("a restore", hub, 1000*time.Hour)
 	must(hub.take(long))
-	must(hub.take(short))
+	must(hub.take(middling))
 	expectWait("two backups", hub, 9000*time.Hour)
 }
 

@@ -172,6 +172,6 @@ func TestARevokedDeviceStillHandsOverTheValuesOfItsLiveRows(t *testing.T) {
 	leaver, photo := c.enrol("north", 0), photoOf("roof", 99_000)
 	handle := leaver.admit("north", "ana", photo)
 	c.eventually("the hub has the row", func() bool { return second(c.hub.ValueInfo(t.Context(), handle)) == nil })
-	acceptance.Await(t, leaver.DB, must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: leaver.Key(), KeepAll: true})))
+	acceptance.Await(t, leaver.DB, must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: leaver.Key(), KeepAll: true, AbandonValues: true})))
 	c.hub.expect(handle, photo)
 }

@@ -1,16 +1,15 @@
 package values_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugAnOldBackupBringsBackAShortWaitForErasure(t *testing.T) {
-	knownbug.Expect(t, "old-backup-shortens-erase-after")
+func TestAnOldBackupBringsBackNoShortWaitForErasure(t *testing.T) {
 	c := newCamp(t, tidewatch.ValueOptions{})
 	hub, thief := c.hub, c.enrol("*", 1<<20)
 	handle := hub.admit("north", "ana", photoOf("roof", 99_000))
@@ -18,7 +17,9 @@ func TestBugAnOldBackupBringsBackAShortWaitForErasure(t *testing.T) {
 	old := hub.backUp()
 	hub.restart(tidewatch.Options{Offline: true, Values: tidewatch.ValueOptions{EraseAfter: 9000 * time.Hour}})
 	hub.loseDisk()
-	must(hub.take(old))
+	if report := must(hub.take(old)); !strings.Contains(report.Warning, "--erase-after of 1s") {
+		t.Errorf("the import does not say that it has left out the wait: %+v", report)
+	}
 	hub.restart(tidewatch.Options{Peers: must(thief.Status()).Addrs})
 	must(0, hub.Ready(t.Context()))
 	acceptance.Carry(t, hub.DB, thief.DB)
@@ -33,5 +34,19 @@ func TestBugAnOldBackupBringsBackAShortWaitForErasure(t *testing.T) {
 	must(hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
 	if !hub.has(handle) {
 		t.Error("the thief was revoked in time, and the photo is erased")
+	}
+}
+
+func TestAnOldCopyOfAFolderKeepsOnlyALongWaitForErasure(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	for _, c := range []struct{ before, given, want time.Duration }{
+		{time.Second, 0, 336 * time.Hour}, {9000 * time.Hour, 0, 9000 * time.Hour}, {9000 * time.Hour, time.Hour, time.Hour},
+	} {
+		hub.restart(tidewatch.Options{Offline: true, Values: tidewatch.ValueOptions{EraseAfter: c.before}})
+		hub.restart(tidewatch.Options{Offline: true, Copied: true, Values: tidewatch.ValueOptions{EraseAfter: c.given}})
+		hub.restart(tidewatch.Options{Offline: true})
+		if wait := hub.rememberedWait(); wait != c.want {
+			t.Errorf("the wait is %v, in the case %v", wait, c)
+		}
 	}
 }
