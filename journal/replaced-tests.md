@@ -424,3 +424,10 @@ It now demands the default there, and makes each of its other demands of a wait 
 
 `TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf`, `TestADryRunDoesNotCallADevicesWorkHereWhileAValueIsNot` and `TestARevokedDeviceStillHandsOverTheValuesOfItsLiveRows` revoke a device with a last copy,
 which is [now refused](bugs/retired-keeper-takes-last-copies.md). They give `AbandonValues`, and assert what they did before.
+
+## Settlements before a new constraint
+
+Two tests expected a founder's own schema change to take an applied write out of its row, which was [a bug](bugs/new-unique-takes-applied-amount.md). Neither change has had a second reader.
+
+- `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote` applied the write a second time. It now demands the same row without that, and no conflict.
+- `TestASettlementIsListedAgainOnceItsColumnCanHideARow` has the same assertions, for a settlement that the founder has not seen. `TestARewordedCheckTakesNoAppliedValueOut` has the case that it left.

@@ -16,6 +16,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [dismissed-copy-misses-wider-cut](dismissed-copy-misses-wider-cut.md): a corrected copy that was once dismissed is not listed when the cut widens
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
+- [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
@@ -35,7 +36,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
-- [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
@@ -44,7 +44,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key
-- [revived-write-shares-fast-clock](revived-write-shares-fast-clock.md): a revived write beats a later one if both followed a fast clock
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
@@ -940,6 +939,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
+- [hidden-cycle-cannot-be-restored](hidden-cycle-cannot-be-restored.md): a hidden row that pointed at its own child could not be restored
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
 - [ignore-drops-row-for-random-key](ignore-drops-row-for-random-key.md): `INSERT OR IGNORE` skips its row if the random key fails a `CHECK`
@@ -988,10 +988,12 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [narrowed-keeper-counts-as-asked](narrowed-keeper-counts-as-asked.md): an emptied hub answered before a keeper had handed over a group that it leaves out
 - [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
+- [new-unique-takes-applied-amount](new-unique-takes-applied-amount.md): a new UNIQUE or a reworded CHECK took an applied write out of its row
 - [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md): a hub took a group for complete on the word of a phone that had fetched it from that hub
 - [newcomers-free-leavers-copy](newcomers-free-leavers-copy.md): a device that had dropped a group deleted a live photo on the word of members who lacked its row
 - [next-grant-taken-for-first](next-grant-taken-for-first.md): a stranger's grant took the place of a first grant that was cancelled
 - [notice-outlasts-its-cause](notice-outlasts-its-cause.md): a notice of a lost change stayed after the change was back
+- [offset-stars-shift-values](offset-stars-shift-values.md): a new text shifts values if two tables change alike and it puts their stars in different places
 - [old-backup-revives-erased-value](old-backup-revives-erased-value.md): an old backup brings an erased value back to a restored device
 - [old-backup-shortens-erase-after](old-backup-shortens-erase-after.md): a restore from an old backup brings back a short wait for erasure that its owner has since raised
 - [old-hub-answers-unmarked](old-hub-answers-unmarked.md): a restored hub read its groups without its own writes, through calls that cannot say so
@@ -1046,9 +1048,12 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
 - [reused-keys-time-out-conflicts](reused-keys-time-out-conflicts.md): after 1,500 writes to 20 reused keys, the list of conflicts only timed out
+- [revived-write-shares-fast-clock](revived-write-shares-fast-clock.md): a revived write beat a later one if both followed a fast clock
+- [revocation-undoes-applied-edit](revocation-undoes-applied-edit.md): revoking a thief took an applied edit out of its row, and nothing listed it
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
 - [revoked-peers-overflow-keepers](revoked-peers-overflow-keepers.md): after 65 peers, even revoked ones, a fresh copy waited for every member
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
+- [revoked-writer-told-of-split](revoked-writer-told-of-split.md): a writer with no rights was told that its delete would split rows
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes
 - [room-above-capacity](room-above-capacity.md): a shelter for 40 had "42 places"
 - [root-delete-splits-merged-row](root-delete-splits-merged-row.md): deleting a parent at which no row pointed took 100 off a count

@@ -1,6 +1,6 @@
 # offset-stars-shift-values: a new text shifts values if two tables change alike and it puts their stars in different places
 
-**Status:** open for changes that were made under rules 1, also after a raise.
+**Status:** fixed.
 
 **Found by.** An independent check that attacked the fix of [position-escapes-check](position-escapes-check.md). That fix left it, and did not cause it.
 
@@ -11,8 +11,11 @@
 **What was tried.** A build widened each table by itself if the text has a `*` beside a comma. That view then failed clearly, but `SELECT * FROM t, pad UNION ALL SELECT * FROM pad, h` still shifted, since a join offsets a `*` too. It was not kept.
 Never widening together would, by reading, stop both. It would also fail each new trigger that copies rows to a history table whenever both tables concurrently gain a column. A sound fix has to compare the place of each `*`.
 
-**Fix.** Under rules 2 no merge mends a text. One that takes columns by position from a table that was changed concurrently fails, with an alert, until it is created again. Changes that were made under rules 1 keep their old verdicts, this one included, since a stricter check would fail texts that work. See [merging-schemas.md](../merging-schemas.md).
+**Fix.** Under rules 2 no merge mends a text. One that takes columns by position from a table that was changed concurrently fails, with an alert, until it is created again. See [merging-schemas.md](../merging-schemas.md).
 
-**Test.** `TestANewViewShiftsNoValueBetweenOffsetStars` in internal/testing/acceptance/schemas/concurrent_test.go.
+Under rules 1 the tables are now widened together only if every `SELECT` that puts anything beside a `*` has one layout: the same commas and stars, and the same sources. Otherwise each table is widened alone, and the text fails if it needs their counts to match.
+A trigger that copies rows to a history table still works, and so does a union of two tables. No row, verdict on an operation or hash depends on this check, so it takes no rules number. An alert alone would have left the wrong answer.
 
-**What is still open.** `TestBugUnderRulesOneAViewShiftsValuesBetweenOffsetStars` in internal/testing/acceptance/schemas/bug_rules1_test.go is expected to fail. Rules 1 are frozen. Left to try: raise an alert for a text that rules 2 would fail.
+**Test.** `TestANewViewShiftsNoValueBetweenOffsetStars` and `TestUnderRulesOneAViewShiftsNoValueBetweenOffsetStars`, in internal/testing/acceptance/schemas.
+
+**Cost.** The check errs towards failing. A text of rules 1 with two layouts that happen to agree worked before, and now fails with an alert until it is created again.

@@ -10,7 +10,7 @@ import (
 type Kind string
 
 const (
-	// Stranded is a write that is in no row, and that nobody who could see it has removed.
+	// Stranded is a write that is in no row, and that nobody who could see it has removed. See also lapsed.go.
 	Stranded Kind = "stranded"
 	// Hidden is the last write to the constrained cells of a row that has lost a UNIQUE value or fails a filter.
 	Hidden Kind = "hidden"
@@ -28,6 +28,7 @@ type Conflict struct {
 	Row   *Row
 	Write *Write
 	// Recounts are what the counters would be now, by their present columns, had the write been a recount.
+	// For a stranded write that is in its row, they are the values that have lapsed.
 	// For a copy, they are what any columns would be without the cancelled writes. There are none if the row would not exist.
 	Recounts []op.Set
 
@@ -45,6 +46,9 @@ func (c *Conflict) Others() []*Write {
 	case Copied:
 		return c.copied
 	case Stranded:
+		if c.IsOfValues() {
+			return c.finder.lapseOf(c.Write).replacers
+		}
 		return c.finder.removalsUnseenBy(c.Write)
 	}
 	return c.earlierCounts()
@@ -58,7 +62,7 @@ func (s *Scan) In(r *Row, isWanted func(*Write) bool) (conflicts []Conflict) {
 		if w.Verb == op.Delete || w.IsApplication || !isWanted(w) {
 			continue
 		}
-		if c, found := f.conflictAt(place); found && (!f.isSettled(w) || f.isOutdated(&c)) {
+		if c, found := f.conflictAt(place); found && (c.IsOfValues() || !f.isSettled(w) || f.isOutdated(&c)) {
 			conflicts = append(conflicts, c)
 		}
 	}
@@ -75,6 +79,7 @@ type finder struct {
 	above    []*keyAbove      // whose cascades can have reached the row
 	hiders   []*keyAbove      // whose absence can hide one of the row's lives
 	counters map[int]*counter // by present column
+	lapses   map[*Write]lapse
 }
 
 func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
@@ -85,6 +90,8 @@ func (f *finder) conflictAt(place int) (_ Conflict, found bool) {
 		c.Kind, found = Hidden, true
 	case w.Fate == InNoRow:
 		c.Kind, found = Stranded, f.isStranded(w)
+	case len(f.lapseOf(w).sets) > 0 && !f.hasLetLapse(w):
+		c.Kind, c.Recounts = Stranded, f.lapseOf(w).sets
 	case f.asCopy(&c, place):
 		c.Kind, found = Copied, true
 	case w.Verb == op.Insert && w.Entry != op.Replace:
@@ -130,7 +137,7 @@ func (f *finder) isSettled(w *Write) bool {
 		return s != nil || !slices.ContainsFunc(f.row.Settlements, isUnseen)
 	}
 	target := finder{Scan: f.Scan, row: f.wholeRow(f.trail(f.catalog, f.row.Table.ID, s.Application.Key))}
-	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
+	return w.Fate == InNoRow && slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
 		return applied.Pos == s.Marker.Pos && !target.isStranded(applied)
 	})
 }

@@ -39,10 +39,8 @@ func (r *Row) Returned(source Source) []*Write {
 	return slices.DeleteFunc(slices.Clone(r.Writes), func(w *Write) bool { return w.Fate == InNoRow || r.applicationOf(source, w) == nil })
 }
 
-// rivalsFor lists the settlements of a write that bear on which application counts. A dismissal of rules 3 is
-// not among them, and only takes away the applications that it has seen.
-func (r *Row) rivalsFor(source Source, w *Write) (rivals []*Settlement) {
-	var dismissals []*Settlement
+// rivalsFor lists the settlements of a write. The dismissals of rules 3 are apart, since those only take away the applications that they have seen.
+func (r *Row) rivalsFor(source Source, w *Write) (rivals, dismissals []*Settlement) {
 	for _, s := range r.Settlements {
 		switch {
 		case !s.settles(source, w):
@@ -52,8 +50,5 @@ func (r *Row) rivalsFor(source Source, w *Write) (rivals []*Settlement) {
 			rivals = append(rivals, s)
 		}
 	}
-	slices.Reverse(dismissals) // The latest has seen the most.
-	return slices.DeleteFunc(rivals, func(s *Settlement) bool {
-		return slices.ContainsFunc(dismissals, func(d *Settlement) bool { return source.HasSeen(d.Marker.Pos, s.Marker.Pos) })
-	})
+	return rivals, dismissals
 }

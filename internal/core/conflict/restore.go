@@ -1,6 +1,19 @@
 package conflict
 
-import "slices"
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// BringsBack reports whether a row would show if the row of a hidden conflict did.
+func (c *Conflict) BringsBack(table schema.TableID, key []op.Value) bool {
+	s := c.finder.Scan
+	isOwn := func(t *trail) bool { return t.table.ID == c.Row.Table.ID && slices.Equal(t.key, c.Row.Key) }
+	restored := view{scan: s, catalog: s.catalog, held: s.source, restores: isOwn}
+	return restored.at(table, key).hasLife((*life).shows)
+}
 
 // awaitsRestore reports whether a write would be in its row if some hidden conflicts were applied. Such a conflict
 // stands for all that is hidden with its row. Once dismissed, it stands only for what it hid from the dismisser.

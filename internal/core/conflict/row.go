@@ -6,6 +6,7 @@ package conflict
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -106,7 +107,8 @@ type Fate uint8
 const (
 	InNoRow Fate = iota
 	InRow
-	// Repeated is InRow for an insert of rules 1 that adds nothing, since another has made the same change of key.
+	// Repeated is InRow for a write whose additions another has made: an insert of rules 1 after the
+	// same change of key, or an application whose write has returned.
 	Repeated
 	// Cancelled is for a write that is not live. Only an outline has any.
 	Cancelled
@@ -151,7 +153,14 @@ func (r *Row) settlementOf(source Source, w *Write) (last *Settlement) {
 // Under rules 3 a dismissal undoes no application that it has not seen. And a write that several devices have applied to one row, unaware of each other,
 // stays where the first of them put it in the order of writes, since people may have counted or edited the row after that.
 func (r *Row) applicationOf(source Source, w *Write) *Settlement {
-	rivals := r.rivalsFor(source, w)
+	rivals, dismissals := r.rivalsFor(source, w)
+	slices.Reverse(dismissals) // The latest has seen the most.
+	return chosenAmong(source, slices.DeleteFunc(rivals, func(s *Settlement) bool {
+		return slices.ContainsFunc(dismissals, func(d *Settlement) bool { return source.HasSeen(d.Marker.Pos, s.Marker.Pos) })
+	}))
+}
+
+func chosenAmong(source Source, rivals []*Settlement) *Settlement {
 	if len(rivals) == 0 {
 		return nil
 	}
@@ -177,17 +186,46 @@ func (s *Settlement) precedes(other *Settlement) bool {
 	return cmp.Or(cmp.Compare(signedMs(s), signedMs(other)), s.Marker.compareDepths(&other.Marker)) < 0
 }
 
-// Counting lists the operations of the row's settlements whose applications count.
-func (r *Row) Counting(source Source) (counting []bitmap.Pos) {
-	for _, w := range r.Writes {
-		if w.Fate != InNoRow {
-			continue
-		}
-		if s := r.applicationOf(source, w); s != nil && !r.canHide(s) {
-			counting = append(counting, s.Marker.Pos)
+// An Extent says how much of an application counts.
+type Extent uint8
+
+const (
+	Idle Extent = iota
+	// WithoutAdditions is for an application whose write is back in the same row, and adds its own amounts there.
+	WithoutAdditions
+	Whole
+)
+
+// Counting yields the operations of the row's settlements whose applications are not idle.
+func (r *Row) Counting(source Source) iter.Seq2[bitmap.Pos, Extent] {
+	return func(yield func(bitmap.Pos, Extent) bool) {
+		for _, w := range r.Writes {
+			extent := Whole
+			if w.Fate != InNoRow {
+				extent = WithoutAdditions
+			}
+			if s := r.countingFor(source, w); s != nil && !yield(s.Marker.Pos, extent) {
+				return
+			}
 		}
 	}
-	return counting
+}
+
+// countingFor is the settlement of a write whose application counts, or nil.
+//
+// A write that returns to its row has its own place in the order, which may be before the insert that it was applied over.
+// So under rules 3 its application to that row stays. Dismissals are then of the write's other conflicts, and must change no row.
+func (r *Row) countingFor(source Source, w *Write) (s *Settlement) {
+	if w.Fate == InNoRow {
+		s = r.applicationOf(source, w)
+	} else {
+		rivals, _ := r.rivalsFor(source, w)
+		s = chosenAmong(source, rivals)
+	}
+	if s == nil || r.canHide(s) || w.Fate != InNoRow && !(s.isOfRules3() && slices.Equal(s.Application.Key, w.Key)) {
+		return nil
+	}
+	return s
 }
 
 // canHide reports whether a schema change has constrained a cell that a settlement's application sets.

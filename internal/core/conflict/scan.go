@@ -19,6 +19,8 @@ type Scan struct {
 	trails   map[trailName]*trail
 	claims   map[string]*timeline // by the constraint's id and the value, in the order of claims
 	removers map[bitmap.Pos]*remover
+	// hindsights has the live past of each adjustment that has been asked about.
+	hindsights map[bitmap.Pos]*view
 	// lastRemover is the latest that was found to have removed a write. One cascade usually accounts for many in a row.
 	lastRemover *remover
 	// restored is the present, had every hidden conflict been applied. It is nil until it is needed.
@@ -37,7 +39,10 @@ type trailName struct {
 
 // NewScan returns one for a source whose present catalog is given.
 func NewScan(source Source, catalog *schema.Catalog) *Scan {
-	return &Scan{source: source, catalog: catalog, trails: map[trailName]*trail{}, claims: map[string]*timeline{}, removers: map[bitmap.Pos]*remover{}}
+	return &Scan{
+		source: source, catalog: catalog, trails: map[trailName]*trail{}, claims: map[string]*timeline{},
+		removers: map[bitmap.Pos]*remover{}, hindsights: map[bitmap.Pos]*view{},
+	}
 }
 
 // Size is about how many writes and lives the scan keeps.

@@ -97,7 +97,7 @@ type AnchorRoom struct{ Live, Dormant int }
 // It takes the anchors that it uses from room.
 func (r *Row) FollowAuthors(now int64, room *AnchorRoom, a Archive, log AuthorLog) (Timing, error) {
 	t := Timing{Time: now}
-	if r.ceiling <= now {
+	if r.ceiling < now || r.ceiling == now && !log.HasLeftovers() { // A leftover of this very time may be the deeper.
 		return t, nil
 	}
 	authors, outside, err := r.authorsAhead(now, a, log)
@@ -130,7 +130,7 @@ func (r *Row) FollowAuthors(now int64, room *AnchorRoom, a Archive, log AuthorLo
 }
 
 // authorsAhead lists the authors whose writes in the writer's past are not behind its clock, in a fixed order. It also gives
-// the writes outside that past which are ahead: leftovers, and those that it lacks and that a live write is anchored on.
+// the writes outside that past which are ahead: leftovers, and those that it lacks and that a live write is anchored on. See also passFollowers.
 func (r *Row) authorsAhead(now int64, a Archive, log AuthorLog) (authors []*authorsLead, outside []lead, err error) {
 	var ahead []entry
 	err = r.walkFrom(a, now, func(e *entry) {
@@ -145,13 +145,17 @@ func (r *Row) authorsAhead(now int64, a Archive, log AuthorLog) (authors []*auth
 	}
 	list := leadList{now: now, log: log, places: map[writeName]int{}}
 	for _, e := range ahead {
-		time := e.Time // for which its own author answers
+		time, liveTime := e.Time, e.Time // for which its own author answers, under any verdicts and under the present ones
 		for _, anchor := range e.anchors {
 			switch {
 			case anchor.To <= now || err != nil:
 			case anchor.NamesAuthor():
 				leadOf(anchor.Author).isFollowed = true
 			case anchor.To > successor(anchor.Time):
+				var named Stamp
+				if named, err = r.findNamed(anchor, a, log); named.Pos == 0 || log.IsJudgedLive(named.Pos) {
+					liveTime = max(liveTime, anchor.To)
+				}
 				time = max(time, anchor.To)
 			default:
 				var named Stamp
@@ -168,9 +172,27 @@ func (r *Row) authorsAhead(now int64, a Archive, log AuthorLog) (authors []*auth
 		}
 		l := leadOf(log.Origin(e.Pos).Author)
 		if l.all = max(l.all, time); log.IsJudgedLive(e.Pos) {
-			l.live = max(l.live, time)
+			l.live = max(l.live, liveTime)
 		}
 	}
+	list.passFollowers(ahead)
 	authors = slices.SortedFunc(maps.Values(byTag), func(a, b *authorsLead) int { return cmp.Compare(a.author, b.author) })
 	return authors, slices.DeleteFunc(list.leads, func(l lead) bool { return l.To <= now }), err
+}
+
+// passFollowers has the change pass the leftovers that have their times from anchors. Those may be the deeper, so to share their time
+// is not enough, and an anchor on one of them would keep the clock that it followed. The change anchors on that clock's own writes, with a small excess.
+func (list *leadList) passFollowers(ahead []entry) {
+	var followed int64
+	for _, e := range ahead {
+		if e.ceiling() > e.Time && list.log.IsLeftover(e.Pos) {
+			followed = max(followed, e.ceiling())
+		}
+	}
+	for _, e := range ahead {
+		if e.Time >= list.now && e.Time <= followed {
+			l := list.lead(writeName{e.Time, list.log.ID(e.Pos)}, e.Stamp)
+			l.To = max(l.To, e.Time+min(successor(followed)-e.Time, skewMs))
+		}
+	}
 }

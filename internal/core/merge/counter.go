@@ -175,7 +175,7 @@ func (r *Row) total(slot int, counts func(Stamp, Item) bool, a Archive, log Log)
 	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if r.Counts(slot, write, log) && log.Live(write.Pos) && counts(write, it) {
+		if r.Counts(slot, write, log) && log.Adds(write.Pos) && counts(write, it) {
 			s.after += it.Value.Int()
 		}
 	})

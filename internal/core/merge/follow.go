@@ -29,6 +29,7 @@ type AuthorLog interface {
 	Author(bitmap.Pos) uint32
 	// IsLeftover reports whether an operation is outside the past of the writer's next.
 	IsLeftover(bitmap.Pos) bool
+	HasLeftovers() bool
 }
 
 // A Timing is a change's signed time and its anchors.

@@ -20,6 +20,8 @@ func (w chainWorld) Author(p bitmap.Pos) uint32 { return w.authors[p] }
 func (w chainWorld) Origin(p bitmap.Pos) op.Origin {
 	return op.Origin{Author: uint64(w.authors[p]), Op: uint64(p), Depth: uint32(p)}
 }
+func (w chainWorld) HasLeftovers() bool { return false }
+
 func (chainWorld) IsLeftover(bitmap.Pos) bool { return false }
 
 func (w chainWorld) Value(s Stamp, _ int) (op.Value, error) { return op.Int(int64(s.Pos)), nil }

@@ -146,11 +146,11 @@ func ordinalOf(number string) int {
 
 // trialsOfCounts is for the catalog in which a text was created. The text does not depend on the count of a table's columns
 // if it still compiles with one more beside each that met has dropped or added.
-// Tables that had the same columns and have changed alike are tried together, since their columns still match.
+// Tables that had the same columns and have changed alike are tried together, since their columns still match, unless the text may put those in different places.
 func (c *Catalog) trialsOfCounts(id [16]byte, met *Catalog) (trials []Trial) {
 	used := c.usedBy(id)
 	var changes []string
-	additions := map[string][]Definition{}
+	alike := map[string][]*Table{}
 	for _, t := range c.Tables {
 		now := met.tableIDs[t.ID]
 		if !used[t.ID] || now == nil || slices.Equal(t.columnIDs(), now.columnIDs()) {
@@ -160,7 +160,7 @@ func (c *Catalog) trialsOfCounts(id [16]byte, met *Catalog) (trials []Trial) {
 		if !slices.Contains(changes, change) {
 			changes = append(changes, change)
 		}
-		additions[change] = append(additions[change], t.widenings(now)...)
+		alike[change] = append(alike[change], t)
 	}
 	if len(changes) == 0 {
 		return nil
@@ -172,9 +172,17 @@ func (c *Catalog) trialsOfCounts(id [16]byte, met *Catalog) (trials []Trial) {
 		}
 	}
 	for _, change := range changes {
-		widened := side
-		widened.Definitions = slices.Concat(side.Definitions, additions[change])
-		trials = append(trials, Trial{ID: id, Merged: widened, Original: side, IsWidened: true})
+		together := len(alike[change])
+		if together > 1 && !c.alignsStars(used, alike[change]) {
+			together = 1
+		}
+		for tables := range slices.Chunk(alike[change], together) {
+			widened := side
+			for _, t := range tables {
+				widened.Definitions = slices.Concat(widened.Definitions, t.widenings(met.tableIDs[t.ID]))
+			}
+			trials = append(trials, Trial{ID: id, Merged: widened, Original: side, IsWidened: true})
+		}
 	}
 	return trials
 }

@@ -52,6 +52,9 @@ func (r *Replica) StageSettlement(ctx context.Context, latest *Snapshot, now tim
 		r.Ledger.Abort()
 		return Result{}, err
 	}
+	if result, ok := r.Answered(s.RequestID); ok { // It has been one ordinary write.
+		return result, nil
+	}
 	return r.answer(s.RequestID, r.Log.Len(), 0, nil, ""), nil
 }
 
@@ -82,6 +85,8 @@ func (s *settler) stage(ctx context.Context) error {
 		return err
 	case s.Dismisses:
 		return s.stageEdits(s.found.Row.MarkerOf(s.found.Write), nil)
+	case s.found.IsOfValues():
+		return s.writeAgain(ctx, given)
 	case isStranded:
 		return s.apply(ctx, given)
 	case isHidden:
@@ -177,13 +182,34 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 	return s.stageEdits(s.found.Row.MarkerOf(s.found.Write), application)
 }
 
-// correct makes a copy what the live writes give. The values are tried by SQL first, so that the constraints judge them.
-// It removes no row, since no later verdict could bring that back.
-func (s *settler) correct(ctx context.Context) error {
-	values, w := map[int]op.Value{}, s.found.Write
+// writeAgain puts back the values that a write has lost in its own row. That leaves no conflict, so it needs no marker.
+func (s *settler) writeAgain(ctx context.Context, given map[int]op.Value) error {
+	key, _, err := s.findTarget(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(key, s.found.Row.Key) {
+		return fmt.Errorf("%w: the rest of the write is in its own row, so it can be applied to no other; name no row, or dismiss the conflict", schema.ErrConstraint)
+	}
+	values := s.recounts()
+	maps.Copy(values, given)
+	_, err = s.group.Stage(ctx, s.now, []sandbox.Statement{sandbox.UpdateRow(s.table, key, values).WithoutTriggers()}, s.RequestID)
+	return err
+}
+
+// recounts is the conflict's Recounts, by column number.
+func (s *settler) recounts() map[int]op.Value {
+	values := map[int]op.Value{}
 	for _, set := range s.found.Recounts {
 		values[set.Column] = set.Value
 	}
+	return values
+}
+
+// correct makes a copy what the live writes give. The values are tried by SQL first, so that the constraints judge them.
+// It removes no row, since no later verdict could bring that back.
+func (s *settler) correct(ctx context.Context) error {
+	values, w := s.recounts(), s.found.Write
 	if len(values) == 0 {
 		return fmt.Errorf("%w: the whole row comes from cancelled writes, and may have honest work on it since; "+
 			"delete it with SQL, which is for good, or dismiss the conflict", schema.ErrConstraint)
@@ -263,47 +289,4 @@ func (s *settler) try(ctx context.Context, statement sandbox.Statement) (result 
 		}
 	})
 	return result, err
-}
-
-// restore has a hidden row claim its values again, or take others. The row keeps its life, so its children come back with it.
-// An insert of the row is tried first, since a claim would otherwise hide whichever row has the value now.
-func (s *settler) restore(ctx context.Context, given map[int]op.Value) error {
-	hidden := s.found.Hidden
-	values := map[int]op.Value{}
-	for number, column := range s.table.Columns {
-		if column.Cell >= 0 {
-			values[number] = hidden.Values[number]
-		}
-	}
-	maps.Copy(values, given)
-	result, err := s.try(ctx, sandbox.InsertRow(s.table, s.found.Row.Key, values).WithoutTriggers())
-	if err != nil {
-		return fmt.Errorf("the row cannot be restored as it is; give it other values, or change the row that is in its way: %w", err)
-	}
-	row, err := s.insertedRow(result)
-	if err != nil {
-		return err
-	}
-	change := op.Change{Table: s.table.Number, Verb: op.Update, Key: s.found.Row.Key, Lives: hidden.Lives}
-	isRewritten := map[int]bool{} // by cell
-	for column := range given {
-		isRewritten[s.table.Columns[column].Cell] = true
-	}
-	for _, columns := range hidden.Faults {
-		cell := slices.Max(mapped(columns, func(column int) int { return s.table.Columns[column].Cell }))
-		isRewritten[cell] = true
-		if cell < 0 { // Only an insert claims a value that is all in the key.
-			change.Verb, change.Entry = op.Insert, op.Replace
-		}
-	}
-	for number, column := range s.table.Columns {
-		switch {
-		case column.Cell < 0 || change.Verb == op.Update && !isRewritten[column.Cell]:
-		case column.Counter:
-			change.Sets = append(change.Sets, op.Set{Column: number, Add: true, Value: op.Int(0)})
-		default:
-			change.Sets = append(change.Sets, op.Set{Column: number, Value: row[number]})
-		}
-	}
-	return s.stageEdits(nil, &change)
 }

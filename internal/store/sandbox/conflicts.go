@@ -47,6 +47,11 @@ func describeUnsettled(c conflict.Conflict) *listedRow {
 	for _, recount := range c.Recounts {
 		recounts[t.Columns[recount.Column].Name] = recount.Value
 	}
+	reason := conflictReasons[c.Kind]
+	if c.IsOfValues() {
+		amounts, recounts, written = map[string]op.Value{}, map[string]op.Value{}, recounts
+		reason = "it is back in its row after a revocation, but without these values, which nobody who saw them has replaced"
+	}
 	others, clashes := []otherWrite{}, c.Others()
 	for _, other := range clashes[max(0, len(clashes)-mostOthers):] {
 		theirs, _ := valuesByName(c.Row, other, other.Sets)
@@ -55,7 +60,7 @@ func describeUnsettled(c conflict.Conflict) *listedRow {
 	return &listedRow{values: written, leading: []op.Value{
 		op.Text(t.Name), jsonOf(c.Row.Key), op.Text(w.ID.String()), op.Text(string(c.Kind)),
 		op.Text(w.ID.Op.String()), op.Text(w.Author.String()), op.Int(w.TimeMs),
-		jsonOf(amounts), jsonOf(recounts), jsonOf(others), op.Text(conflictReasons[c.Kind]),
+		jsonOf(amounts), jsonOf(recounts), jsonOf(others), op.Text(reason),
 	}}
 }
 

@@ -17,7 +17,7 @@ import (
 // a thief's revocation. To remove that row would have the application count again, so the write is first dismissed.
 func (s *stamper) dismissals() (dismissals Adjustments) {
 	f := s.tables.fold
-	if s.tx.Removed == nil || f.settlements.idle.Len() == 0 {
+	if s.tx.Removed == nil || f.settlements.idle.Len()+f.settlements.returned.Len() == 0 {
 		return dismissals
 	}
 	removed := map[string]bool{}
@@ -34,7 +34,7 @@ func (s *stamper) dismissals() (dismissals Adjustments) {
 		source := s.adjuster().source
 		row := source.rowWith(t, key)
 		for _, w := range row.Returned(source) {
-			dismissals.Changes = append(dismissals.Changes, *row.MarkerOf(w))
+			dismissals.Settlements = append(dismissals.Settlements, op.Rows{*row.MarkerOf(w)})
 		}
 	}
 	return dismissals
@@ -54,38 +54,69 @@ func (s *stamper) onlyReplaces(k merge.RowKey) (replaces bool) {
 	return replaces
 }
 
-// appliedIn makes an obstacle of each row that passes a gained constraint only by an application's value.
-// The application stops counting once its cell is constrained.
-func (a *Adjuster) appliedIn(t *table, test gainedTest) (found Adjustments) {
+// appliedIn keeps what settlements have applied to a table's rows, since an application stops counting once one of its cells is constrained.
+func (a *Adjuster) appliedIn(t *table, tests []gainedTest) (found Adjustments) {
+	var constrained []int
+	for _, test := range tests {
+		for _, column := range test.columns {
+			constrained = append(constrained, t.Cells[t.Columns[column].Cell].Columns...)
+		}
+	}
 	var positions []Pos
 	a.fold.db.each(getSettlements, func(s *sqlite3.Stmt) { positions = append(positions, Pos(s.ColumnInt64(0))) })
 	for _, p := range positions {
-		o := a.source.read(p)
-		if o == nil || len(o.rows) < 2 || !a.fold.own.Live(p) {
-			continue
-		}
-		if application := a.source.changeAt(o, 1); application.Own.ID == t.ID && a.upholds(application, t, test) {
-			found.Add(obstacle(t, application.Key, "first set its "+t.list(test.columns, "", ", ")+" with UPDATE"))
+		if o := a.source.read(p); o != nil && len(o.rows) > 1 && a.fold.own.Live(p) && o.catalog.TableByNumber(o.rows[0].Table).ID == t.ID {
+			found.Add(a.applyAgain(t, a.source.changeAt(o, 0), a.source.changeAt(o, 1).Key, constrained))
+			a.source.trim()
 		}
 	}
 	return found
 }
 
-// upholds reports whether a life that shows has a value from an application, and would fail a test without any application.
-func (a *Adjuster) upholds(application conflict.Change, t *table, test gainedTest) bool {
-	key := application.Key
+// applyAgain replaces a settlement with one that leaves out some columns, and has the same time. No such column's value may still show.
+//
+// The new one is deeper, so it would pass the writes that share that time. If there can be any, the write is left to be listed again.
+func (a *Adjuster) applyAgain(t *table, marker conflict.Change, key []op.Value, leftOut []int) Adjustments {
+	target := a.source.Row(t.ID, key)
+	place := slices.IndexFunc(target.Writes, func(w *conflict.Write) bool { return w.Pos == marker.Pos })
+	if place < 0 || target.Writes[place].Fate == conflict.InNoRow || a.fold.hides(t, key) {
+		return Adjustments{}
+	}
+	applied, sets := target.Writes[place], target.SetsOf(target.Writes[place])
+	kept := slices.DeleteFunc(slices.Clone(sets), func(set op.Set) bool { return slices.Contains(leftOut, set.Column) })
+	if len(kept) == len(sets) {
+		return Adjustments{}
+	}
+	if shown := a.columnsFrom(marker.Pos, t, key, leftOut); len(shown) > 0 {
+		return obstacle(t, key, "first set its "+t.list(shown, "", ", ")+" with UPDATE")
+	}
+	wouldBePassed := func(later *conflict.Write) bool {
+		return later.OrderMs == applied.OrderMs && slices.ContainsFunc(target.SetsOf(later), func(set op.Set) bool {
+			return slices.ContainsFunc(kept, func(own op.Set) bool { return own.Column == set.Column && !(own.Add && set.Add) })
+		})
+	}
+	if len(kept) > 0 && (a.sharesItsTime(stampOf(applied)) || slices.ContainsFunc(target.Writes[place+1:], wouldBePassed)) {
+		return Adjustments{}
+	}
+	origin := a.source.Row(t.ID, marker.Key)
+	settled := slices.IndexFunc(origin.Writes, func(w *conflict.Write) bool { return w.ID.Name() == marker.Settles })
+	if settled < 0 { // A read has failed.
+		return Adjustments{}
+	}
+	settlement := op.Rows{*origin.MarkerOf(origin.Writes[settled])}
+	if len(kept) > 0 {
+		settlement = append(settlement, op.Change{
+			Table: t.Number, Verb: op.Update, Key: key, Sets: kept, Lives: applied.Lives, Lift: applied.TimeMs + applied.Lift, Anchors: applied.Anchors,
+		})
+	}
+	return Adjustments{Settlements: []op.Rows{settlement}}
+}
+
+// columnsFrom lists those of some columns in which a life that shows has the value of one operation.
+func (a *Adjuster) columnsFrom(p Pos, t *table, key []op.Value, columns []int) []int {
 	row := a.row(t, key)
-	return row.Shown && slices.ContainsFunc(a.familyOf(t, key, row, test.columns...).lives, func(life judgedLife) bool {
-		isApplied := func(slot int) bool { return life.Winner(slot).Pos == application.Pos }
-		if !row.IsMember(life.Name) || !slices.ContainsFunc(t.slotsOf(test.columns), isApplied) {
-			return false
-		}
-		values := t.values(nil, key, new(merge.Row))
-		for _, w := range a.writesTo(t, key, test.columns) {
-			if !w.IsApplication && (w.Hosts.Has(life.Name) || !row.IsDivided()) {
-				t.overwrite(values, w)
-			}
-		}
-		return test.hides(values)
+	lives := a.familyOf(t, key, row, columns...).lives
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(columns))), func(column int) bool {
+		return !slices.ContainsFunc(lives, func(life judgedLife) bool { return row.IsMember(life.Name) && life.Winner(t.slots[column]).Pos == p })
 	})
 }

@@ -267,7 +267,7 @@ func (s *conflictSource) fateOf(t *schema.Table, census *merge.Census, w merge.W
 		return conflict.Cancelled
 	case w.Verb == op.Delete || !census.IsInRow(w, slices.ContainsFunc(w.Items, isCount)):
 		return conflict.InNoRow
-	case census.IsRepeat(w):
+	case census.IsRepeat(w) || !s.fold.own.Adds(w.Pos):
 		return conflict.Repeated
 	}
 	return conflict.InRow

@@ -203,7 +203,11 @@ func (m *merger) Author(p Pos) uint32 {
 
 func (m *merger) IsLeftover(p Pos) bool { return m.fold.view.Leftover.Has(p) }
 
+func (m *merger) HasLeftovers() bool { return m.fold.view.Leftover.Len() > 0 }
+
 func (m *merger) Live(p Pos) bool { return m.IsJudgedLive(p) && !m.fold.settlements.idle.Has(p) }
+
+func (m *merger) Adds(p Pos) bool { return m.Live(p) && !m.fold.settlements.returned.Has(p) }
 
 func (m *merger) IsJudgedLive(p Pos) bool {
 	isLive := m.isLive(p)

@@ -17,7 +17,7 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 24
+const Format = 25
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
@@ -120,7 +120,7 @@ type savedSet struct {
 }
 
 func (f *fold) savedSets() []savedSet {
-	return []savedSet{{"cancelled", &f.cancelled}, {"idle", &f.settlements.idle}}
+	return []savedSet{{"cancelled", &f.cancelled}, {"idle", &f.settlements.idle}, {"returned", &f.settlements.returned}}
 }
 
 // errStale means that what is stored is sound, but of no use.

@@ -13,7 +13,7 @@ import (
 )
 
 // _tw_markers lists the settlements under the keys of their markers, whether or not they are live.
-// _tw_saved lists the keys in which a change has saved values back: a counter, or a row that it hands over.
+// _tw_saved lists the keys that have a marker, or in which a change has saved values back: a counter, a row that it hands over, or a NULL that its row only read.
 const (
 	createConflictIndexes = `
 	CREATE TABLE _tw_markers (key BLOB, position INTEGER, PRIMARY KEY (key, position)) WITHOUT ROWID;
@@ -36,6 +36,8 @@ const (
 type settlements struct {
 	// idle has the live settlements whose applications do not count. A checkpoint saves it.
 	idle bitmap.Set
+	// returned has those whose applications count but add nothing, since their writes are back in that row. A checkpoint saves it.
+	returned bitmap.Set
 	// marked has the keys in _tw_markers. It is nil if every one of those is to be reviewed.
 	marked map[string]bool
 	// unreviewed has the marked keys that have changed since the last review.
@@ -59,14 +61,14 @@ func (f *fold) noteSaved(key string) {
 	f.suspect(key)
 }
 
-// record indexes a change that is new to the history, if it is a marker or has saved a counter back.
+// record indexes a change that is new to the history, if it is a marker or has saved values back.
 func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
-	if c.Settles == 0 && len(c.Saved) == 0 || o.pos >= firstProvisional {
+	isAdjustment := len(c.Anchors) > 0 && c.Verb == op.Update && o.time+c.Lift == op.AdjustmentTime
+	if c.Settles == 0 && len(c.Saved) == 0 && !isAdjustment || o.pos >= firstProvisional {
 		return
 	}
 	key := f.keyOfChange(o, c)
-	if c.Settles == 0 {
-		f.noteSaved(key)
+	if f.noteSaved(key); c.Settles == 0 {
 		return
 	}
 	f.disturb(key)
@@ -76,22 +78,31 @@ func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
 	}
 }
 
-// wake folds every idle settlement again, and leaves all to the next review. It precedes any change of verdicts or of the schema.
+// wake folds every live settlement whole again, and leaves all to the next review. It precedes any change of verdicts or of the schema.
 func (s *settlements) wake(f *fold) {
-	s.setIdle(f, slices.Collect(s.idle.All()), false)
+	s.refold(f, slices.Collect(s.idle.All()), apply)
+	s.refold(f, slices.Collect(s.returned.All()), apply|onlyAdditions)
 	s.marked, s.unreviewed = nil, nil
 }
 
-// setIdle takes some settlements, at ascending positions, out of the rows or puts them back.
-func (s *settlements) setIdle(f *fold, positions []Pos, isIdle bool) {
+// takenOut is the set of the settlements that lack the part which an action concerns.
+func (s *settlements) takenOut(a action) *bitmap.Set {
+	if a&onlyAdditions != 0 {
+		return &s.returned
+	}
+	return &s.idle
+}
+
+// refold takes some settlements, at ascending positions, out of the rows or puts them back.
+func (s *settlements) refold(f *fold, positions []Pos, a action) {
+	out := s.takenOut(a)
 	f.readEach(positions, func(o *rowsOp) bool {
-		if isIdle {
-			s.idle = s.idle.With([]Pos{o.pos}, nil)
-			f.enqueue(o, cancel)
+		if a&cancel != 0 {
+			*out = out.With([]Pos{o.pos}, nil)
 		} else {
-			s.idle = s.idle.With(nil, []Pos{o.pos})
-			f.enqueue(o, apply)
+			*out = out.With(nil, []Pos{o.pos})
 		}
+		f.enqueue(o, a)
 		if f.stepFull() {
 			f.settle()
 		}
@@ -112,44 +123,46 @@ func (s *settlements) review(f *fold) {
 		s.unreviewed = maps.Clone(s.marked)
 	}
 	for len(s.unreviewed) > 0 && f.db.err == nil {
-		var idled, woken []Pos
+		due := map[action][]Pos{}
 		for key := range s.unreviewed {
-			for p, counts := range s.verdictsAt(f, key) {
-				if counts && s.idle.Has(p) {
-					woken = append(woken, p)
-				} else if !counts && !s.idle.Has(p) {
-					idled = append(idled, p)
+			for p, extent := range s.verdictsAt(f, key) {
+				note := func(part action, isOut bool) {
+					if wasOut := s.takenOut(part).Has(p); wasOut && !isOut {
+						due[part|apply] = append(due[part|apply], p)
+					} else if isOut && !wasOut {
+						due[part|cancel] = append(due[part|cancel], p)
+					}
 				}
+				note(0, extent == conflict.Idle)
+				note(onlyAdditions, extent == conflict.WithoutAdditions)
 			}
 		}
 		clear(s.unreviewed)
-		slices.Sort(idled)
-		slices.Sort(woken)
-		s.setIdle(f, idled, true)
-		s.setIdle(f, woken, false)
+		for _, a := range []action{apply, apply | onlyAdditions, cancel, cancel | onlyAdditions} {
+			slices.Sort(due[a])
+			s.refold(f, due[a], a)
+		}
 	}
 }
 
-// verdictsAt says of each live settlement of a key that has an application whether that counts.
-func (s *settlements) verdictsAt(f *fold, key string) map[Pos]bool {
+// verdictsAt says of each live settlement of a key that has an application how much of that counts.
+func (s *settlements) verdictsAt(f *fold, key string) map[Pos]conflict.Extent {
 	t := f.numbered[tableNumber([]byte(key))]
 	if t == nil || t.dropped {
 		return nil
 	}
 	source := newConflictSource(f)
 	row := &conflict.Row{Table: t.Table, Settlements: source.settlementsAt(key)}
-	verdicts, named := map[Pos]bool{}, map[op.Life]bool{}
+	verdicts, named := map[Pos]conflict.Extent{}, map[op.Life]bool{}
 	for _, settlement := range row.Settlements {
 		if settlement.Application != nil {
-			verdicts[settlement.Marker.Pos], named[settlement.Marker.Settles] = false, true
+			verdicts[settlement.Marker.Pos], named[settlement.Marker.Settles] = conflict.Idle, true
 		}
 	}
 	if len(verdicts) == 0 {
 		return nil
 	}
 	row.Writes = source.writesAt(t, key, func(w merge.Write) bool { return named[op.LifeOf(f.log.ID(w.Pos), w.Place)] })
-	for _, p := range row.Counting(source) {
-		verdicts[p] = true
-	}
+	maps.Insert(verdicts, row.Counting(source))
 	return verdicts
 }

@@ -132,9 +132,7 @@ func (a *Adjuster) TiesBefore(next *schema.Catalog) (ties Adjustments) {
 		if len(tests) == 0 {
 			continue
 		}
-		for _, test := range tests {
-			ties.Add(a.appliedIn(t, test))
-		}
+		ties.Add(a.appliedIn(t, tests))
 		var keys []string
 		a.fold.scanRows(t, func(key []op.Value, row *merge.Row) {
 			if row.Shown && row.HasSeveralMembers() {

@@ -14,8 +14,8 @@ type Conflict struct {
 	Kind  string
 	Table string
 	Key   []op.Value
-	// Recounts is what each counter, by name, would be had the write been a recount.
-	Recounts map[string]int64
+	// Recounts is what each counter, by name, would be had the write been a recount. For a stranded write, it has any lapsed values.
+	Recounts map[string]op.Value
 }
 
 // Conflicts lists the conflicts that are not settled: by table, by key, and in the order of writes.
@@ -26,7 +26,9 @@ func (v *View) Conflicts() (conflicts []Conflict) {
 	for _, t := range db.catalog.Tables {
 		for _, r := range db.sortedRows(t) {
 			for _, w := range r.writes {
-				if kind, recounts := db.kindOf(r, w); kind != "" && !db.isSettled(w) {
+				if lapsed := db.lapsedValues(r, w); len(lapsed) > 0 {
+					conflicts = append(conflicts, Conflict{fmt.Sprint(w.by.ID, ".", w.place), "stranded", t.Name, r.key, lapsed})
+				} else if kind, recounts := db.kindOf(r, w); kind != "" && !db.isSettled(w) {
 					conflicts = append(conflicts, Conflict{fmt.Sprint(w.by.ID, ".", w.place), kind, t.Name, r.key, recounts})
 				}
 			}
@@ -35,7 +37,7 @@ func (v *View) Conflicts() (conflicts []Conflict) {
 	return conflicts
 }
 
-func (db *database) kindOf(r *row, w write) (kind string, recounts map[string]int64) {
+func (db *database) kindOf(r *row, w write) (kind string, recounts map[string]op.Value) {
 	switch {
 	case w.Verb == op.Delete || w.isApplication():
 	case db.isRestorable(r) && w == r.lastConstrainedWrite():
@@ -64,7 +66,7 @@ func (db *database) isSettled(w write) bool {
 	settlement = db.applicationOf(w)
 	rows := op.RowsOf(settlement.Body)
 	target := db.rows[w.table().ID][spell(rows[1].Key)]
-	return target != nil && slices.ContainsFunc(target.writes, func(applied write) bool {
+	return target != nil && !db.isInRow(w) && slices.ContainsFunc(target.writes, func(applied write) bool {
 		return applied.by == settlement && !db.isStranded(target, applied)
 	})
 }
@@ -122,8 +124,8 @@ func (r *row) countsAround(w write, column int) (before, rest []count, matters b
 
 // asTotals is for an insert that is no REPLACE and follows another insert. It has each counter
 // to which the insert has added an amount, and which was not 0.
-func (r *row) asTotals(w write) map[string]int64 {
-	recounts := map[string]int64{}
+func (r *row) asTotals(w write) map[string]op.Value {
+	recounts := map[string]op.Value{}
 	isEarlierInsert := func(other write) bool { return other.Verb == op.Insert && compareWrites(other, w) < 0 }
 	if w.Verb != op.Insert || w.Entry == op.Replace || !slices.ContainsFunc(r.writes, isEarlierInsert) {
 		return nil
@@ -135,15 +137,15 @@ func (r *row) asTotals(w write) map[string]int64 {
 		}
 		before, rest, matters := r.countsAround(w, column)
 		if matters && total(before) != 0 && len(rest) > 0 && rest[0].write == w {
-			recounts[r.table.Columns[column].Name] = total(rest)
+			recounts[r.table.Columns[column].Name] = op.Int(total(rest))
 		}
 	}
 	return recounts
 }
 
 // asRecounts has each counter that a write has saved back, and to which a write that it had not seen has given another value.
-func (r *row) asRecounts(w write) map[string]int64 {
-	recounts := map[string]int64{}
+func (r *row) asRecounts(w write) map[string]op.Value {
+	recounts := map[string]op.Value{}
 	for _, saved := range w.Saved {
 		column := r.columnOf(w, saved)
 		if column < 0 || !r.isInRow(w) {
@@ -152,7 +154,7 @@ func (r *row) asRecounts(w write) map[string]int64 {
 		before, rest, matters := r.countsAround(w, column)
 		isUnseen := func(c count) bool { return !w.hasSeen(c.write) }
 		if matters && total(before) != saved.Value.Int() && slices.ContainsFunc(before, isUnseen) {
-			recounts[r.table.Columns[column].Name] = saved.Value.Int() + total(rest)
+			recounts[r.table.Columns[column].Name] = op.Int(saved.Value.Int() + total(rest))
 		}
 	}
 	return recounts

@@ -109,7 +109,7 @@ func fold(catalog *schema.Catalog, live []*node) *database {
 	writes, db.markers = writesOf(live)
 	db.play(slices.DeleteFunc(slices.Clone(writes), write.isApplication))
 	if slices.ContainsFunc(writes, write.isApplication) {
-		db.play(slices.DeleteFunc(writes, func(w write) bool { return w.isApplication() && !db.counts(w) }))
+		db.play(db.asCounted(writes))
 	}
 	return db
 }

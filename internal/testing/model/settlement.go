@@ -55,12 +55,14 @@ func (db *database) settlementOf(w write) *node {
 }
 
 // applicationOf is the settlement of a write whose application may count, or nil.
-func (db *database) applicationOf(w write) *node {
+func (db *database) applicationOf(w write) *node { return db.choose(w, true) }
+
+func (db *database) choose(w write, heedsDismissals bool) *node {
 	isOfRules3 := func(marker write) bool { return marker.by.catalog.Rules() >= 3 }
 	dismisses := func(marker write) bool { return len(op.RowsOf(marker.by.Body)) == 1 }
 	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool {
 		return !marker.settles(w) || slices.ContainsFunc(db.markers, func(d write) bool {
-			return d.settles(w) && dismisses(d) && isOfRules3(d) && (d == marker || d.hasSeen(marker))
+			return d.settles(w) && dismisses(d) && isOfRules3(d) && (d == marker || heedsDismissals && d.hasSeen(marker))
 		})
 	})
 	if len(markers) == 0 || dismisses(slices.MaxFunc(markers, compareDepths)) {
@@ -80,19 +82,52 @@ func (db *database) applicationOf(w write) *node {
 	return slices.MinFunc(twins, compareWrites).by
 }
 
-// counts holds for an application that can hide nothing in the view's catalog, and that is
-// the one chosen for a live write that is in no row.
-func (db *database) counts(application write) bool {
-	source := db.rows[application.table().ID][spell(op.RowsOf(application.by.Body)[0].Key)]
-	if source == nil {
-		return false
+// countingFor is the settlement of a write whose application counts, or nil. Such an application can hide nothing in the view's catalog.
+func (db *database) countingFor(r *row, w write) *node {
+	n := db.choose(w, !r.isInRow(w))
+	if n == nil {
+		return nil
 	}
+	application := write{Change: &op.RowsOf(n.Body)[1], by: n}
 	canHide := func(set op.Set) bool {
-		column := source.columnOf(application, set)
-		return column >= 0 && isConstrained(source.table, column)
+		column := r.columnOf(application, set)
+		return column >= 0 && isConstrained(r.table, column)
 	}
-	isSettled := func(w write) bool { return db.applicationOf(w) == application.by && !source.isInRow(w) }
-	return !slices.ContainsFunc(application.Sets, canHide) && slices.ContainsFunc(source.writes, isSettled)
+	outlastsReturn := n.catalog.Rules() >= 3 && slices.Equal(application.Key, w.Key)
+	if slices.ContainsFunc(application.Sets, canHide) || r.isInRow(w) && !outlastsReturn {
+		return nil
+	}
+	return n
+}
+
+// settledBy is the write for which a settlement's application counts, or zero.
+func (db *database) settledBy(n *node) write {
+	if source := db.rowOf(write{Change: &op.RowsOf(n.Body)[0], by: n}); source != nil {
+		for _, w := range source.writes {
+			if db.countingFor(source, w) == n {
+				return w
+			}
+		}
+	}
+	return write{}
+}
+
+// asCounted leaves out the applications that do not count, and the additions of those whose writes are in their rows.
+func (db *database) asCounted(writes []write) (counted []write) {
+	for _, w := range writes {
+		if w.isApplication() {
+			settled := db.settledBy(w.by)
+			if settled.Change == nil {
+				continue
+			}
+			if db.isInRow(settled) {
+				w.Change = new(*w.Change)
+				w.Sets = slices.DeleteFunc(slices.Clone(w.Sets), func(set op.Set) bool { return set.Add })
+			}
+		}
+		counted = append(counted, w)
+	}
+	return counted
 }
 
 // Applications says how many of the live settlements' applications count, and how many do not.
@@ -101,7 +136,7 @@ func (v *View) Applications() (counting, idle int) {
 		rows := op.RowsOf(marker.by.Body)
 		switch {
 		case len(rows) == 1:
-		case v.database.counts(write{Change: &rows[1], by: marker.by, place: 1}):
+		case v.database.settledBy(marker.by).Change != nil:
 			counting++
 		default:
 			idle++

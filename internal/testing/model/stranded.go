@@ -10,8 +10,11 @@ import (
 
 // isStranded holds for a person's write that is in no row, unless it was removed on purpose or awaits a restore.
 func (db *database) isStranded(r *row, w write) bool {
-	isAdjustment := w.Tie != nil || w.Verb == op.Update && w.by.Time+w.Lift == 0 && len(w.Anchors) > 0
-	return !r.isInRow(w) && !isAdjustment && !db.isRemoved(w) && !db.awaitsRestore(r, w)
+	return !r.isInRow(w) && !w.isAdjustment() && !db.isRemoved(w) && !db.awaitsRestore(r, w)
+}
+
+func (w write) isAdjustment() bool {
+	return w.Tie != nil || w.Verb == op.Update && w.by.Time+w.Lift == 0 && len(w.Anchors) > 0
 }
 
 func (db *database) isRemoved(w write) bool {

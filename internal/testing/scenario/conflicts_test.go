@@ -14,8 +14,9 @@ import (
 func compareConflicts(d *device, view *model.View) {
 	d.replace(must(d.Flush(d.shown)))
 	var got, want []string
-	for _, row := range d.query(d.shown, "SELECT id, kind, table_name, key, recounts FROM tidewatch_conflicts").Rows {
-		var recounts map[string]int64
+	const query = "SELECT id, kind, table_name, key, iif(reason LIKE 'it is back in its row%', written, recounts) FROM tidewatch_conflicts"
+	for _, row := range d.query(d.shown, query).Rows {
+		var recounts map[string]op.Value
 		check(json.Unmarshal([]byte(row[4].Text()), &recounts))
 		got = append(got, fmt.Sprintln(row[0].Text(), row[1].Text(), row[2].Text(), row[3].Text(), recounts))
 	}

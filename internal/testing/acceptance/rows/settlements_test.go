@@ -125,11 +125,44 @@ func TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote(t *testing.T) {
 	Play(t, p.founder, tighten+` => !t ["new"] (first set its
 		SELECT size, n FROM t => [[7 405]]`)
 	p.write(p.founder, `UPDATE t SET size = 7`, tighten)
+	p.want(`[[7 405 0]]`, `SELECT size, n, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
+}
+
+func TestARewordedCheckTakesNoAppliedValueOut(t *testing.T) {
+	t.Parallel()
+	const loosen = `ALTER TABLE t ALTER CHECK (size < 100) TO (size < 200)`
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, size INTEGER CHECK (size < 100));`, `INSERT INTO t VALUES ('old', 1)`)
+	p.write(p.founder, `UPDATE t SET id = 'new'`)
+	p.write(p.member, `UPDATE t SET size = 7`)
+	Carry(t, p.member, p.founder)
 	must(0, settle(t, p.founder, "stranded", applyTo("new")))
-	p.want(`[[7 405]]`, `SELECT size, n FROM t`)
+	Play(t, p.founder, loosen+` => !t ["new"] (first set its`)
+	p.write(p.founder, `UPDATE t SET size = size`, loosen)
+	p.want(`[[7 0]]`, `SELECT size, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
 }
 
 func TestUnderRulesTwoNoRequestChangesAnApplicationByAccident(t *testing.T) {
 	t.Run("a delete", TestDeletingARowAppliesNoWriteThatHadReturnedToIt)
 	t.Run("a CHECK", TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote)
+	t.Run("a looser CHECK", TestARewordedCheckTakesNoAppliedValueOut)
+	t.Run("a UNIQUE", TestANewUniqueTakesNoAppliedAmountOut)
+	t.Run("a UNIQUE and a recount", TestANewUniqueMovesNoAppliedAmountBehindARecount)
+}
+
+func TestANewUniqueTakesNoAppliedAmountOut(t *testing.T) {
+	p := strandFive(t)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	p.write(p.founder, `UPDATE t SET note = NULL`, `CREATE UNIQUE INDEX notes ON t (note)`)
+	p.want(`[[NULL 5 0]]`, selectWater)
+	p.revoke(p.member)
+	Play(t, p.founder, selectWater+` => [[NULL 0 0]]`)
+}
+
+func TestANewUniqueMovesNoAppliedAmountBehindARecount(t *testing.T) {
+	p := strandFive(t)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	Carry(t, p.founder, p.member)
+	p.write(p.member, `UPDATE t SET n = 7 WHERE id = 'water'`)
+	p.write(p.founder, `UPDATE t SET note = NULL`, `CREATE UNIQUE INDEX notes ON t (note)`)
+	p.want(`[[NULL 7 0]]`, selectWater)
 }

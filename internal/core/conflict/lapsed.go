@@ -1,0 +1,118 @@
+package conflict
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// A write that is in its row can lose a value which no person has replaced. Such a value has lapsed, and the write is listed as stranded.
+// It takes a change of verdicts after a settlement or an adjustment, each of which was right for the verdicts of its time.
+
+// A lapse is the values that one write has lost, by present column, and the writes that stand in their way.
+type lapse struct {
+	sets      []op.Set
+	replacers []*Write
+}
+
+// IsOfValues reports whether a stranded write is in its row, and only the values in Recounts are missing there.
+func (c *Conflict) IsOfValues() bool { return c.Kind == Stranded && c.Write.Fate != InNoRow }
+
+// lapseOf is zero for a write that has lost no value.
+func (f *finder) lapseOf(w *Write) lapse {
+	if f.lapses == nil {
+		f.lapses = map[*Write]lapse{}
+		if len(f.row.Settlements) > 0 || slices.ContainsFunc(f.row.Writes, (*Write).isAdjustment) {
+			f.findLapses()
+		}
+	}
+	return f.lapses[w]
+}
+
+func (f *finder) findLapses() {
+	undone := f.undoneApplications()
+	for number, column := range f.row.Table.Columns {
+		if column.Cell < 0 || column.Counter {
+			continue
+		}
+		setters := slices.DeleteFunc(slices.Clone(f.row.Writes), func(w *Write) bool {
+			_, isSet := w.valueOf(column)
+			return !isSet || w.Fate == InNoRow || w.leavesBlank(column)
+		})
+		if len(setters) == 0 {
+			continue
+		}
+		last := setters[len(setters)-1]
+		shown, _ := last.valueOf(column)
+		note := func(w *Write, value op.Value) {
+			if l := f.lapses[w]; value != shown {
+				f.lapses[w] = lapse{append(l.sets, op.Set{Column: number, Value: value}), slices.Compact(append(l.replacers, last))}
+			}
+		}
+		for w, s := range undone {
+			applied := Change{Change: *s.Application, Own: s.Marker.Own}
+			if value, isSet := applied.valueOf(column); isSet && last != w && f.source.HasSeen(s.Marker.Pos, last.Pos) {
+				note(w, value)
+			}
+		}
+		if setters = slices.DeleteFunc(setters, (*Write).isAdjustment); last.isAdjustment() && len(setters) > 0 {
+			if w := setters[len(setters)-1]; f.hasClearedInVain(last, w, column) {
+				value, _ := w.valueOf(column)
+				note(w, value)
+			}
+		}
+	}
+}
+
+// hasLetLapse reports whether the last settlement of a write is a dismissal that has seen what replaced the write's lapsed values.
+func (f *finder) hasLetLapse(w *Write) bool {
+	last := f.row.settlementOf(f.source, w)
+	isUnseen := func(replacer *Write) bool { return !f.source.HasSeen(last.Marker.Pos, replacer.Pos) }
+	return last != nil && last.Application == nil && !slices.ContainsFunc(f.lapseOf(w).replacers, isUnseen)
+}
+
+// undoneApplications finds the writes that are back in their row, and whose applications to that row have ceased to count.
+func (f *finder) undoneApplications() map[*Write]*Settlement {
+	undone := map[*Write]*Settlement{}
+	for _, w := range f.row.Returned(f.source) {
+		if s := f.row.applicationOf(f.source, w); slices.Equal(s.Application.Key, w.Key) && f.row.countingFor(f.source, w) == nil {
+			undone[w] = s
+		}
+	}
+	return undone
+}
+
+// hasClearedInVain reports whether an adjustment has written over a SET NULL reference that its writer would have seen, by the present verdicts.
+func (f *finder) hasClearedInVain(adjustment, w *Write, column *schema.Column) bool {
+	t := adjustment.Own
+	i := slices.IndexFunc(t.ForeignKeys, func(fk schema.ForeignKey) bool {
+		return fk.Nulls() && slices.Contains(fk.Columns, t.ColumnByID(column.ID))
+	})
+	if i < 0 {
+		return false
+	}
+	if f.hindsights[adjustment.Pos] == nil {
+		f.hindsights[adjustment.Pos] = &view{scan: f.Scan, catalog: adjustment.Catalog, held: livePast{f.source, adjustment.Pos}}
+	}
+	fk := &t.ForeignKeys[i]
+	return f.hindsights[adjustment.Pos].at(t.ID, w.Key).hasLife(func(l *life) bool {
+		givesWay := func(u schema.Unique) bool {
+			return slices.ContainsFunc(u.Columns, func(n int) bool { return slices.Contains(fk.Columns, n) }) && l.hasLost(&u)
+		}
+		return l.winner(column).ID == w.ID && !l.isBroken(fk) && !slices.ContainsFunc(t.Uniques, givesWay)
+	})
+}
+
+// A livePast is the operations in the past of one that are live at present.
+type livePast struct {
+	source Source
+	of     bitmap.Pos
+}
+
+func (k livePast) Has(p bitmap.Pos) bool {
+	return p < k.of && k.source.Has(p) && k.source.HasSeen(k.of, p)
+}
+
+func (k livePast) Horizon(string) bitmap.Pos { return k.of }

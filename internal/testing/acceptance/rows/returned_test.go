@@ -1,0 +1,107 @@
+package rows_test
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+// These tests are of what was done while a thief's delete was live, and of what its revocation then leaves.
+
+// enrol gives a further member all that the founder has.
+func (p pair) enrol() *tidewatch.DB {
+	db := OpenOffline(p.t, p.t.TempDir())
+	must(p.founder.Grant(p.t.Context(), tidewatch.Grant{Key: db.Key(), Role: "member", Scope: "*"}))
+	Carry(p.t, p.founder, db)
+	return db
+}
+
+// revoke cancels all of a device's work, and gives the revocation.
+func (p pair) revoke(db *tidewatch.DB) *tidewatch.ID {
+	return must(p.founder.Revoke(p.t.Context(), tidewatch.Revocation{Key: db.Key(), KeepNone: true})).Op
+}
+
+// applyToRetypedRow has a thief strand a write of the member's. The founder types the row in again, and applies the write.
+func applyToRetypedRow(t *testing.T, write string) (_ pair, thief *tidewatch.DB) {
+	t.Parallel()
+	p := newPair(t, notedStock, `INSERT INTO t VALUES ('water', 'first', 0)`)
+	thief = p.enrol()
+	p.write(p.founder, `UPDATE t SET n = n + 100`)
+	p.write(thief, `DELETE FROM t`)
+	p.write(p.member, write)
+	Carry(t, thief, p.founder)
+	must(0, settle(t, p.founder, "stranded", dismissal))
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `INSERT INTO t VALUES ('water', 'retyped', 0)`)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	return p, thief
+}
+
+func TestAnAppliedEditOutlastsTheThiefWhoStrandedIt(t *testing.T) {
+	p, thief := applyToRetypedRow(t, `UPDATE t SET note = 'boil it', n = n + 5`)
+	p.want(`[["boil it" 5 0]]`, selectWater)
+	revocation := p.revoke(thief)
+	p.want(`[["boil it" 105 0]]`, selectWater)
+	must(p.founder.Do(t.Context(), tidewatch.Action{Withdraw: revocation}))
+	p.want(`[["boil it" 5 0]]`, selectWater)
+	p.revoke(thief)
+	p.revoke(p.member)
+	Play(t, p.founder, selectWater+` => [["retyped" 100 0]]`)
+}
+
+func TestDismissingAWriteThatHasReturnedChangesNoRow(t *testing.T) {
+	p, thief := applyToRetypedRow(t, `UPDATE t SET note = 'boil it', n = 0`)
+	p.revoke(thief)
+	p.want(`[["boil it" 100 1]]`, selectWater)
+	must(0, settle(t, p.founder, "saved_back", dismissal))
+	p.want(`[["boil it" 100 0]]`, selectWater)
+}
+
+const selectLapsed = `SELECT kind, amounts, (SELECT group_concat(value) FROM json_each(written)) FROM tidewatch_conflicts`
+
+func TestUnderRulesTwoAnAppliedEditThatARevocationUndoesIsListedAgain(t *testing.T) {
+	for decision, want := range map[tidewatch.Decision]string{tidewatch.Apply: `[["boil it" 105 0]]`, tidewatch.Dismiss: `[["retyped" 105 0]]`} {
+		t.Run(string(decision), func(t *testing.T) {
+			p, thief := applyToRetypedRow(t, `UPDATE t SET note = 'boil it', n = n + 5`)
+			p.revoke(thief)
+			p.want(`[["stranded" "{}" "boil it"]]`, selectLapsed)
+			WantCode(t, tidewatch.ErrConstraint, settle(t, p.founder, "stranded", applyTo("cots")))
+			request := tidewatch.Settlement{Conflict: conflictOf(t, p.founder, "stranded"), Decision: decision, RequestID: "once"}
+			if first, retried := must(p.founder.Settle(t.Context(), request)), must(p.founder.Settle(t.Context(), request)); *first.Op != *retried.Op {
+				t.Errorf("the retry gives %v, want %v", retried.Op, first.Op)
+			}
+			p.want(want, selectWater)
+		})
+	}
+}
+
+// dropAfterTheft has the founder drop the foreign key of tasks whose sites a thief and a member have deleted. The thief is then revoked.
+func dropAfterTheft(t *testing.T, action string) pair {
+	t.Parallel()
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, site TEXT REFERENCES t ON DELETE `+action+`);`,
+		`INSERT INTO t VALUES ('gym', NULL), ('hall', NULL), ('mop', 'hall'), ('sweep', 'gym')`)
+	thief := p.enrol()
+	p.write(thief, `DELETE FROM t WHERE id = 'gym'`)
+	p.write(p.member, `DELETE FROM t WHERE id = 'hall'`)
+	Carry(t, thief, p.founder)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `ALTER TABLE t DROP FOREIGN KEY (site)`)
+	p.want(`[]`, selectLapsed)
+	p.revoke(thief)
+	return p
+}
+
+const selectSites = `SELECT * FROM t WHERE site NOT NULL`
+
+func TestAReferenceThatWasClearedForAThiefIsListed(t *testing.T) {
+	p := dropAfterTheft(t, "SET NULL")
+	p.want(`[["stranded" "{}" "gym"]]`, selectLapsed)
+	must(0, settle(t, p.member, "stranded", applyTo()))
+	p.want(`[["sweep" "gym"]]`, selectSites)
+	p.want(`[]`, selectLapsed)
+}
+
+func TestUnderRulesTwoAReferenceThatWasClearedForAThiefIsListed(t *testing.T) {
+	TestAReferenceThatWasClearedForAThiefIsListed(t)
+}

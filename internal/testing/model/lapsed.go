@@ -1,0 +1,76 @@
+package model
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+)
+
+// lapsedValues has, by column name, the values that a write in its row has lost, though no person has replaced them or let them go.
+func (db *database) lapsedValues(r *row, w write) map[string]op.Value {
+	lapsed, replacers := map[string]op.Value{}, []write{}
+	if !r.isInRow(w) {
+		return nil
+	}
+	for number, column := range r.table.Columns {
+		if column.Counter || slices.Contains(r.table.Key, number) {
+			continue
+		}
+		var last, personal write
+		for _, other := range r.writes {
+			own := other.table().ColumnByID(column.ID)
+			isBlank := other.Verb == op.Insert && (own < 0 && other.isModest() || own >= 0 && other.leavesBlank(own))
+			if _, isSet := other.valueOf(column); isSet && !isBlank && r.isInRow(other) {
+				if last = other; !other.isAdjustment() {
+					personal = other
+				}
+			}
+		}
+		if last.Change == nil {
+			continue
+		}
+		shown, _ := last.valueOf(column)
+		if n := db.applicationOf(w); n != nil && last != w {
+			applied := write{Change: &op.RowsOf(n.Body)[1], by: n, place: 1}
+			value, isSet := applied.valueOf(column)
+			if isSet && value != shown && slices.Equal(applied.Key, w.Key) && applied.hasSeen(last) && db.countingFor(r, w) == nil {
+				lapsed[column.Name], replacers = value, append(replacers, last)
+			}
+		}
+		if value, _ := w.valueOf(column); w == personal && value != shown && db.hasClearedInVain(last, w, column) {
+			lapsed[column.Name], replacers = value, append(replacers, last)
+		}
+	}
+	n := db.settlementOf(w)
+	isUnseen := func(replacer write) bool { return !closure(n.parents)[replacer.by.ID] }
+	if n != nil && len(op.RowsOf(n.Body)) == 1 && !slices.ContainsFunc(replacers, isUnseen) {
+		return nil
+	}
+	return lapsed
+}
+
+func (w write) valueOf(column *schema.Column) (_ op.Value, isSet bool) {
+	for _, set := range w.Sets {
+		if w.table().Columns[set.Column].ID == column.ID {
+			return set.Value, true
+		}
+	}
+	return column.Default, w.Verb == op.Insert
+}
+
+// hasClearedInVain holds if the live past of an adjustment has a write's value in a SET NULL column, and does not read NULL there.
+func (db *database) hasClearedInVain(adjustment, w write, column *schema.Column) bool {
+	number := adjustment.table().ColumnByID(column.ID)
+	isItsKey := func(fk schema.ForeignKey) bool {
+		return fk.OnDelete == schema.SetNull && slices.Contains(fk.Columns, number)
+	}
+	if !slices.ContainsFunc(adjustment.table().ForeignKeys, isItsKey) {
+		return false
+	}
+	held := closure(adjustment.by.parents)
+	past := db.replay(adjustment.by.catalog, func(n *node) bool { return held[n.ID] && slices.Contains(db.live, n) })
+	return past.rowOf(w) != nil && slices.ContainsFunc(past.rowOf(w).lives, func(l *life) bool {
+		return l.exists && l.winners[number].name() == w.name() && !past.readsNull(l, number)
+	})
+}
