@@ -13,3 +13,5 @@
 **Test.** `TestACopyIsListedAgainWheneverTheCutMoves`, in internal/testing/acceptance/members.
 
 **Cost.** A row that only the thief had inserted must be deleted by hand.
+
+**An independent try at breaking it.** Wider cuts after a correction are listed, unless the conflict was ever dismissed, which is dismissed-copy-misses-wider-cut. The first case now stops at the refusal to apply a wholly cancelled row.

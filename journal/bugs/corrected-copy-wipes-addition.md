@@ -13,3 +13,5 @@
 **Test.** `TestACorrectedCopyKeepsWhatTheNewPhoneHasAddedMeanwhile`, in internal/testing/acceptance/members.
 
 **Cost.** A correction runs no triggers, and is refused if the handover followed a clock that was ahead.
+
+**An independent try at breaking it.** Two devices applied one conflict while apart and the new phone added; the new phone also set the row while offline. Every value was right.

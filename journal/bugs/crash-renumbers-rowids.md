@@ -16,3 +16,5 @@
 32 writers made about 1,480 inserts a second, where they had made 2,060.
 
 The numbers are still no part of the log. So they change if the tables cannot be saved before a crash, or must be rebuilt. A write that a crash left saved but unanswered is numbered like a peer's, though its retry repeats what `RETURNING` gave.
+
+**An independent try at breaking it.** Six kills after local and peers' inserts, changes of key and REPLACE; no rowid changed.

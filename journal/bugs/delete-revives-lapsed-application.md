@@ -14,3 +14,5 @@ To have the fold ask whether the write was removed on purpose was weighed. But t
 **Test.** `TestDeletingARowAppliesNoWriteThatHadReturnedToIt`, under rules 2 and 3.
 
 **Cost.** One operation for each such write, and a refusal if the deleter may not make that write. A deleter that lacks the settlement dismisses nothing, so the write then counts where it was applied.
+
+**An independent try at breaking it.** Eight ways of removing the row, by cascade, REPLACE, a UNIQUE rival, and delete with reinsert; the other row never gained the amount, on either device.

@@ -13,3 +13,5 @@
 **Test.** `TestARowThatIsEnteredAfreshForAnotherOwnerIsNoCopy`, in internal/testing/acceptance/members.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Only the first case was run again; it passes.

@@ -11,3 +11,5 @@
 **Fix.** An update or a delete of a partitioned table counts as a read, in a trigger too.
 
 **Test.** `TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** 12 statements on an emptied hub that lacked a group, with no WHERE, by trigger, cascade and upsert; the nine that could touch that group were refused, and the other three ran.

@@ -15,3 +15,5 @@ The first version did so without groups too. There the same allowance pays for r
 **Test.** `TestTheReservePaysToRevokeEveryoneWhomItsHolderEnrolled`, in internal/core/ledger.
 
 **Cost.** That coordinator enrols 1,279 observers. It enrols as many volunteers as before. The reserve reckons with a few dozen heads, so revocations at peak load use it up sooner.
+
+**An independent try at breaking it.** With one top-up a coordinator enrolled and revoked 2,558 observers. Enrolling again midway left 147 that it could not revoke, which is top-up-drains-first-reserve. A further top-up renewed the spent reserve, and paid for all 147.

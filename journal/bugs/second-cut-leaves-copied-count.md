@@ -13,3 +13,5 @@
 **Test.** `TestACopyIsListedAgainWheneverTheCutMoves`, in internal/testing/acceptance/members.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Corrections under different cuts on two devices, and three moves of the cut after a second replacement; every count was right.

@@ -15,3 +15,5 @@
 **Test.** `TestAViewKeepsWhatHadBeenSpent`.
 
 **Cost.** 32 bytes for each account in each layer that has it. Each write's 32 bytes are copied about once for each layer, of which 40,000 accounts have up to 16. It was not timed.
+
+**An independent try at breaking it.** Queries during 300 writes; none of 301 positions gave two values of `spent`. Revocations and failed saves were not tried.

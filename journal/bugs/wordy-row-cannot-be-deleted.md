@@ -16,3 +16,5 @@ To let every row wait would be simpler, but one search would then pay for all th
 **Test.** `TestADeleteDoesNotRedoTheIndexingOfAWordyRow` counts the work, since the timeout depends on the machine. `TestASearchFindsNoStaleCopyOfALongRow` guards the waiting.
 
 **Cost.** A client's write to an indexed table makes a few more lookups. A search that follows such a delete on the same private copy does the work then, and can time out. The fold still takes as long as the row needs.
+
+**An independent try at breaking it.** Eight transactions that delete, shorten, rekey or replace a row of 20,000 words, some with savepoints, and then search through a view; every search was right. The first case passes, though its delete took 16 s on a busy machine.
