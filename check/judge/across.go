@@ -76,7 +76,7 @@ func (j *judge) judgeRequests() {
 }
 
 func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
-	clashed := e.Status == http.StatusConflict && (t.MayClash || j.lacksTie(r.Replica, t, e.Detail))
+	clashed := e.Status == http.StatusConflict && (t.MayClash || j.lacksTie(r.Replica, t, e.Detail) || j.followsClaimedTime(e))
 	if !t.Refused && !clashed && !j.forbiddenRightly(r.Replica, e) {
 		j.hold(record.ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}

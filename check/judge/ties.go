@@ -27,7 +27,7 @@ func (j *judge) lacksTie(replica int, t app.Transaction, refusal string) bool {
 	lives, pointsThere, isAnchored := 0, map[bool]bool{}, false
 	for _, op := range j.ops {
 		for _, c := range op.Changes {
-			if int(c.Table) >= len(app.Tables) || app.Tables[c.Table].Name != table || fmt.Sprint(c.Key) != fmt.Sprint([]string{org, id}) {
+			if !isOfRow(c, table, []string{org, id}) {
 				continue
 			}
 			if c.Verb == wire.Insert && len(c.Lives) == 0 && c.Place == nil {
