@@ -38,7 +38,7 @@ func (s *sheet) appendStatements(statements []sandbox.Statement, r row, update b
 		s.forms[shape] = forms
 	}
 	for _, f := range forms {
-		statements = append(statements, sandbox.Statement{SQL: f.sql, Params: f.paramsFrom(r.values)})
+		statements = append(statements, sandbox.Statement{SQL: f.sql, Params: f.paramsFrom(r.values), Reconciles: update})
 	}
 	return statements
 }
@@ -69,13 +69,17 @@ func (s *sheet) formsFor(unset []int, update, mayExist bool) (forms []form) {
 		}
 		return strings.Join(parts, between)
 	}
-	onConflict := ""
-	if update && s.table.HasConflictClause() { // The table's own clause would delete a row that the file updates, or pass over a line.
-		onConflict = " OR ABORT"
+	due := ""
+	if update && s.table.HasConflictClause() { // The table's own clause could pass over a line.
+		due = sandbox.DueFunction
 	}
-	insert := fmt.Sprintf("INSERT%s INTO %s (%s)", onConflict, table, each(given, "NAME", ", "))
-	if !mayExist {
+	insert := fmt.Sprintf("INSERT INTO %s (%s)", table, each(given, "NAME", ", "))
+	switch {
+	case mayExist:
+	case due == "":
 		return []form{{fmt.Sprintf("%s VALUES (%s)", insert, each(given, "?", ", ")), given}}
+	default:
+		return []form{{fmt.Sprintf("%s SELECT %s WHERE %s(1)", insert, each(given, "?", ", "), due), given}}
 	}
 
 	// Each counter has a statement of its own, so that only one which differs is recounted.
@@ -91,10 +95,10 @@ func (s *sheet) formsFor(unset []int, update, mayExist bool) (forms []form) {
 	for _, set := range sets {
 		if len(set) > 0 {
 			differs := each(set, "NAME IS NOT ? COLLATE BINARY", " OR ")
-			sql := fmt.Sprintf("UPDATE%s %s SET %s WHERE %s AND (%s)", onConflict, table, each(set, "NAME = ?", ", "), hasKey, differs)
-			forms = append(forms, form{sql, slices.Concat(set, s.table.Key, set)})
+			sql := fmt.Sprintf("UPDATE %s SET %s WHERE %s AND %s(%[3]s AND (%[5]s))", table, each(set, "NAME = ?", ", "), hasKey, due, differs)
+			forms = append(forms, form{sql, slices.Concat(set, s.table.Key, s.table.Key, set)})
 		}
 	}
-	sql := fmt.Sprintf("%s SELECT %s WHERE NOT EXISTS (SELECT 1 FROM %s WHERE %s)", insert, each(given, "?", ", "), table, hasKey)
+	sql := fmt.Sprintf("%s SELECT %s WHERE %s(NOT EXISTS (SELECT 1 FROM %s WHERE %s))", insert, each(given, "?", ", "), due, table, hasKey)
 	return append(forms, form{sql, slices.Concat(given, s.table.Key)})
 }

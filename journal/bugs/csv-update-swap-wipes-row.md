@@ -8,7 +8,7 @@
 
 **Cause.** The import's own `UPDATE` obeyed the table's clause, which deleted the row that the next line then inserted anew.
 
-**Fix.** In such a table an update says `OR ABORT`, so the line is refused with its cause. Other tables keep the bare statement, since the clause would also override those of triggers.
+**Fix.** The line is refused with its cause. That was first done with `OR ABORT`, which [overruled triggers too](csv-update-overrules-triggers-clause.md).
 
 **Cost.** A swap takes two imports.
 

@@ -41,6 +41,9 @@ type Statement struct {
 	// MovesWith names the tables whose rows other such statements move. A trigger that
 	// writes one of those besides its own does not fire, since the rows that it keeps are moved as they are.
 	MovesWith []string
+	// Reconciles says that the statement only makes one row agree with a file. It writes no column that already
+	// agrees, and fails if it would displace another row: see also DueFunction. No client can set it.
+	Reconciles bool
 }
 
 // A Result is what one statement returned and did.

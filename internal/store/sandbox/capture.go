@@ -48,6 +48,9 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		return err
 	}
 	if d.Op == sqlite3.AUTH_DELETE {
+		if err := s.reconciling.checkRemoval(t, direct); err != nil {
+			return err
+		}
 		s.noteDeleted(t, d.OldRowID)
 		frame := s.frames.top()
 		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, frame.removalOf(t, d.Depth()), frame.began))
@@ -62,11 +65,11 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		frame := s.frames.top()
 		return errors.Join(frame.checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, nil, frame.began))
 	}
-	return s.captureUpdate(t, old, values, named)
+	return s.captureUpdate(t, old, values, named, direct && s.reconciling.isOn)
 }
 
 // captureUpdate records an update. Named is what its SET clause does, or nil if it is a foreign key's action.
-func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named []setKind) error {
+func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named []setKind, skipsEqual bool) error {
 	if slices.ContainsFunc(t.Key, func(n int) bool { return old[n] != values[n] }) {
 		return s.changes.move(t, old, values, s.frames.top().began, s.movesCounts)
 	}
@@ -74,6 +77,8 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 	copy(sets, named)
 	for n, kind := range sets {
 		switch {
+		case skipsEqual && old[n] == values[n]:
+			sets[n] = untouched
 		case kind != untouched && kind != unclear:
 		case old[n] == values[n]:
 			sets[n] = untouched

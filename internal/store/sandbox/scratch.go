@@ -48,9 +48,10 @@ type Scratch struct {
 	defersKeys bool                       // PRAGMA defer_foreign_keys is on
 	savepoints []savepoint                // those that are open, outermost first
 
-	running     *plan              // the client's statement, while it runs
-	movesCounts bool               // its MovesCounts
-	movesWith   []string           // and its MovesWith
+	running     *plan    // the client's statement, while it runs
+	movesCounts bool     // its MovesCounts
+	movesWith   []string // and its MovesWith
+	reconciling reconciliation
 	frames      callStack          // it, and the statements of its triggers that are running
 	deleted     map[string][]int64 // the rows that it has deleted, by each full-text index that may still have them
 	spoiled     bool               // it has made a change that could not be captured
@@ -212,6 +213,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 	st = withLiteralsBound(st)
 	before := s.changes.mark()
 	s.changes.began, s.movesCounts, s.movesWith = s.changes.now, st.MovesCounts, st.MovesWith
+	s.reconciling = reconciliation{isOn: st.Reconciles}
 	err = s.conn.guarded(ctx, func() (err error) {
 		if s.running, err = s.conn.plan(st.SQL); err != nil {
 			return err
@@ -224,7 +226,7 @@ func (s *Scratch) run(ctx context.Context, st Statement, result *Result) (err er
 		if err := s.conn.runClients(s.running, st, result); err != nil || s.running.kind != Write {
 			return err
 		}
-		return s.checkNullable(before)
+		return cmp.Or(s.reconciling.checkResult(result), s.checkNullable(before))
 	})
 	// A write whose rows could not all be read has been carried out all the same.
 	isWrite := s.running != nil && s.running.kind == Write
