@@ -54,6 +54,7 @@ func Encrypt(dir string, secret []byte) error {
 	err = crypt.Encrypt(secret, plain, subfolders...)
 	if isMarkedHere {
 		local.MarkOrigin(dir)
+		local.MarkClosed(dir)
 	}
 	return wrap(err)
 }

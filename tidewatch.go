@@ -99,6 +99,7 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 	if err == nil {
 		err = node.NoteFounding(folder, signer.Key())
 		local.MarkOrigin(dir)
+		local.MarkClosed(dir)
 	}
 	return id, wrap(err)
 }

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-Root's commands still leave other files that the service cannot read, such as `peers.json`.
+Root's commands also left [other files](roots-files-lock-out-service.md) that the service could not read.

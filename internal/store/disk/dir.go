@@ -46,8 +46,11 @@ func makeDir(path string) error {
 	if err := makeDir(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err = os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
+	}
+	if uid, gid, found := ownerFor(path); found && err == nil {
+		_ = os.Lchown(path, uid, gid) // See Create.
 	}
 	return syncDir(parent)
 }
@@ -57,7 +60,7 @@ type dir string
 func (d dir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d dir) Open(name string) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := Create(d.path(name), os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +101,9 @@ func (f file) Size() (int64, error) {
 
 // Lock claims the folder at path until Close or the end of the process. It does not wait.
 func Lock(path string) (io.Closer, error) {
+	if f, err := Create(filepath.Join(path, lockFile), os.O_RDONLY, 0o600); err == nil { // so that it has the right owner
+		_ = f.Close()
+	}
 	var held locks
 	for _, lock := range locksOf(path) {
 		locked, err := lock.TryLock()

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // closedFile exists from a clean stop until the next start. It tells a folder whose files have only had their modes, owners or
@@ -32,8 +34,8 @@ func closedMark(dir string) string {
 // MarkClosed notes that a folder which is marked as in use here has been closed. If it fails, a chmod makes the folder pass for a copy.
 func MarkClosed(dir string) {
 	path := filepath.Join(dir, closedFile)
-	if fileBirth(dir) != "" && os.WriteFile(path, nil, 0o600) == nil {
-		_ = os.WriteFile(path, []byte(closedMark(dir)), 0o600)
+	if fileBirth(dir) != "" && disk.Overwrite(path, nil) == nil {
+		_ = disk.Overwrite(path, []byte(closedMark(dir)))
 	}
 }
 

@@ -143,7 +143,6 @@ func MarkOrigin(dir string) {
 	}
 	_ = rewrite(folder, stampFile, rand.Text()) // The old stamp is better than no mark.
 	_ = rewrite(folder, originFile, origin(dir))
-	giveToOwner(dir, originFile)
 	markTickets(dir)
 }
 

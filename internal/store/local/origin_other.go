@@ -4,5 +4,3 @@ package local
 
 // factsOf learns nothing in a browser, so a copy of its profile goes unnoticed.
 func factsOf(string) (_ fileFacts, ok bool) { return fileFacts{}, false }
-
-func giveToOwner(_, _ string) {}

@@ -27,5 +27,3 @@ func factsOf(path string) (_ fileFacts, ok bool) {
 		windows.GetFileInformationByHandleEx(handle, windows.FileBasicInfo, (*byte)(unsafe.Pointer(&times)), uint32(unsafe.Sizeof(times))) == nil
 	return fileFacts{uint64(info.FileIndexHigh)<<32 | uint64(info.FileIndexLow), times.changed.Nanoseconds(), times.written.Nanoseconds()}, ok
 }
-
-func giveToOwner(_, _ string) {}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // pulseFile gets new contents with each save of the device's own operations, and then a random time of
@@ -36,7 +38,7 @@ const (
 // Pulse notes that the device has written in a folder. If it fails, a restore may go unnoticed until the next.
 func Pulse(dir string) {
 	path := filepath.Join(dir, pulseFile)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, renewingMode)
+	file, err := disk.Create(path, os.O_WRONLY, renewingMode)
 	if err != nil {
 		return
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 const (
@@ -32,7 +34,7 @@ func ticketsOrigin(dir string) string {
 // markTickets writes the mark in place, so that a backup by hard links does not keep one that fits its old tickets.
 func markTickets(dir string) {
 	if present := ticketsOrigin(dir); present != "" && !HasLatestTickets(dir) {
-		_ = os.WriteFile(filepath.Join(dir, TicketsMarkFile), []byte(present), 0o600) // With no mark that fits, a copy voids its tickets.
+		_ = disk.Overwrite(filepath.Join(dir, TicketsMarkFile), []byte(present)) // With no mark that fits, a copy voids its tickets.
 	}
 }
 
