@@ -12,7 +12,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
-- [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
 - [dismissed-copy-misses-wider-cut](dismissed-copy-misses-wider-cut.md): a corrected copy that was once dismissed is not listed when the cut widens
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
@@ -22,7 +21,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
 - [given-up-loss-returns](given-up-loss-returns.md): after a restart, word of a loss that was given up counts again
-- [gorm-fails-second-start](gorm-fails-second-start.md): GORM's unchanged `AutoMigrate` fails at the second start if a column is `decimal(10,2)`
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
@@ -847,10 +845,13 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md): confirming a cut's bystanders dropped its dispute
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
+- [check-outlives-its-column](check-outlives-its-column.md): `DROP COLUMN` keeps a `CHECK` that SQLite drops
 - [chmod-stops-intact-folder](chmod-stops-intact-folder.md): after `chmod -R` or a backup by hard links, an intact folder refused everything
+- [chown-after-init-waits](chown-after-init-waits.md): a folder that is given to a service right after `init` is taken for a restored one
 - [close-shuts-other-tabs-replica](close-shuts-other-tabs-replica.md): one tab's `close()` could shut another tab's replica for good
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
 - [command-reads-old-copy](command-reads-old-copy.md): a command answered from a restored folder without its own saved write
+- [comment-hides-commit](comment-hides-commit.md): `tidewatch sql` refuses a `BEGIN` or a `COMMIT` that has a comment
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [console-deletes-unseen-write](console-deletes-unseen-write.md): the console's Delete removed a row that had changed since it was shown
@@ -875,7 +876,9 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [csv-takes-unreadable-dates](csv-takes-unreadable-dates.md): a CSV import saves dates that SQL reads as NULL or as another century
 - [csv-twin-keys-lose-a-row](csv-twin-keys-lose-a-row.md): a CSV import keeps one of two lines that clash by a `NOCASE` key or a replacing `UNIQUE`
 - [csv-update-keyless-line-wipes-row](csv-update-keyless-line-wipes-row.md): a line with no key wipes a row in an import that updates
+- [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
 - [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
+- [csv-update-undoes-unseen-edit](csv-update-undoes-unseen-edit.md): an import that updates one column undoes another device's edit of another
 - [cut-cancels-leaver](cut-cancels-leaver.md): a thief's revocation cancelled a leaver's work without asking
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [cut-in-one-group-stops-hub](cut-in-one-group-stops-hub.md): damage to another's write in one group stopped a hub altogether
@@ -933,6 +936,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [give-up-leaves-stranded-repair](give-up-leaves-stranded-repair.md): `--give-up-lost-work` did not end a repair that had stranded an own write
 - [give-up-waives-other-groups](give-up-waives-other-groups.md): giving up a loss in one group let a newcomer vouch for another
+- [gorm-fails-second-start](gorm-fails-second-start.md): GORM's unchanged `AutoMigrate` fails at the second start if a column is `decimal(10,2)`
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
 - [handover-before-group-is-back](handover-before-group-is-back.md): a replacement that joined before its inviter had fetched the group got none of the rows
 - [handover-skips-every-trigger](handover-skips-every-trigger.md): an `updated_at` trigger makes `replace` skip every trigger of its table
@@ -1058,6 +1062,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [room-above-capacity](room-above-capacity.md): a shelter for 40 had "42 places"
 - [root-delete-splits-merged-row](root-delete-splits-merged-row.md): deleting a parent at which no row pointed took 100 off a count
 - [roots-command-hides-restore](roots-command-hides-restore.md): after root had run a command in a service's folder, a restored copy passed for a restart
+- [roots-files-lock-out-service](roots-files-lock-out-service.md): after root's command in a service's folder, the service cannot read its files
 - [run-saves-twice](run-saves-twice.md): a double click on the console's Run wrote twice under one report
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign

@@ -1,13 +1,17 @@
 # gorm-fails-second-start: GORM's unchanged `AutoMigrate` fails at the second start if a column is `decimal(10,2)`
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the connectors.
 
-**How it showed.** The second migration was refused with "products__temp seems to be a copy of products". With `real` it passes, and so it does on plain SQLite (P140). `Migrator().DropColumn` is refused likewise, and with `TranslateError` a taken key is not `gorm.ErrDuplicatedKey`.
+**How it showed.** The second migration was refused with "products__temp seems to be a copy of products". With `real` it passed (P140).
 
-**Cause.** By reading, GORM's parser of `sqlite_master` stops at the comma, so the type seems changed, and GORM copies the table. `refuseCopy` in internal/store/sandbox/define.go refuses to drop the original, since that would discard what other devices are writing to it.
+**Cause.** GORM's parser of `sqlite_master` reads the type as `decimal(10`, and compares that length with the field's 64 bits. So it copies the table at every start, on plain SQLite too. Here dropping the original is refused, since that would discard what other devices are writing to it.
 
-**Fix.** None has been built. Left to try: take a transaction that copies, drops and renames for no change, if the definition and the rows come out the same.
+**Fix.** `sqlite_master` spells a type that has two sizes with a space, as `decimal (10,2)`, so GORM sees no length and no change. The pragmas still give the type as it was declared, which other tools compare letter for letter.
 
-**Test.** `TestBugAnUnchangedDecimalColumnFailsTheSecondMigration` in e2e/gorm/bug_second_start_test.go is expected to fail.
+**Rejected.** Taking a transaction that copies, drops and renames for no change. It would have to compare every row, and a mistake there would discard a table.
+
+**Cost.** None. GORM's `DropColumn` really does copy the table, and is still refused with the statement to use. Its `TranslateError` knows only the errors of mattn/go-sqlite3. docs/platforms.md says both.
+
+**Test.** `TestAnUnchangedDecimalColumnPassesTheSecondMigration` in e2e/gorm.

@@ -101,14 +101,14 @@ func (s *Shell) feed(ctx context.Context, line string) error {
 	return nil
 }
 
-var boundary = regexp.MustCompile(`(?i)^(BEGIN|COMMIT|END|ROLLBACK)(\s+(DEFERRED|IMMEDIATE|EXCLUSIVE))?(\s+TRANSACTION)?\s*$`)
+var boundary = regexp.MustCompile(`^(BEGIN|COMMIT|END|ROLLBACK)( (DEFERRED|IMMEDIATE|EXCLUSIVE))?( TRANSACTION)?$`)
 
 func (s *Shell) statement(ctx context.Context, sql string) error {
 	if !utf8.ValidString(sql) {
 		return errors.New("the SQL is in another encoding, such as UTF-16; save it as UTF-8")
 	}
-	if words := boundary.FindStringSubmatch(sql); words != nil {
-		return s.transact(ctx, strings.ToUpper(words[1]))
+	if words := boundary.FindStringSubmatch(strings.Join(sandbox.Words(sql), " ")); words != nil {
+		return s.transact(ctx, words[1])
 	}
 	kind := sandbox.KindOf(sql)
 	isSavepoint := kind == sandbox.Savepoint || kind == sandbox.Release || kind == sandbox.RollbackTo

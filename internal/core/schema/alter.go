@@ -384,6 +384,16 @@ func (c *compiler) dropColumn(t *Table, name token) {
 	c.removeFrom(t, func(t *Table) { t.removeColumn(id) })
 }
 
+// OrphanedCheck names a column that a later state of the table lacks, though it keeps a CHECK from that column's definition. It returns "" if there is none.
+func (t *Table) OrphanedCheck(later *Table) string {
+	for _, each := range later.declaredChecks() {
+		if owner := t.anyColumnByID(each.owner); owner != nil && later.anyColumnByID(each.owner) == nil {
+			return owner.Name
+		}
+	}
+	return ""
+}
+
 // userOf describes something that needs a column to stay, or returns "".
 func (t *Table) userOf(id ColumnID) string {
 	has := func(ids []ColumnID) bool { return slices.Contains(ids, id) }

@@ -50,7 +50,7 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 	if err != nil || next == s.catalog {
 		return err
 	}
-	if err := s.refuseCopy(next); err != nil {
+	if err := cmp.Or(s.refuseCopy(next), s.refuseOrphanedCheck(next)); err != nil {
 		return err
 	}
 	if firstToken(text).is("ALTER") && hasWord(text, "RENAME") {
@@ -495,6 +495,16 @@ func (s *Scratch) refuseRestrictedDrop(next *schema.Catalog) error {
 				return fmt.Errorf("%w: %w: rows of %s point at each other with ON DELETE RESTRICT; delete them before you drop it",
 					schema.ErrConstraint, errForeignKey, t.Name)
 			}
+		}
+	}
+	return nil
+}
+
+// refuseOrphanedCheck refuses to drop a column whose definition has a CHECK on other columns. SQLite would drop that CHECK too, and here it would stay.
+func (s *Scratch) refuseOrphanedCheck(next *schema.Catalog) error {
+	for _, t := range next.Tables {
+		if old := s.catalog.TableByID(t.ID); old != nil && old.OrphanedCheck(t) != "" {
+			return fmt.Errorf("%w: the definition of %s.%s has a CHECK that does not read it; first use ALTER TABLE and DROP CHECK", ErrSyntax, t.Name, old.OrphanedCheck(t))
 		}
 	}
 	return nil

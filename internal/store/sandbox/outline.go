@@ -11,6 +11,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -36,13 +37,37 @@ func newOutline(ctx context.Context, store *pages.Store, catalog *schema.Catalog
 				return err
 			}
 		}
-		return c.db.Enforce(true)
+		return cmp.Or(o.setSizesApart(), c.db.Enforce(true))
 	})
 	if err != nil {
 		o.close()
 		return nil, err
 	}
 	return o, nil
+}
+
+// setSizesApart has sqlite_master say "decimal (10,2)", where the pragmas go on saying "decimal(10,2)" as it was declared.
+// GORM reads the second spelling as a type of length 10, takes that for a change, and tries to copy the table at each start.
+func (o *outline) setSizesApart() error {
+	var tables Result
+	if err := o.conn.runOwn(&tables, "SELECT name, sql FROM sqlite_master WHERE type = 'table'"); err != nil {
+		return err
+	}
+	script := "PRAGMA writable_schema = ON;"
+	for _, table := range tables.Rows {
+		var spaces []insertion
+		ts := slices.Collect(tokens(table[1].Text()))
+		for i := 1; i+2 < len(ts); i++ {
+			if ts[i].is("(") && ts[i].depth == 1 && ts[i-1].end() == ts[i].start && isDigit(ts[i+1].text[0]) && ts[i+2].is(",") {
+				spaces = append(spaces, insertion{ts[i].start, " "})
+			}
+		}
+		if len(spaces) > 0 {
+			sql := op.Text(inserted(table[1].Text(), spaces))
+			script += fmt.Sprintf("UPDATE sqlite_master SET sql = %s WHERE type = 'table' AND name = %s;", literal(sql), literal(table[0]))
+		}
+	}
+	return o.conn.db.Exec(script + "PRAGMA writable_schema = OFF")
 }
 
 func (o *outline) close() {

@@ -107,3 +107,13 @@ func TestAnExportListsWhatAPlainSQLiteCannotUse(t *testing.T) {
 		t.Errorf("the export lists %q", listing.ColumnText(0))
 	}
 }
+
+func TestNoCheckOutlivesTheColumnThatDeclaredIt(t *testing.T) {
+	t.Parallel()
+	Play(t, Found(t, `CREATE TABLE t (a INT CHECK (b > 0), b INT, c INT CHECK (c > 0))`), `
+		ALTER TABLE t DROP COLUMN c
+		ALTER TABLE t DROP COLUMN a => !DROP CHECK
+		ALTER TABLE t DROP CHECK (b > 0)
+		ALTER TABLE t DROP COLUMN a
+		INSERT INTO t VALUES (-1)`)
+}

@@ -8,12 +8,10 @@ import (
 	"gorm.io/gorm/logger"
 
 	"tidewatch.example/tidewatch/internal/testing/apitest"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/sqldriver"
 )
 
-func TestBugAnUnchangedDecimalColumnFailsTheSecondMigration(t *testing.T) {
-	knownbug.Expect(t, "gorm-fails-second-start")
+func TestAnUnchangedDecimalColumnPassesTheSecondMigration(t *testing.T) {
 	type Product struct {
 		ID    uint
 		Price float64 `gorm:"type:decimal(10,2)"`
@@ -25,5 +23,10 @@ func TestBugAnUnchangedDecimalColumnFailsTheSecondMigration(t *testing.T) {
 		if err := db.AutoMigrate(&Product{}); err != nil {
 			t.Fatalf("at the %s start: %v", start, err)
 		}
+	}
+	var declared string
+	must(0, db.Raw(`SELECT type FROM pragma_table_info('products') WHERE name = 'price'`).Row().Scan(&declared))
+	if declared != "decimal(10,2)" {
+		t.Errorf("the column's type is %q", declared)
 	}
 }
