@@ -26,7 +26,7 @@ type Keep struct {
 	Through []Pos
 	None    bool   // nothing
 	SinceMs *int64 // what this replica had received by then, on its own clock
-	Live    bool   // as the default, but without the leftovers
+	Live    bool   // as the default, but without the leftovers; in a move, without any cancelled work
 	// CancelUnordered goes with Through. Without it, a plan is refused if it would cancel work that may have
 	// been written before those that are named: in a partition with none of them, or on a branch that a guess passed over.
 	CancelUnordered bool
@@ -214,10 +214,14 @@ type grantUse struct {
 }
 
 // inHistory is the last operation on each of a chain's branches that is no leftover, or zero. It adds to leftOut.
+// A move withdraws the cuts that stand. So it also leaves out the cancelled work that is in the history, and the work under a later grant, which may follow that.
 func (p *proposer) inHistory(chain oplog.Author) []Pos {
-	a, partition := p.a, p.a.log.PartitionOf(chain)
+	a, partition, keepsCut := p.a, p.a.log.PartitionOf(chain), p.moves && p.keep.Live
 	return a.desk.TipsBefore(a.log.Tips(chain), func(at Pos) bool {
-		if !a.desk.Now().Leftover.Has(at) {
+		if keepsCut && !a.desk.Now().Cancelled.Has(at) {
+			return !slices.ContainsFunc(a.desk.Op(at).Uses, a.desk.IsRevoked)
+		}
+		if !keepsCut && !a.desk.Now().Leftover.Has(at) {
 			return false
 		}
 		for _, g := range a.desk.Op(at).Uses {

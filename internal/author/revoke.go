@@ -73,7 +73,7 @@ func (a *Author) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 // caller who hands those tips back gets the cut that was proposed, whatever has arrived since.
 func (a *Author) planRevocation(by op.Key, mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
 	r := &revoker{a: a, key: by, mine: mine, target: target, moves: keep.Move, standbyOn: map[authority.Terms][]oplog.Author{}}
-	p := planner{revoker: r, acceptsPartial: keep.Partial}
+	p := planner{revoker: r, acceptsPartial: keep.Partial, keepsLive: keep.Live}
 	proposed, err := r.proposeCut(keep)
 	if err == nil {
 		err = p.plan(proposed.Tips)
@@ -168,6 +168,7 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 type planner struct {
 	*revoker
 	acceptsPartial bool  // see Keep.Partial
+	keepsLive      bool  // see Keep.Live
 	given          []Pos // the tips
 	tips           cut   // those that no other follows
 

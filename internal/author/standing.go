@@ -61,7 +61,7 @@ func (r *revoker) leavesAlone(g authority.Grant) bool {
 }
 
 // withdrawStanding takes back the standing revocations of the grants that the plan ends anew. A revoker who has one
-// of those is moving that one, and so leaves another revoker's in place if it is tighter than the new cut.
+// of those is moving that one, and so leaves every other revoker's in place: even a wider cut bounds the next move.
 func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 	a, standing := p.a, p.standingOf(theirs)
 	isOwn := func(revocation Pos) bool { return a.desk.AuthorAt(revocation) == p.key }
@@ -69,12 +69,18 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 	for _, revocation := range standing {
 		act := a.desk.Act(revocation)
 		if !isOwn(revocation) && len(standing) > 1 && p.isLooserThan(act) {
-			tighter := fmt.Sprintf("revocation %s, by key %s, keeps less than this cut", act.ID.Short(), a.desk.AuthorAt(revocation).Short())
+			fate := "is withdrawn too"
 			if hasOwn {
-				p.warn("%s, and goes on standing; to overrule it, withdraw it (tidewatch unrevoke %s), which leaves the key revoked", tighter, act.ID.Short())
-				continue
+				fate = fmt.Sprintf("goes on standing; to overrule it, withdraw it (tidewatch unrevoke %s), which leaves the key revoked", act.ID.Short())
 			}
-			p.warn("%s, and is withdrawn too", tighter)
+			p.warn("revocation %s, by key %s, keeps less than this cut, and %s", act.ID.Short(), a.desk.AuthorAt(revocation).Short(), fate)
+		}
+		if hasOwn && !isOwn(revocation) {
+			continue
+		}
+		if p.keepsLive && p.isLooserThan(act) {
+			return fmt.Errorf("%w: nothing was changed, since key %s has live work that follows work which revocation %s cancels, and one cut would keep both. "+
+				"Name the operations to keep, or revoke the key again, which leaves that cut standing", schema.ErrConstraint, p.target.Short(), act.ID.Short())
 		}
 		for _, ended := range act.Revokes {
 			if ended.Key != p.target {

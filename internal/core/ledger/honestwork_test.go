@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -193,5 +194,43 @@ func TestAMoveThatRevivesAGranterLetsNoThiefBackIn(t *testing.T) {
 	}
 	if r.Membership(g.lead.Key()).Member {
 		t.Error("the thief is a member again")
+	}
+}
+
+func TestAnotherRevokersCutOutlastsAMoveThatIsTighterStill(t *testing.T) {
+	g := newGroup()
+	stolen := g.add(g.volunteer.Next(op.Merge{}))
+	g.add(g.lead.Revoke(g.volunteer))
+	g.add(g.founder.Revoke(g.volunteer, stolen))
+	r := g.replica(t)
+	for _, keep := range []author.Keep{{None: true, Move: true}, {SinceMs: new(author.EndOfTime), Move: true}} {
+		plan := must(r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), keep))
+		for _, body := range plan.Revocations {
+			r.Do(g.founder.Signer, body)
+		}
+		for _, body := range plan.Withdrawals {
+			r.Do(g.founder.Signer, body)
+		}
+	}
+	wantCancelled(t, r, stolen)
+}
+
+func TestAMoveThatKeepsTheLiveWorkIsNotMisledByALaterGrant(t *testing.T) {
+	g := newGroup()
+	stolen := g.add(g.volunteer.Next(op.Merge{}))
+	g.add(g.founder.Revoke(g.volunteer))
+	g.volunteer.Uses = g.enrol(g.founder, "volunteer", "volunteer", "a").Uses
+	later := g.add(g.volunteer.Next(op.Merge{}, g.last()))
+	plan := func() (author.Plan, error) {
+		r := g.replica(t)
+		wantCancelled(t, r, stolen)
+		return r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{Live: true, Move: true})
+	}
+	if tips := must(plan()).Cut.Tips; len(tips) > 0 {
+		t.Errorf("the cut keeps %v", tips)
+	}
+	g.add(g.founder.Revoke(g.volunteer, later))
+	if _, err := plan(); !errors.Is(err, schema.ErrConstraint) {
+		t.Errorf("a cut that keeps both: %v", err)
 	}
 }
