@@ -48,11 +48,12 @@ type handover struct {
 	from, to   op.Value
 	columns    []keyColumn // children before their parents, so that no ON UPDATE action finds a child left
 	references []keyReference
+	refusal    error // why the last row that stays could not be moved
 }
 
 // handOver gives a new device the rows that the policies reserve for a lost one,
-// by ordinary writes. Repeating it does no harm.
-func (in *Inviter) handOver(ctx context.Context, from, to op.Key) error {
+// by ordinary writes. Repeating it does no harm. Refusal says why some row stays.
+func (in *Inviter) handOver(ctx context.Context, from, to op.Key) (refusal, err error) {
 	latest := in.host.Latest()
 	catalog := latest.View().Catalog
 	latest.Release()
@@ -69,24 +70,24 @@ func (in *Inviter) handOver(ctx context.Context, from, to op.Key) error {
 	}
 	for _, columns := range tied.partition(h.columns) {
 		if err := h.moveColumns(ctx, columns); err != nil {
-			return fmt.Errorf("handing over the rows of %s: %w", columns[len(columns)-1].table.Name, err)
+			return nil, fmt.Errorf("handing over the rows of %s: %w", columns[len(columns)-1].table.Name, err)
 		}
 	}
-	return nil
+	return h.refusal, nil
 }
 
-// checkFollowsAll fails if this device does not follow a group of a claim, or has yet to fetch it from another member. A handover would miss rows there.
-func (in *Inviter) checkFollowsAll(c invite.Claim) (err error) {
+// checkFollowsAll fails if this device does not follow a group of a successor's rights, or has yet to fetch it from another member. A handover would miss rows there.
+func (in *Inviter) checkFollowsAll(rights []invite.Right, successor op.Key) (err error) {
 	hasOwnedRows := func(t *schema.Table) bool { return t.PartitionColumn() >= 0 && len(t.OwnerColumns()) > 0 }
 	in.host.Inspect(func(r *replica.Replica) {
 		view, unseen := r.Ledger.View(), r.Ledger.Desk().GroupsUnseen()
 		isLacking := func(right invite.Right) bool {
 			mayHaveMore := func(group string) bool {
-				return view.Catalog.Covers(right.Scope, group) && hasOtherReader(view, group, in.key, c.Key)
+				return view.Catalog.Covers(right.Scope, group) && hasOtherReader(view, group, in.key, successor)
 			}
 			return !view.Following.Has(right.Scope) || slices.ContainsFunc(unseen, mayHaveMore)
 		}
-		if slices.ContainsFunc(c.Rights, isLacking) && slices.ContainsFunc(view.Catalog.Tables, hasOwnedRows) {
+		if slices.ContainsFunc(rights, isLacking) && slices.ContainsFunc(view.Catalog.Tables, hasOwnedRows) {
 			err = invite.ErrUnfollowed
 		}
 	})
@@ -161,6 +162,7 @@ func (h *handover) moveColumns(ctx context.Context, columns []keyColumn) error {
 			err = h.execute(ctx, withFellows)
 		}
 		if isRefusal(err) {
+			h.refusal = err
 			h.logger.Warn("a row stays with the device that was replaced", "error", err)
 		} else if err != nil {
 			return err

@@ -39,8 +39,6 @@ type Host interface {
 	Rows(ctx context.Context, query sandbox.Statement) ([][]op.Value, error)
 	// Execute saves statements as one transaction.
 	Execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error)
-	// Names says what each of some devices is called.
-	Names(ctx context.Context, keys []op.Key) (map[op.Key]string, error)
 	// Named lists the devices that bear a name.
 	Named(ctx context.Context, name string) ([]apitype.Namesake, error)
 

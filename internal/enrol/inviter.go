@@ -98,7 +98,16 @@ func (in *Inviter) Tickets() ([]invite.Listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		return in.book.List(time.Now(), granted...)
+		tickets, err := in.book.List(time.Now(), granted...)
+		in.host.Inspect(func(r *replica.Replica) {
+			for i, t := range tickets {
+				if t.Status == "open" && replacesUnrevoked(r, t.Offer) {
+					tickets[i].Status = "void"
+				}
+			}
+			err = cmp.Or(err, r.Log.Err())
+		})
+		return tickets, err
 	})
 }
 
@@ -191,7 +200,7 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	isLive := true
 	var unfollowed error
 	if c.Replaces != (op.Key{}) {
-		unfollowed = in.checkFollowsAll(c)
+		unfollowed = in.checkFollowsAll(c.Rights, c.Key)
 	}
 	err = in.host.Save(func(r *replica.Replica) error {
 		for _, g := range r.Ledger.Roster().GrantsBy(in.key) {
@@ -208,7 +217,7 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 		if c.Inherited && !in.host.HoldsEarlierGrants(c.Offer, c.Key) {
 			return invite.ErrCutOff
 		}
-		if c.Restored {
+		if c.Restored || replacesUnrevoked(r, c.Offer) {
 			return invite.ErrVoid
 		}
 		if unfollowed != nil {
@@ -223,7 +232,8 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	// No rows go to a key that has been revoked since its join was cut, or by a ticket that has been voided.
 	mayHandOver := to == c.Key && isLive && !errors.Is(c.Lapsed, invite.ErrVoid)
 	if err == nil && mayHandOver && c.Replaces != (op.Key{}) {
-		err = errors.Join(unfollowed, in.handOver(in.host.Life(), c.Replaces, c.Key))
+		_, err = in.handOver(in.host.Life(), c.Replaces, c.Key)
+		err = errors.Join(unfollowed, err)
 	}
 	switch {
 	case errors.Is(err, schema.ErrForbidden):

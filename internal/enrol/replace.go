@@ -29,7 +29,7 @@ func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalReques
 	if err != nil {
 		return offer, "", err
 	}
-	hasSuccessor := slices.ContainsFunc(tickets, func(t invite.Listing) bool { return t.Replaces == lost.Target && len(t.Joined) > 0 })
+	hasSuccessor := slices.ContainsFunc(tickets, func(t invite.Listing) bool { return t.HasReplaced(lost.Target) })
 	lost.Replacing = !hasSuccessor
 	grants, warning, err := in.Renewals(ctx, lost)
 	if err != nil {
@@ -38,7 +38,11 @@ func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalReques
 	for _, g := range grants {
 		offer.Rights = append(offer.Rights, invite.Right{Role: g.Role, Scope: g.Scope})
 	}
-	names, err := in.host.Names(ctx, []op.Key{lost.Target})
+	names, err := call(ctx, in.host, func(ctx context.Context) (map[op.Key]string, error) {
+		latest := in.host.Latest()
+		defer latest.Release()
+		return latest.Names(ctx, []op.Key{lost.Target})
+	})
 	if err != nil || replica.CheckName(names[lost.Target]) != nil { // A liar may have written a name that will not do.
 		return offer, warning, err
 	}

@@ -34,7 +34,20 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 	if a.Revoke != nil && result.Op != nil {
 		result.Disputed, _ = locked(n, func() ([]op.ID, error) { return n.replica.DisputedBy(*result.Op), nil })
 	}
+	if err == nil && (a.Revoke != nil || a.Withdraw != nil) {
+		result = handOverAfter(ctx, n, result)
+	}
 	return warnIfDisowned(result, n.engine), err
+}
+
+// handOverAfter gives a replaced key's successor the rows that a saved change of the key's cut has brought back.
+func handOverAfter(ctx context.Context, n *Node, saved replica.Result) replica.Result {
+	if saved.Op != nil {
+		for _, warning := range n.Inviter.HandOverAfter(ctx, *saved.Op) {
+			saved.Warning = joinWarnings(saved.Warning, warning)
+		}
+	}
+	return saved
 }
 
 // migrate vets a migration and saves it as one transaction, so no local write comes in between.
@@ -215,7 +228,7 @@ func (n *Node) reviewInLedger(ctx context.Context, v op.Verified) (apitype.Effec
 
 // Submit saves a proposal that they have signed. A schema change takes its turn among the transactions, as in migrate.
 func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.Result, error) {
-	return ready(ctx, n, nil, func(ctx context.Context) (replica.Result, error) {
+	result, err := ready(ctx, n, nil, func(ctx context.Context) (replica.Result, error) {
 		if v.Op().Body.Kind() == op.KindSchema {
 			if err := n.writeLock.acquire(ctx, exclusive); err != nil {
 				return replica.Result{}, err
@@ -238,4 +251,8 @@ func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.R
 			return result, err
 		})
 	})
+	if err != nil {
+		return result, err
+	}
+	return handOverAfter(ctx, n, result), nil
 }

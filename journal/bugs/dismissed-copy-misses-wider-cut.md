@@ -1,17 +1,16 @@
 # dismissed-copy-misses-wider-cut: a corrected copy that was once dismissed is not listed when the cut widens
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking the fix of [corrected-copy-outlasts-wider-cut](corrected-copy-outlasts-wider-cut.md), on real processes.
 
 **How it showed.** A phone entered 4, added 100 and then 1,000, and was replaced with `--keep-all`. A cut cancelled the 1,000, and the `copied` conflict was dismissed. A tighter cut cancelled the 100 too, and that conflict was applied, which gave 4.
 Then the cut was widened to keep everything. The row stayed at 4, and no conflict was listed (P94). Without the dismissal, a conflict offers 1,104. A dismissal after the correction has the same effect.
 
-**Cause.** A dismissal settles the handover's insert. `isOutdated`, in internal/core/conflict/copied.go, lists it again only if a write that the dismisser took for live is cancelled now.
-It does not ask whether a cancelled write is live again, or whether the copy has been corrected since.
+**Cause.** A dismissal settles the handover's insert. `isOutdated`, in internal/core/conflict/copied.go, listed it again only if a write that the dismisser took for live was cancelled.
 
-**Fix.** None was built. Left to try: outdate a dismissal when any copied write has another verdict than its dismisser knew, or when a correction follows it. Meanwhile the value can be set with `UPDATE`.
+**Fix.** A dismissal holds only while every copied write has the verdict that its author knew, and the copy has no correction that its author had not seen. See [the rule](../handover.md).
 
-**Test.** `TestBugACorrectedCopyIsListedWhenTheCutWidensThoughItWasOnceDismissed`, in internal/testing/acceptance/members.
+**Test.** `TestACorrectedCopyIsListedWhenTheCutWidensThoughItWasOnceDismissed` and `TestADismissalDoesNotCoverALaterCorrection`, in internal/testing/acceptance/members.
 
 **Cost.** None.

@@ -43,6 +43,7 @@ func (p *replay) set(set op.Set) {
 // An original is what an insert would have handed over, by the present verdicts.
 type original struct {
 	grounds []*Write // the writes that it has copied, cancelled or not
+	revived []*Write // the live deletes of the old row that were beyond a cut when it was copied
 	isVoid  bool     // there would have been no row to hand over
 	// values has, by present column, what would take the place of each value that the insert has copied.
 	values map[int]op.Value
@@ -78,13 +79,17 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 		return o
 	}
 	old := s.source.HandedOver(insert)
+	isRevivedDelete := func(w *Write) bool {
+		return w.Verb == op.Delete && w.Fate != Cancelled && w.Pos != insert.Pos && s.source.WasCancelledFor(insert.Pos, w.Pos)
+	}
 	mayBeWrong := func(w *Write) bool {
-		return w.Fate == Cancelled || w.Verb == op.Insert && len(s.source.HandedOver(w)) > 0
+		return w.Fate == Cancelled || isRevivedDelete(w) || w.Verb == op.Insert && len(s.source.HandedOver(w)) > 0
 	}
 	if len(old) == 0 || !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
 		return o
 	}
 	known := s.source.KnownTo(insert.Pos)
+	revived := slices.DeleteFunc(slices.Clone(old), func(w *Write) bool { return !isRevivedDelete(w) })
 	old = slices.DeleteFunc(old, func(w *Write) bool { return w.Pos >= insert.Pos || !known.Has(w.Pos) })
 	var lastInsert *Write
 	for _, w := range old {
@@ -105,7 +110,13 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 		}
 	}
 	copied.take(row, insert)
-	o = original{slices.Concat(earlier.grounds, old), seen.exists && !honest.exists, map[int]op.Value{}}
+	revived = slices.DeleteFunc(revived, func(w *Write) bool {
+		return lastInsert == nil || w.Pos < lastInsert.Pos || !s.source.HasSeen(w.Pos, lastInsert.Pos)
+	})
+	o = original{
+		grounds: slices.Concat(earlier.grounds, old), revived: slices.Concat(earlier.revived, revived),
+		isVoid: seen.exists && (!honest.exists || len(revived) > 0), values: map[int]op.Value{},
+	}
 	for column, was := range seen.values {
 		value, isSet := honest.values[column]
 		if !isSet {
@@ -159,7 +170,7 @@ func (f *finder) copiedValue(place, column int, o *original) (v copiedValue) {
 // asCopy reports whether the write at a place has handed a row over, and the row shows something of that copy which the live writes do not give.
 func (f *finder) asCopy(c *Conflict, place int) bool {
 	o, columns := f.originalOf(f.row, c.Write, f.row.Writes, mostHandovers), f.row.Table.Columns
-	if c.copied = o.cancelled(); o.isVoid {
+	if c.copied = append(o.cancelled(), o.revived...); o.isVoid {
 		return true
 	}
 	isWrong := map[int]bool{} // by cell
@@ -187,12 +198,17 @@ func (f *finder) asCopy(c *Conflict, place int) bool {
 	return len(c.Recounts) > 0
 }
 
-// isOutdated reports whether a copy's dismissal took for live a write that is cancelled now.
+// isOutdated reports whether a copy is no longer what its dismisser saw: a copied write has another verdict, or a correction has come.
 func (f *finder) isOutdated(c *Conflict) bool {
 	dismissal := f.row.settlementOf(f.source, c.Write)
 	if c.Kind != Copied || dismissal == nil {
 		return false
 	}
-	known := f.source.KnownTo(dismissal.Marker.Pos)
-	return slices.ContainsFunc(c.copied, func(w *Write) bool { return known.Has(w.Pos) })
+	known, o := f.source.KnownTo(dismissal.Marker.Pos), f.originalOf(f.row, c.Write, f.row.Writes, mostHandovers)
+	for place, w := range f.row.Writes {
+		if f.corrects(f.row.Writes[:place+1], c.Write, &o) && !known.Has(w.Pos) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(slices.Concat(o.grounds, o.revived), func(w *Write) bool { return known.Has(w.Pos) != (w.Fate != Cancelled) })
 }

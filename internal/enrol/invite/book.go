@@ -177,7 +177,11 @@ func (b *Book) Issue(s Secret, now time.Time, o Offer, granted ...int64) error {
 		return fmt.Errorf("%w: this device has issued %d; void some, or wait until they expire", ErrTooMany, len(b.entries))
 	}
 	b.entries[s.ID()] = &entry{Offer: o, FirstDate: b.unusedDates(now, o.Uses, granted)}
-	return b.save()
+	err := b.save()
+	if err != nil {
+		delete(b.entries, s.ID())
+	}
+	return err
 }
 
 // OfferOf finds the offer that was last issued for a request id.
@@ -214,12 +218,15 @@ func (b *Book) unusedDates(now time.Time, n int, granted []int64) int64 {
 
 // prune keeps a spent ticket for as long as there is room, so that its holder can
 // be told what became of it. One that is forgotten is merely wrong.
+// A used replacement goes last, since only the book knows who succeeded the key.
 func (b *Book) prune(now time.Time) {
-	if len(b.entries) >= limit.Tickets {
-		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return now.After(e.Expires) })
-	}
-	if len(b.entries) >= limit.Tickets {
-		maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return e.Void || e.Restored || len(e.joined()) == e.Uses })
+	namesSuccessor := func(e *entry) bool { return e.Replaces != op.Key{} && len(e.joined()) > 0 }
+	isExpired := func(e *entry) bool { return now.After(e.Expires) && !namesSuccessor(e) }
+	isSpent := func(e *entry) bool { return (e.Void || e.Restored || len(e.joined()) == e.Uses) && !namesSuccessor(e) }
+	for _, mayGo := range []func(*entry) bool{isExpired, isSpent, namesSuccessor} {
+		if len(b.entries) >= limit.Tickets {
+			maps.DeleteFunc(b.entries, func(_ op.ID, e *entry) bool { return mayGo(e) })
+		}
 	}
 }
 
@@ -231,6 +238,9 @@ type Listing struct {
 	Joined []op.Key
 	Status string // open, used, expired or void
 }
+
+// HasReplaced reports whether a device has joined with the ticket in a key's place.
+func (l Listing) HasReplaced(k op.Key) bool { return l.Replaces == k && len(l.Joined) > 0 }
 
 // A Granted is a grant that this device has made: its date in milliseconds, and to whom.
 type Granted struct {
@@ -391,11 +401,26 @@ func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry,
 			number = len(e.Places)
 			e.Places = append(e.Places, place{Key: key, Name: e.nameFor(name)})
 		}
+		if e.lapse(now) == nil && !e.Restored {
+			b.voidRivalsOf(e)
+		}
 		err = b.save() // on a retry too, as the last save may have failed
 	}
 	copied := *e
 	copied.Places = slices.Clone(e.Places)
 	return copied, number, err
+}
+
+// voidRivalsOf voids the other tickets that would replace the same key, since a key has one successor.
+func (b *Book) voidRivalsOf(claimed *entry) {
+	if claimed.Replaces == (op.Key{}) || claimed.Void {
+		return
+	}
+	for _, e := range b.entries {
+		if e != claimed && e.Replaces == claimed.Replaces && len(e.joined()) == 0 {
+			e.Void = true
+		}
+	}
 }
 
 func (b *Book) settle(id op.ID, number int, p place) error {
@@ -409,6 +434,7 @@ func (b *Book) settle(id op.ID, number int, p place) error {
 		return nil
 	}
 	e.Places[number] = p
+	b.voidRivalsOf(e)
 	return b.save()
 }
 

@@ -318,3 +318,28 @@ func issueAt(b *Book, now time.Time, o Offer, granted ...int64) (Secret, error) 
 	s := o.NewSecret(nil)
 	return s, b.Issue(s, now, o, granted...)
 }
+
+func TestATicketThatCouldNotBeSavedIsNotListed(t *testing.T) {
+	folder := disktest.New()
+	folder.SetLimit(1)
+	book := NewBook(folder)
+	if err := book.Issue(Secret{1}, noon, Offer{Rights: []Right{{"clerk", "*"}}, Uses: 1, Expires: one}); !disk.IsFull(err) {
+		t.Fatal(err)
+	}
+	if listed, err := book.List(noon); err != nil || len(listed) > 0 {
+		t.Errorf("the book lists %v, %v", listed, err)
+	}
+}
+
+func TestAFullBookForgetsASuccessorLast(t *testing.T) {
+	book, lost := NewBook(disktest.New()), op.Key{1}
+	book.entries = map[op.ID]*entry{}
+	for i := range limit.Tickets - 1 {
+		book.entries[op.ID{1, byte(i), byte(i >> 8)}] = &entry{Offer: Offer{Uses: 1, Expires: one}}
+	}
+	book.entries[op.ID{2}] = &entry{Offer: Offer{Uses: 1, Expires: one, Replaces: lost}, Places: []place{{Key: op.Key{2}, Op: op.ID{3}}}}
+	err := book.Issue(Secret{1}, two, Offer{Uses: 1, Expires: two})
+	if listed, _ := book.List(two); err != nil || len(listed) != 2 || !listed[1].HasReplaced(lost) {
+		t.Errorf("the book lists %d tickets, %v", len(listed), err)
+	}
+}

@@ -121,3 +121,7 @@ func (s *conflictSource) HandedOver(insert *conflict.Write) []*conflict.Write {
 	}
 	return s.historyAt(insert.Own, key, func(merge.Write) bool { return true })
 }
+
+func (s *conflictSource) WasCancelledFor(writer, p Pos) bool {
+	return !s.knownTo(writer).verdicts.IsLive(p)
+}

@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 const shifts = `CREATE ROLE member GRANTED BY founder;
@@ -225,8 +224,7 @@ func TestARowThatIsEnteredAfreshForAnotherOwnerIsNoCopy(t *testing.T) {
 	Play(t, r.Hub, "SELECT * FROM tidewatch_conflicts => []")
 }
 
-func TestBugARowThatACutBringsBackGoesToTheReplacement(t *testing.T) {
-	knownbug.Expect(t, "revived-row-stays-with-lost-key")
+func TestARowThatACutBringsBackGoesToTheReplacement(t *testing.T) {
 	c, ctx := foundWithHub(t, shifts), t.Context()
 	stolen, _ := c.Enrol("member", "north")
 	honest := must(stolen.Exec(ctx, `INSERT INTO totals VALUES (author(), 4)`))
@@ -234,4 +232,20 @@ func TestBugARowThatACutBringsBackGoesToTheReplacement(t *testing.T) {
 	phone := replaceKeepingAll(c, stolen.Key())
 	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepThrough: []tidewatch.ID{*honest.Op}, Move: true}))
 	WantRows(t, `[[4]]`, must(c.Hub.Query(ctx, `SELECT hours FROM totals WHERE who = ?`, phone.Key())))
+}
+
+func TestACorrectedCopyIsListedWhenTheCutWidensThoughItWasOnceDismissed(t *testing.T) {
+	r := replaceTotal(t, byReplacement)
+	r.recutAndSettle(1, tidewatch.Dismiss)
+	r.recutAndSettle(0, tidewatch.Apply)
+	r.recutAndSettle(2, tidewatch.Apply)
+	Play(t, r.Hub, "SELECT hours FROM totals => [[1104]]")
+}
+
+func TestADismissalDoesNotCoverALaterCorrection(t *testing.T) {
+	r := replaceTotal(t, byReplacement)
+	r.recutAndSettle(1, tidewatch.Dismiss)
+	r.recutAndSettle(0, tidewatch.Apply)
+	r.recutAndSettle(1, tidewatch.Apply)
+	Play(t, r.Hub, "SELECT hours FROM totals => [[104]]")
 }

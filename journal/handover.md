@@ -1,0 +1,34 @@
+# Handing a replaced device's rows over
+
+## The problem
+
+The handover was one event, at the join. A cut can move at any time after that, and each way of moving it had its own bug: a thief's value stayed in the copy, a correction outlasted a wider cut, a dismissal outlasted a correction, and a row that came back stayed with the lost key.
+
+## The rule
+
+A revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands the key's rows to the successor at the join, and again each time that it changes the key's cut.
+A handover is an ordinary write, and nothing undoes it. Where it has copied a row to another primary key, every replica lists the copy for as long as that differs from what the old row's live writes give.
+A dismissal holds only while those writes' verdicts, and the copy's corrections, are as its author saw them.
+
+## What the rule found
+
+| clause | bug |
+| --- | --- |
+| a *revoked* key | [failed-replace-leaves-ticket](bugs/failed-replace-leaves-ticket.md) |
+| *one* successor | [two-successors](bugs/two-successors.md) |
+| again at each change of the cut | [revived-row-stays-with-lost-key](bugs/revived-row-stays-with-lost-key.md) |
+| what the live writes give | [revived-delete-misses-copy](bugs/revived-delete-misses-copy.md) |
+| as its author saw them | [dismissed-copy-misses-wider-cut](bugs/dismissed-copy-misses-wider-cut.md) |
+
+It was suspected that to apply the conflict of a copy with no original deletes the successor's later work. It does not: that is refused, since [corrected-copy-outlasts-wider-cut](bugs/corrected-copy-outlasts-wider-cut.md).
+
+## The designs that lost
+
+These were reasoned, and not built.
+
+| design | why it lost |
+| --- | --- |
+| The inviter hands over whatever appears under the lost key | A stolen coordinator would insert rows for that key, and the inviter would sign them as its own. They would outlast the thief's revocation |
+| It does so whenever it hears that the cut has moved | The same thief can move the cut |
+| Whoever moves the cut hands over | Nothing in the database names the successor. A name or a grant's date could be a thief's |
+| A second ticket voids the first | The second `replace` may fail, and the first ticket may be on its way to the volunteer |
