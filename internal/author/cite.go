@@ -80,7 +80,7 @@ func (a *Author) citeAmong(candidates []authority.Grant, k op.Key, d *ledger.Dra
 	if err != nil {
 		return nil, a.refusal(k, err)
 	}
-	p := a.purseFor(k, d, heads)
+	p := a.purseFor(k, candidates, d, heads)
 	if i := slices.IndexFunc(uses, p.isShort); i >= 0 {
 		short := uses[i]
 		uses, err = earliestSufficient(slices.DeleteFunc(slices.Clone(candidates), p.isShort), allows)
@@ -121,7 +121,7 @@ func (a *Author) TimesAffordable(k op.Key, grants op.Grants) (times int, _ error
 		return math.MaxInt, err
 	}
 	accepted, _ := acceptance{a, k}.sort(usable)
-	p := a.purseFor(k, &d, roomForHeads)
+	p := a.purseFor(k, accepted, &d, roomForHeads)
 	for _, g := range accepted {
 		if a.desk.Allows(&d, k, []schema.Held{g.Held}) != nil {
 			continue
@@ -147,12 +147,38 @@ type purse struct {
 	cost      uint64
 	revoking  bool
 	enrolling int // how many grants the write makes
+	// unfunded sums unfundedUnder over the key's grants of each role and scope. Any of those may pay for a revocation, so they keep one reserve between them.
+	unfunded map[schema.Held]int
 }
 
-func (a *Author) purseFor(k op.Key, d *ledger.Draft, heads int) purse {
+func (a *Author) purseFor(k op.Key, grants []authority.Grant, d *ledger.Draft, heads int) purse {
 	paying, cost := a.desk.Price(d, heads)
-	grants, _ := d.Body.(op.Grants)
-	return purse{a, paying, a.desk.Own().Tip(k, d.Partition), cost, d.Body.Kind() == op.KindRevocation, len(grants)}
+	made, _ := d.Body.(op.Grants)
+	p := purse{a: a, Account: paying, tip: a.desk.Own().Tip(k, d.Partition), cost: cost, revoking: d.Body.Kind() == op.KindRevocation, enrolling: len(made)}
+	if !p.revoking && a.desk.ReservedEach(paying) > 0 {
+		p.unfunded = map[schema.Held]int{}
+		for _, g := range grants {
+			p.unfunded[g.Held] += p.unfundedUnder(g)
+		}
+	}
+	return p
+}
+
+// unfundedUnder is how many more live grants were made under a grant than it can pay to revoke. That is negative if it can pay for more.
+func (p *purse) unfundedUnder(g authority.Grant) int {
+	allowance, spent := p.a.desk.Balance(g, p.Account, p.tip)
+	if allowance == schema.Unlimited {
+		return 0
+	}
+	return p.a.desk.Authority().Enrolled(g.ID) - int((allowance-min(allowance, spent))/p.a.desk.ReservedEach(p.Account))
+}
+
+// unfundedBeside is how many revocations a grant must reserve for because the key's like grants cannot pay for those.
+func (p *purse) unfundedBeside(g authority.Grant) int {
+	if p.unfunded == nil {
+		return 0
+	}
+	return max(p.unfunded[g.Held]-p.unfundedUnder(g), 0)
 }
 
 // left is what a grant can still spend on this write, and what it keeps back. A role that can
@@ -163,7 +189,7 @@ func (p *purse) left(g authority.Grant) (left, reserve uint64) {
 		return allowance, 0
 	}
 	if !p.revoking {
-		reserve = p.a.desk.Reserve(g.ID, g.Role, p.Account, allowance, p.enrolling)
+		reserve = p.a.desk.Reserve(g.ID, g.Role, p.Account, allowance, p.enrolling+p.unfundedBeside(g))
 	}
 	return allowance - min(allowance, reserve+spent), reserve
 }

@@ -1,6 +1,6 @@
 # top-up-drains-first-reserve: after a top-up, a granter's reserve may not pay to revoke everyone
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking the fix of [reserve-too-small](reserve-too-small.md), on real processes.
 
@@ -9,8 +9,10 @@ Another top-up paid for the other 147. If it enrolled nobody in between, it coul
 
 **Cause.** Each grant keeps a reserve for those who were enrolled under it, but any grant may pay for a revocation. The figures fit the first grant paying for the second lot. That frees the second grant's reserve for enrolling, while the first lot has none left.
 
-**Fix.** None was built. Left to try: keep one reserve over all of a key's grants of the role, or pay from the grant that the revoked member was enrolled under.
+**Fix.** A key's grants of one role and scope keep one reserve between them. Each also reserves for as many members as the others together cannot pay to revoke. So a top-up renews a spent reserve too.
 
-**Test.** `TestBugTheReservePaysToRevokeEveryoneAfterATopUp`, in internal/core/ledger.
+To pay from the grant that the member was enrolled under would have missed a reserve that went on other granters' members. It would also have put a revocation under a less well founded grant.
 
-**Cost.** None.
+**Test.** `TestTheReservePaysToRevokeEveryoneAfterATopUp` and `TestATopUpRenewsASpentReserve`, in internal/core/ledger.
+
+**Cost.** A top-up enrols fewer if it has to make up for a spent reserve.

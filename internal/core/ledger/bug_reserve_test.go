@@ -1,40 +1,78 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
-func TestBugTheReservePaysToRevokeEveryoneAfterATopUp(t *testing.T) {
-	knownbug.Expect(t, "top-up-drains-first-reserve")
-	r := ledgertest.New(t, ledgertest.Genesis(examples.FloodGroups, 1, signer("founder")))
-	coordinator := signer("coordinator")
-	enrolAll := func(batch string) (observers []op.GrantRef) {
-		for {
-			p, err := r.Write(coordinator, r.Now, grant(fmt.Sprint(batch, len(observers)), "observer", "north"))
-			if err != nil {
-				r.Save()
-				return observers
-			}
-			observers = append(observers, ledgertest.Ref(r.Get(p), 0))
+// A recruiter is a coordinator who enrols and revokes observers.
+type recruiter struct {
+	*ledgertest.Replica
+	t *testing.T
+}
+
+func newRecruiter(t *testing.T) recruiter {
+	r := recruiter{ledgertest.New(t, ledgertest.Genesis(examples.FloodGroups, 1, signer("founder"))), t}
+	r.topUp()
+	return r
+}
+
+func (r recruiter) topUp() { r.Do(signer("founder"), grant("coordinator", "coordinator", "north")) }
+
+// enrolAll enrols observers until the allowance is spent.
+func (r recruiter) enrolAll(batch string) (observers []op.GrantRef) {
+	defer r.Save()
+	for {
+		p, err := r.Write(signer("coordinator"), r.Now, grant(fmt.Sprint(batch, len(observers)), "observer", "north"))
+		if err != nil {
+			return observers
+		}
+		observers = append(observers, ledgertest.Ref(r.Get(p), 0))
+	}
+}
+
+func (r recruiter) revoke(observer op.GrantRef) error {
+	_, err := r.Write(signer("coordinator"), r.Now, op.Revocation{Grants: []op.GrantRef{observer}})
+	return err
+}
+
+func (r recruiter) revokeAll(observers []op.GrantRef) {
+	for i, observer := range observers {
+		if err := r.revoke(observer); err != nil {
+			r.t.Fatalf("it revoked %d of %d: %v", i, len(observers), err)
 		}
 	}
-	revokeAll := func(observers []op.GrantRef) {
-		for i := range observers {
-			if _, err := r.Write(coordinator, r.Now, op.Revocation{Grants: observers[i : i+1]}); err != nil {
-				t.Fatalf("it revoked %d of %d: %v", i, len(observers), err)
-			}
-		}
-		r.Save()
+	r.Save()
+}
+
+func TestTheReservePaysToRevokeEveryoneAfterATopUp(t *testing.T) {
+	r := newRecruiter(t)
+	first := r.enrolAll("first")
+	r.topUp()
+	r.revokeAll(r.enrolAll("second"))
+	r.revokeAll(append(first, r.enrolAll("third")...))
+}
+
+func TestATopUpRenewsASpentReserve(t *testing.T) {
+	r := newRecruiter(t)
+	first := r.enrolAll("first")
+	var err error
+	for err == nil {
+		err = r.revoke(first[0])
 	}
-	r.Do(signer("founder"), grant("coordinator", "coordinator", "north"))
-	first := enrolAll("first")
-	r.Do(signer("founder"), grant("coordinator", "coordinator", "north"))
-	revokeAll(enrolAll("second"))
-	revokeAll(append(first, enrolAll("third")...))
+	if r.Save(); !errors.Is(err, ledger.ErrAllowanceSpent) {
+		t.Fatal(err)
+	}
+	r.topUp()
+	second := r.enrolAll("second")
+	if len(second) < len(first)/2 {
+		t.Errorf("the first grant enrolled %d, and the top-up only %d", len(first), len(second))
+	}
+	r.revokeAll(append(first[1:], second...))
 }

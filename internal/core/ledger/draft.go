@@ -147,13 +147,17 @@ func (r Roster) Reserve(g authority.GrantID, role schema.RoleID, paying Account,
 	if !canGrant(c, role) {
 		return 0
 	}
-	var needed uint64
-	if paying.Counter == authority.Membership && hasMembershipInRoot(c) {
-		const bodyAndParents = 150 // for a cut, a mark in one group, and a few dozen heads
-		each := weighed(paying.Counter, limit.OpCost+limit.GrantCost+bodyAndParents) + limit.RevocationCost
-		needed = each * uint64(r.l.authority.Enrolled(g)+more)
-	}
+	needed := r.ReservedEach(paying) * uint64(r.l.authority.Enrolled(g)+more)
 	return min(max(allowance/limit.ReserveShare, needed), allowance)
+}
+
+// ReservedEach is what a reserve on an account keeps for each grant that it must be able to revoke. It is zero where the reserve is only a fixed share.
+func (r Roster) ReservedEach(paying Account) uint64 {
+	if paying.Counter != authority.Membership || !hasMembershipInRoot(r.l.catalog()) {
+		return 0
+	}
+	const bodyAndParents = 150 // for a cut, a mark in one group, and a few dozen heads
+	return weighed(paying.Counter, limit.OpCost+limit.GrantCost+bodyAndParents) + limit.RevocationCost
 }
 
 // Complete fills in what follows from a draft's parents, which are ascending. It lowers the
