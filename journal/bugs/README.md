@@ -12,7 +12,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
-- [dismissed-copy-misses-wider-cut](dismissed-copy-misses-wider-cut.md): a corrected copy that was once dismissed is not listed when the cut widens
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
@@ -54,7 +53,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
-- [top-up-drains-first-reserve](top-up-drains-first-reserve.md): after a top-up, a granter's reserve may not pay to revoke everyone
 - [twin-starves-on-slow-line](twin-starves-on-slow-line.md): while a folder and its copy both run, their backlogs barely reach a hub on slow lines
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 
@@ -897,6 +895,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [dismissal-silences-later-writes](dismissal-silences-later-writes.md): after a hidden conflict was dismissed, later writes to its row were never listed
 - [dismissal-silences-moved-row](dismissal-silences-moved-row.md): a row that was moved under a dismissed one was in no row and no list
 - [dismissal-undoes-applied-write](dismissal-undoes-applied-write.md): a dismissal on an offline device took an applied delivery out of its row
+- [dismissed-copy-misses-wider-cut](dismissed-copy-misses-wider-cut.md): a corrected copy that was once dismissed is not listed when the cut widens
 - [done-task-hides-answers](done-task-hides-answers.md): no screen showed a done task's answers or photos
 - [draft-lost-on-tap](draft-lost-on-tap.md): a tap outside a sheet, or Back, discarded what had been typed
 - [draft-lost-with-shelter](draft-lost-with-shelter.md): a typed note vanished when its shelter was deleted elsewhere
@@ -918,6 +917,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
 - [failed-read-crashes-inviter](failed-read-crashes-inviter.md): a failed read of the log's index crashed an inviter while it honoured a ticket
 - [failed-read-panics](failed-read-panics.md): a failed read of the log could panic or hang a call, or falsify its answer
+- [failed-replace-leaves-ticket](failed-replace-leaves-ticket.md): a ticket to replace a key was open though the key was not revoked
 - [failing-tab-keeps-replica](failing-tab-keeps-replica.md): a tab that could not start the Worker kept the replica from the tabs that could
 - [false-counted-twice](false-counted-twice.md): with groups, two first counts were called a conflict, and one wiped a first note
 - [first-backup-passes-for-latest](first-backup-passes-for-latest.md): a copy from before the first grant answered and forked its key
@@ -952,6 +952,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [invalid-ancestor-strands-work](invalid-ancestor-strands-work.md): a folder that took an invalid operation under d1b82ab3 could not pass on its later writes
 - [keep-all-recuts-old-group](keep-all-recuts-old-group.md): retiring a member cancelled the work that an earlier revocation had kept in its old group
 - [keep-all-strands-photos](keep-all-strands-photos.md): `revoke --keep-all` said that all the work was here while photos were on their way, and they never came
+- [keep-live-move-revives-thief](keep-live-move-revives-thief.md): `recut --keep-live` brought cancelled work back
 - [keeper-that-dropped-counts-as-asked](keeper-that-dropped-counts-as-asked.md): a restored phone went by a peer that had dropped its group
 - [key-after-import-is-no-restore](key-after-import-is-no-restore.md): a key that was copied in after the import answered without its writes
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
@@ -1052,6 +1053,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
 - [reused-keys-time-out-conflicts](reused-keys-time-out-conflicts.md): after 1,500 writes to 20 reused keys, the list of conflicts only timed out
+- [revived-delete-misses-copy](revived-delete-misses-copy.md): a delete that a wider cut revived left the handed-over row in place, with no sign
 - [revived-write-shares-fast-clock](revived-write-shares-fast-clock.md): a revived write beat a later one if both followed a fast clock
 - [revocation-undoes-applied-edit](revocation-undoes-applied-edit.md): revoking a thief took an applied edit out of its row, and nothing listed it
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
@@ -1090,9 +1092,12 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [tie-launders-thiefs-value](tie-launders-thiefs-value.md): a thief's value outlasted the thief, in a tie
 - [tie-undoes-concurrent-move](tie-undoes-concurrent-move.md): deleting an empty parent undid another device's move of a row
 - [ties-stop-at-ten-thousand](ties-stop-at-ten-thousand.md): deleting an empty parent split the rows beyond the first 9,999
+- [tight-move-drops-others-cut](tight-move-drops-others-cut.md): two moves of a cut undid another revoker's, where one would not
 - [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count
 - [tightening-hides-settled-row](tightening-hides-settled-row.md): rewording a CHECK hid a row whose value came from a settlement
+- [top-up-drains-first-reserve](top-up-drains-first-reserve.md): after a top-up, a granter's reserve may not pay to revoke everyone
 - [two-submitters-subtract-twice](two-submitters-subtract-twice.md): two devices submitted one drop, and a count of 40 became −60
+- [two-successors](two-successors.md): two tickets to replace one key each let a device in
 - [unchanged-schema-wipes-tables](unchanged-schema-wipes-tables.md): the founding file empties its tables when it is given to `migrate`
 - [unfetched-group-does-not-stop-key-change](unfetched-group-does-not-stop-key-change.md): a hub that had never fetched a group changed a key of the root, and the group's rows vanished
 - [unheard-group-passes-hubs-guards](unheard-group-passes-hubs-guards.md): a restored hub cancelled work in a group of which it had not heard, and forked its key there

@@ -211,7 +211,7 @@ func (s *settler) recounts() map[int]op.Value {
 func (s *settler) correct(ctx context.Context) error {
 	values, w := s.recounts(), s.found.Write
 	if len(values) == 0 {
-		return fmt.Errorf("%w: the whole row comes from cancelled writes, and may have honest work on it since; "+
+		return fmt.Errorf("%w: the live writes give no such row, but it may have honest work on it since; "+
 			"delete it with SQL, which is for good, or dismiss the conflict", schema.ErrConstraint)
 	}
 	if _, err := s.try(ctx, sandbox.UpdateRow(s.table, s.found.Row.Key, values)); err != nil {
