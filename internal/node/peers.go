@@ -293,6 +293,9 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	linked := false
 	for _, p := range peers {
 		n.links[p.Link].SetUseless(p.Useless)
+		if p.CaughtUp && p.Acked > 0 {
+			n.links[p.Link].SetLevel()
+		}
 		if !p.Member {
 			w.changed = true // it may yet show that it is one
 		} else if _, known := w.seen[p.Key]; known || len(w.seen) < limit.AwaitedPeers {

@@ -168,6 +168,9 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 			return err
 		}
 	}
+	if err := m.awaitTwin(p.peer); err != nil {
+		return err
+	}
 	canHear := m.secret() != nil && !m.isMember(p.peer)
 	err := errFull
 	if !canHear || !m.isContested() {

@@ -23,7 +23,7 @@ var (
 
 // claim lets one of our dials at a time go on to link to k, and only if there
 // is no link, or it would improve on a relayed one. The peer can therefore take
-// any new connection from us as proof that the last is dead.
+// any new connection from us as proof that our last is dead.
 func (m *Mesh) claim(k op.Key, direct bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -67,6 +67,8 @@ type Link struct {
 	endPiped context.CancelFunc
 	// slot is what an incoming link counts as, as of the last review. Mesh.mu guards it.
 	slot peering.Peer
+	// endWait ends the wait of the last call that has waited for this link. Mesh.mu guards it.
+	endWait context.CancelFunc
 
 	in, out    atomic.Uint64
 	queued     atomic.Int64
@@ -75,6 +77,8 @@ type Link struct {
 	handling   atomic.Bool  // in Handler.Received, so not listening
 	closing    atomic.Bool
 	useless    atomic.Bool
+	level      atomic.Bool  // see SetLevel
+	hailedIn   atomic.Int64 // the hailGap since opened, counted from 1, in which the peer was last hailed
 	challenged atomic.Bool  // the peer has asked for our credentials
 	valuesAt   atomic.Int64 // when a message about values last came, as a time.Duration since opened
 	meter      meter

@@ -21,6 +21,7 @@ const (
 	noteChallenge              // so have I; show your credentials
 	noteCredentials            // here is a part of them, or with nothing more, that was all
 	noteValues                 // a message about erasable values: see Config.Values
+	noteHail                   // if you are there, send a beat: see twins.go
 )
 
 const (
