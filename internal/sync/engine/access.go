@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type permit struct {
 	scope  wire.Scope // within what this replica follows
 	until  dag.Index  // the last operation, or zero if there is no last
 	reason string     // why it may not read, or not all
+	// lost has the groups in scope that the peer reads as a former member, and the last operation of each.
+	lost map[string]dag.Index
 	// isEmpty is set while this replica lacks the genesis. Its refusals then have no proof, so they must be made again.
 	isEmpty bool
 	// isAwaited says that the peer has shown a grant which will count once it has arrived.
@@ -34,7 +37,13 @@ type permit struct {
 func (p permit) allowed() bool { return p.member || p.until != 0 }
 
 func (p permit) sameAs(other permit) bool {
-	return p.member == other.member && p.until == other.until && p.isEmpty == other.isEmpty && p.scope.Equal(other.scope)
+	return p.member == other.member && p.until == other.until && p.isEmpty == other.isEmpty && p.scope.Equal(other.scope) &&
+		maps.Equal(p.lost, other.lost)
+}
+
+// lastIn is the last operation that the peer may read of a partition in scope, in a history of that length.
+func (p permit) lastIn(partition string, length dag.Index) dag.Index {
+	return min(cmp.Or(p.until, length), cmp.Or(p.lost[partition], length))
 }
 
 func followed(h History) wire.Scope {
@@ -82,7 +91,10 @@ func (e *Engine) reviewAccess() {
 
 func (e *Engine) permitFor(access history.Access) permit {
 	scope := scopeOf(access.Groups, access.All).Intersect(e.follows)
-	return permit{access.Member, scope, access.Until, access.Reason, e.history.Len() == 0, access.IsAwaited}
+	return permit{
+		member: access.Member, scope: scope, until: access.Until, reason: access.Reason,
+		isEmpty: e.history.Len() == 0, isAwaited: access.IsAwaited,
+	}
 }
 
 // judge decides what the peer may read, and how far its link is trusted.
@@ -94,13 +106,16 @@ func (l *link) judge() {
 		rules = l.hello.Rules
 	}
 	access := e.history.Access(l.peer.Key, rules, l.credentials)
-	if revocation := lostAt(access, l.wants); revocation != 0 {
-		access.Groups = append(slices.Clip(access.Groups), l.wants.Groups[0])
-		access.Until = min(revocation, cmp.Or(access.Until, revocation))
-		access.Reason = fmt.Sprintf("its grant in the group %q has been revoked", l.wants.Groups[0])
+	lost := l.lostGroupsWanted(access)
+	if groups := slices.Sorted(maps.Keys(lost)); len(groups) > 0 {
+		last := slices.Max(slices.Collect(maps.Values(lost)))
+		access.Groups = slices.Concat(access.Groups, groups)
+		access.Until = min(last, cmp.Or(access.Until, last))
+		access.Reason = fmt.Sprintf("its grant in the group %q has been revoked", groups[0])
 	}
 	before := l.permit
 	l.permit = e.permitFor(access)
+	l.permit.lost = lost
 	l.partial = access.Member && !covers(l.permit.scope, e.own.scope)
 	l.source.Trusted = (access.Member || access.IsAwaited) && !l.account.Lied
 	if !l.permit.sameAs(before) {

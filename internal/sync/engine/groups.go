@@ -18,22 +18,23 @@ import (
 //
 // A device may lose one of its groups and keep another. The revocation is in the lost group,
 // which a list to a member no longer covers, so the device would never hear of it. But a
-// former member of a group may read that group up to its revocation, if it asks for nothing else.
+// former member of a group may read that group up to its revocation, if it asks for nothing else,
+// or names the group in an Inquiry.
 //
-// So a reader asks for one group alone, once, when a peer withholds a group that both seem to
+// So a reader inquires, once, about the groups that a peer withholds and that both seem to
 // follow. And it declines a former member's list of a group that it knows not to be its own,
 // or it would fetch again what its user has dropped.
 //
 // A device that is narrowed to a group which it has lost is always asking for that group alone.
 // Once it has read that list, it asks for the root alone, where it may have more to hear.
 
-// An inquiry is how far a reader has come in asking for one group alone.
+// An inquiry is how far a reader has come in asking for the groups that it may have lost.
 type inquiry uint8
 
 const (
 	notInquiring inquiry = iota
 	inquirySent          // the list that is open, if any, is still the usual one
-	inquiryOpen          // the list for that group has started
+	inquiryOpen          // the list for those groups has started
 	inquiryOver          // the usual list has been asked for again, and has yet to start
 	rootSent             // as inquirySent, for the root alone
 	rootOpen             // that list has started, and is read until the peer starts another
@@ -52,9 +53,10 @@ type groupReading struct {
 
 	listedScope wire.Scope // of the last list that answered no inquiry
 
-	asked    wire.Scope // in our last Follow
-	inquiry  inquiry
-	inquired []string // the groups that have been asked for alone, and have not been listed since
+	asked          wire.Scope // in our last Follow or Inquiry
+	askedByInquiry bool
+	inquiry        inquiry
+	inquired       []string // the groups that an inquiry has been about, and have not been listed since
 }
 
 // showGrants sends the reader's grants that come in the list with these terms. It may know of
@@ -103,12 +105,18 @@ func (l *link) readAgain() {
 	}
 }
 
-// lostAt is the revocation by which a reader lost the one group that it asks for, or zero.
-func lostAt(access history.Access, wants wire.Scope) dag.Index {
-	if len(wants.Groups) != 1 {
-		return 0
+// lostGroupsWanted has the groups that the reader asks for as a former member, and the revocation by which it lost each.
+func (l *link) lostGroupsWanted(access history.Access) map[string]dag.Index {
+	if !l.wantsLost || len(access.Lost) == 0 {
+		return nil
 	}
-	return access.Lost[wants.Groups[0]]
+	lost := map[string]dag.Index{}
+	for _, group := range l.wants.Groups {
+		if revocation := access.Lost[group]; revocation != 0 {
+			lost[group] = revocation
+		}
+	}
+	return lost
 }
 
 // hasRegainedGroup reports whether a reader has gone from one group to the root alone, though it may read that
@@ -120,10 +128,10 @@ func (l *link) hasRegainedGroup() bool {
 
 // follow asks for a scope, and reports whether that is a change, which the peer answers with a new list.
 func (l *link) follow(scope wire.Scope) (changed bool) {
-	if scope.Equal(l.asked) {
+	if scope.Equal(l.asked) && !l.askedByInquiry {
 		return false
 	}
-	l.asked = scope
+	l.asked, l.askedByInquiry = scope, false
 	l.out.add(&wire.Follow{Scope: scope})
 	return true
 }
@@ -134,6 +142,9 @@ func (l *link) noteScope(start *wire.Start) {
 	switch l.inquiry {
 	case inquirySent, inquiryOpen:
 		l.inquiry = inquiryOpen
+		if l.askedByInquiry && start.Notice != "" {
+			l.inquired = scopeOf(slices.Concat(l.inquired, start.Scope.Intersect(l.asked).Groups), false).Groups
+		}
 		return
 	case rootSent:
 		l.inquiry, l.levelWith = rootOpen, wire.Scope{}
@@ -213,17 +224,37 @@ func (l *link) endInquiry() {
 	}
 }
 
-// beginInquiry asks for the next group that the peer withholds, and reports whether it has.
+// beginInquiry asks for the groups that the peer withholds, and reports whether it has. An earlier build is asked for one at a time.
+//
+// The first counts as inquired about whatever the answer, so inquiries come to an end. The others do if the answer covers them.
 func (l *link) beginInquiry() bool {
+	if l.opener.Busy() {
+		return false
+	}
+	var groups []string
 	for _, group := range l.engine.own.scope.Groups {
 		isWithheld := l.seeks.Has(group) && l.permit.scope.Has(group) && !l.listedScope.Has(group)
-		if !isWithheld || slices.Contains(l.inquired, group) || l.opener.Busy() {
-			continue
+		if isWithheld && !slices.Contains(l.inquired, group) {
+			groups = append(groups, group)
 		}
-		if l.follow(wire.Scope{Groups: []string{group}}) {
+	}
+	for i, group := range groups {
+		if l.inquireTogether(groups[i:]) || l.follow(wire.Scope{Groups: []string{group}}) {
 			l.inquiry, l.inquired = inquirySent, append(l.inquired, group)
 			return true
 		}
 	}
 	return false
+}
+
+// inquireTogether sends an Inquiry if there are several groups, the peer knows that message, and it would start a new list.
+func (l *link) inquireTogether(groups []string) bool {
+	scope := wire.Scope{Groups: groups}
+	isRepeat := l.askedByInquiry && scope.Equal(l.asked)
+	if len(groups) == 1 || l.hello.Features&wire.AnswersInquiries == 0 || isRepeat {
+		return false
+	}
+	l.asked, l.askedByInquiry = scope, true
+	l.out.add(wire.Inquiry{Scope: scope}.Extension())
+	return true
 }

@@ -296,8 +296,11 @@ func (l *link) answerOffer(now time.Time) {
 		ids = slices.DeleteFunc(ids, func(id op.ID) bool {
 			i := h.Find(id)
 			isSaved := i != 0 && i <= h.Saved()
-			isInTime := l.permit.until == 0 || i <= l.permit.until
-			return isSaved && isInTime && l.permit.scope.Has(l.engine.groupOf(i))
+			if !isSaved {
+				return false
+			}
+			group := l.engine.groupOf(i)
+			return l.permit.scope.Has(group) && i <= l.permit.lastIn(group, h.Len())
 		})
 	}
 	if len(ids) > 0 {

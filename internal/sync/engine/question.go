@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -159,7 +158,7 @@ func (l *link) answerConfirm(now time.Time) {
 
 // readableIn is the last operation of a group that the peer may read, if need be as a former member of it.
 func (l *link) readableIn(group string) dag.Index {
-	last := cmp.Or(l.permit.until, l.engine.history.Len())
+	last := l.permit.lastIn(group, l.engine.history.Len())
 	if l.permit.scope.Has(group) {
 		return last
 	}

@@ -317,7 +317,7 @@ func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 	}
 	var readable *names.View // our samples tell of what we hold, so they are only for members
 	if l.permit.member {
-		readable = l.engine.directory.Within(l.permit.scope)
+		readable = l.engine.directory.Within(l.permit.scope).Until(l.permit.lost)
 	}
 	request := l.opener.Append(nil, now, l.readerSampler(readable))
 	l.source.Waste += len(request) / tipsBytesPerWaste

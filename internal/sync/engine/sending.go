@@ -18,6 +18,8 @@ import (
 type sending struct {
 	feed  *feed.Feed // nil until the peer's Hello has come
 	wants wire.Scope // as the peer last said
+	// wantsLost is set if that includes the groups which it has lost.
+	wantsLost bool
 	// wanted is what it asked for before that, until a list has started since.
 	wanted wire.Scope
 	// wantsChanged is set until the peer's permit has been worked out for that.
@@ -65,10 +67,7 @@ const openingReads = 4096
 func (l *link) fromReader(now time.Time, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Follow:
-		if !m.Scope.Equal(l.wants) {
-			l.wanted, l.wants, l.wantsChanged = l.wants, m.Scope, true
-			l.sendAgain()
-		}
+		l.onFollow(m.Scope, len(m.Scope.Groups) == 1)
 	case *wire.Locate:
 		l.request = &wire.Locate{Samples: m.Samples}
 	case *wire.Open:
@@ -102,6 +101,13 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 	return nil
 }
 
+func (l *link) onFollow(scope wire.Scope, wantsLost bool) {
+	if !scope.Equal(l.wants) || wantsLost != l.wantsLost {
+		l.wanted, l.wants, l.wantsLost, l.wantsChanged = l.wants, scope, wantsLost, true
+		l.sendAgain()
+	}
+}
+
 // reviewWants works out what the peer may read of the scope that it last asked for. That may read
 // the log, so it is done once for any number of Follows, and is charged for.
 func (l *link) reviewWants(now time.Time) {
@@ -114,7 +120,7 @@ func (l *link) reviewWants(now time.Time) {
 
 // view is what the peer's list would cover if it began now.
 func (l *link) view() *names.View {
-	return l.engine.directory.Within(l.permit.scope.Intersect(l.wants))
+	return l.engine.directory.Within(l.permit.scope.Intersect(l.wants)).Until(l.permit.lost)
 }
 
 // readable is the last operation that the peer may have now.
@@ -233,7 +239,7 @@ func (l *link) tipsOfPeer(terms feed.Terms) (tips []wire.Name, latest []dag.Inde
 		}
 		for _, tip := range h.Tips(chain) {
 			entry := h.Entry(tip)
-			listed := !entry.Leftover && (terms.Until == 0 || tip <= terms.Until)
+			listed := !entry.Leftover && tip <= l.permit.lastIn(partition, h.Len())
 			if listed && len(tips) <= wire.MaxGroups {
 				name := terms.View.Name(&entry)
 				name.ID = &entry.ID // The peer may have written another operation with that seq.

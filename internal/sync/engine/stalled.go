@@ -24,5 +24,7 @@ func (l *link) onExtension(m *wire.Extension) {
 		l.list.OnStalled(stalled)
 	} else if keepers, is := m.Keepers(); is {
 		l.onKeepers(keepers)
+	} else if inquiry, is := m.Inquiry(); is {
+		l.onFollow(inquiry.Scope, true)
 	}
 }

@@ -75,7 +75,7 @@ func (f *Feed) findReadable(ids []op.ID, view *names.View, until dag.Index) (fou
 	history := f.source.History
 	f.reads += readsPerFind * len(ids)
 	for _, id := range ids {
-		if i := history.Find(id); i != 0 && i <= until && view.Has(history.Entry(i).Author) {
+		if i := history.Find(id); i != 0 && i <= until && view.Covers(i, history.Entry(i).Author) {
 			found = append(found, i)
 		}
 	}
@@ -94,7 +94,7 @@ func (f *Feed) Ancestors(view *names.View, until dag.Index) (*wire.Ancestors, er
 		last := len(f.ancestors) - 1
 		i := f.ancestors[last]
 		f.ancestors = f.ancestors[:last]
-		if i > until || !view.Has(history.Entry(i).Author) {
+		if i > until || !view.Covers(i, history.Entry(i).Author) {
 			continue
 		}
 		o, err := history.Op(i)

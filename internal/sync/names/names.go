@@ -4,7 +4,9 @@ package names
 
 import (
 	"iter"
+	"maps"
 	"math/bits"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/sync/dag"
@@ -130,11 +132,30 @@ func (d *Directory) Unambiguous(c dag.Chain) (tag wire.Tag, length uint8) {
 type View struct {
 	*Directory
 	scope   wire.Scope
-	inScope []bool // by the partition's number, for those that have been asked about
+	inScope []bool               // by the partition's number, for those that have been asked about
+	ends    map[string]dag.Index // see Until
 }
 
 // Within returns the view of a scope.
 func (d *Directory) Within(scope wire.Scope) *View { return &View{Directory: d, scope: scope} }
+
+// Until returns the same view, but for the operations that come after the given index in each of some partitions.
+func (v *View) Until(ends map[string]dag.Index) *View {
+	return &View{Directory: v.Directory, scope: v.scope, ends: ends}
+}
+
+// Ends lists the indexes at which partitions leave the view, ascending.
+func (v *View) Ends() []dag.Index { return slices.Compact(slices.Sorted(maps.Values(v.ends))) }
+
+// Covers reports whether the operation at i, which is on that chain, is in view.
+func (v *View) Covers(i dag.Index, c dag.Chain) bool {
+	if v.ends != nil {
+		if end, hasEnd := v.ends[v.partitions[v.chain(c).partition]]; hasEnd && i > end {
+			return false
+		}
+	}
+	return v.Has(c)
+}
 
 // Scope is the partitions in view.
 func (v *View) Scope() wire.Scope { return v.scope }

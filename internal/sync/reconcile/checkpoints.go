@@ -43,7 +43,7 @@ func (s Sampler) sampleOf(e *dag.Entry, number uint64) wire.Sample {
 
 // find is the operation that a sample names, or zero.
 func (s Sampler) find(sample wire.Sample) dag.Index {
-	if i := s.View.Find(sample.Name); i != 0 && s.confirms(i, sample) {
+	if i := s.View.Find(sample.Name); i != 0 && s.confirms(i, sample) && s.View.Covers(i, s.History.Entry(i).Author) {
 		return i
 	}
 	return 0
@@ -60,7 +60,7 @@ func (s Sampler) samplesAt(positions []dag.Index) (samples []wire.Sample) {
 	var before dag.Index
 	for _, position := range positions {
 		for i := position; i > before && position-i < searchDepth; i-- {
-			if e := s.History.Entry(i); s.View.Has(e.Author) && !e.Leftover {
+			if e := s.History.Entry(i); s.View.Covers(i, e.Author) && !e.Leftover {
 				samples = append(samples, s.sampleOf(&e, uint64(i)))
 				break
 			}

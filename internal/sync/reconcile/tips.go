@@ -24,7 +24,7 @@ func (s Sampler) appendTips(frame []byte, strict bool) []byte {
 			if e.Leftover && !s.History.Forked(chain) {
 				e = s.History.Entry(lastInHistory(s.History, chain))
 			}
-			if e.Leftover || e.Seq == 0 {
+			if e.Leftover || e.Seq == 0 || !s.View.Covers(tip, chain) {
 				continue
 			}
 			if len(part.Samples) == wire.MaxTips {

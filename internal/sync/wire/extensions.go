@@ -10,6 +10,7 @@ const (
 	stalledExtension = iota
 	hintExtension
 	keepersExtension
+	inquiryExtension
 )
 
 // Stalled gives a new backlog for a list that has had no credit for a while, and so no Entries to say it in.
@@ -41,4 +42,20 @@ func (m *Extension) Hint() *op.Hint {
 		return nil
 	}
 	return (*op.Hint)(m.Fields)
+}
+
+// An Inquiry is a Follow that also asks for those of its groups which the reader has lost, each up to the revocation there.
+type Inquiry struct{ Scope Scope }
+
+// Extension is the message as it is sent.
+func (m Inquiry) Extension() *Extension { return &Extension{inquiryExtension, m.Scope.append(nil)} }
+
+// Inquiry reports whether the extension is such a message.
+func (m *Extension) Inquiry() (Inquiry, bool) {
+	if m.Number != inquiryExtension {
+		return Inquiry{}, false
+	}
+	r := codec.NewReader(m.Fields)
+	read := Inquiry{readScope(&r)}
+	return read, r.Err() == nil
 }

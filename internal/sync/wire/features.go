@@ -22,8 +22,11 @@ const (
 	MostRecalledBytes = 512 << 10
 )
 
+// AnswersInquiries says that a replica knows the message Inquiry.
+const AnswersInquiries Features = 1 << 2
+
 // OwnFeatures is the features that this build has.
-const OwnFeatures = StatesWasFilled | RecallsCredentials
+const OwnFeatures = StatesWasFilled | RecallsCredentials | AnswersInquiries
 
 // firstExtension is the lowest tag of an Extension.
 const firstExtension = 128

@@ -1,16 +1,15 @@
 package sim
 
-import (
-	"testing"
-
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
-)
+import "testing"
 
 func TestADeviceThatIsRevokedWithinSeventyGroupsHearsOfAll(t *testing.T) {
 	hearRevocations(t, 70, inGroups)
 }
 
-func TestBugADeviceThatIsRevokedWithinTwoHundredGroupsHearsOfThemLate(t *testing.T) {
-	knownbug.Expect(t, "many-lost-groups-unheard")
+func TestADeviceThatIsRevokedWithinTwoHundredGroupsHearsOfAll(t *testing.T) {
 	hearRevocations(t, 200, inGroups)
+}
+
+func TestADeviceThatIsRevokedWithinOverAThousandGroupsHearsOfAll(t *testing.T) {
+	hearRevocations(t, 1100, inGroups)
 }
