@@ -1,6 +1,6 @@
 # many-lost-groups-unheard: a device that is revoked in over 64 groups does not hear of them all
 
-**Status:** open as a delay, for grants that were made under rules 1.
+**Status:** fixed.
 
 **Found by.** The work on [many-groups-hear-revocation-late](many-groups-hear-revocation-late.md), in the simulator. It is the same without that fix.
 
@@ -14,4 +14,11 @@
 
 **Test.** `TestADeviceThatIsRevokedInSeventyGroupsHearsOfAll` in internal/testing/sim/manygroups_test.go, with the grants and revocations in the root, and `TestADeviceThatIsRevokedWithinSeventyGroupsHearsOfAll` in lostgroups_test.go.
 
-**What is still open.** Each lost group takes a list of its own, and lists are paced. The device hears of about two groups a second: of 200 within 90 s, and of 600 within 330 s. `TestBugADeviceThatIsRevokedWithinTwoHundredGroupsHearsOfThemLate` is expected to fail. Left to try: the list that covers several groups.
+**The delay that was left.** Each lost group still took a list of its own, so the device heard of 77 of 200 in 30 s. A reader now names all the groups that a peer withholds in one `Inquiry`.
+The sender's view of its log then has an end for each lost group, which the list, the samples and every answer keep to. A list that starts at a wrong guess could skip a group's revocation, so the ends are listed as heads are.
+A plain `Follow` could not be given this meaning: a device that is narrowed to several groups would get a list that ends early once it had lost one.
+
+`TestADeviceThatIsRevokedWithinTwoHundredGroupsHearsOfAll` in lostgroups_test.go is the test that was expected to fail, and another has 1,100 groups. The tests in internal/sync/engine/groups_test.go
+hold that nothing after a group's revocation is sent or named, and that an earlier build is asked as before.
+
+**Cost.** One message and one feature bit. From an earlier build, a device still hears of about two groups a second.
