@@ -55,6 +55,12 @@ var mechanisms = []mechanism{
 	{"entries are gathered", "engine", "TestEntriesAreGatheredAtALowRate",
 		"engine/serve.go", "return l.out.sentAt.Add(l.listDelay(now))", "return now"},
 
+	// Many cancelled operations.
+	{"a chain that cannot be kept aside is left off the list", "engine", "TestALongCancelledChainIsFetchedInTime",
+		"pending/aside.go", "\t\t\ts.noteOverflow(a)\n", ""},
+	{"what was aside and is admitted was no waste", "engine", "TestManyCancelledWritesAmongLiveOnesAreFetchedInTime",
+		"pending/ancestors.go", "\t\ta.source.Waste -= wasteOf(a.bytes)\n", ""},
+
 	// Pulling.
 	{"no list is choked while the whole network is behind", "engine", "TestListsAreNotChokedWhileTheirSendersAreBehindToo",
 		"fetch/choke.go", " || l.Interleaved", ""},

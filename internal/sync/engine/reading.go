@@ -294,6 +294,9 @@ func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 	l.showCredentials(now, queued)
 	l.sendProbe()
 	l.sendListen()
+	for _, m := range l.source.TakeUnwanted() {
+		out.add(m.Extension())
+	}
 	out.set(l.list.AppendPulls(out.bytes))
 	if inDebt || !l.engine.history.Accepting() {
 		return

@@ -26,5 +26,7 @@ func (l *link) onExtension(m *wire.Extension) {
 		l.onKeepers(keepers)
 	} else if inquiry, is := m.Inquiry(); is {
 		l.onFollow(inquiry.Scope, true)
+	} else if unwanted, is := m.Unwanted(); is {
+		l.feed.OnUnwanted(unwanted)
 	}
 }

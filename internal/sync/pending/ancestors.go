@@ -132,7 +132,7 @@ func (p *Pool) LoansAreDue() bool { return p.loans.HasWaited() }
 // RestoreLoans is backfill.Loans.Restore.
 func (p *Pool) RestoreLoans(saved []byte) error { return p.loans.Restore(p.History, saved) }
 
-// carriedRefund is about what an ancestor has been charged by the time that it is admitted.
+// carriedRefund is about what an ancestor that was fetched backwards has been charged by the time that it is admitted.
 const carriedRefund = 2
 
 // admitAncestor is admit for an operation that is taken for the sake of a wanted one.
@@ -160,7 +160,9 @@ func (p *Pool) admitAncestor(now time.Time, wanted *arrival, next *backfill.Ance
 		return err
 	}
 	s.noteAdmitted(i)
-	if !next.WasAside {
+	if next.WasAside {
+		a.source.Waste -= wasteOf(a.bytes)
+	} else {
 		s.Waste -= carriedRefund
 	}
 	if !isLoan {

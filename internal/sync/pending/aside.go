@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // A replica takes a cancelled operation only for the sake of a wanted descendant. While a
@@ -51,8 +52,32 @@ func (p *Pool) setAside(now time.Time, a *arrival) {
 	}
 	// The link that has the most makes room, so no link can push out another's fair share.
 	for p.aside.bytes > limit.AsideBytes {
-		p.dropOldestAside(slices.MaxFunc(p.sources, func(a, b *Source) int { return a.asideBytes - b.asideBytes }))
+		fullest := slices.MaxFunc(p.sources, func(a, b *Source) int { return a.asideBytes - b.asideBytes })
+		if fullest == s && s.aside.Front().op.Stage == missing.Aside {
+			s.noteOverflow(a)
+		}
+		p.dropOldestAside(fullest)
 	}
+}
+
+// noteOverflow is for when a list has brought more unwanted operations than can wait for their descendant. They will have
+// to be fetched backwards, so the rest of the arrival's chain would be checked in vain, and put an honest link in debt.
+func (s *Source) noteOverflow(a *arrival) {
+	if !s.isCurrent(a) || s.overflowing[a.Prefix] || len(s.overflowing) == wire.MaxUnwanted {
+		return
+	}
+	if s.overflowing == nil {
+		s.overflowing = map[wire.Tag]bool{}
+	}
+	s.overflowing[a.Prefix] = true
+	s.unwanted = append(s.unwanted, wire.Unwanted{Entry: a.Number})
+}
+
+// TakeUnwanted returns the requests that are due for chains to be left off the list. The caller must send them.
+func (s *Source) TakeUnwanted() []wire.Unwanted {
+	unwanted := s.unwanted
+	s.unwanted = nil
+	return unwanted
 }
 
 func (p *Pool) dropOldestAside(s *Source) {

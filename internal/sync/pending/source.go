@@ -65,6 +65,10 @@ type Source struct {
 	aside      ring.Ring[asideCopy] // the unwanted operations that it brought, oldest first
 	asideBytes int
 	asideAt    time.Time // when it last brought one
+
+	// overflowing has the chains that the list is to leave out, and unwanted the requests for that which have yet to be sent.
+	overflowing map[wire.Tag]bool
+	unwanted    []wire.Unwanted
 }
 
 // A reason is what a parked arrival waits for.
@@ -108,6 +112,7 @@ func (s *Source) Void() {
 	clear(s.spoilt)
 	s.cache.Clear()
 	s.hasGaps, s.strayAmong = false, 0
+	s.overflowing, s.unwanted = nil, nil
 }
 
 func (s *Source) noteStray() { s.strayAmong = cmp.Or(s.strayAmong, s.pool.History.Partitions()) }

@@ -11,6 +11,7 @@ const (
 	hintExtension
 	keepersExtension
 	inquiryExtension
+	unwantedExtension
 )
 
 // Stalled gives a new backlog for a list that has had no credit for a while, and so no Entries to say it in.
@@ -59,3 +60,20 @@ func (m *Extension) Inquiry() (Inquiry, bool) {
 	read := Inquiry{readScope(&r)}
 	return read, r.Err() == nil
 }
+
+// Unwanted asks a sender to leave the cancelled operations of an entry's chain off the rest of its list.
+type Unwanted struct{ Entry uint64 }
+
+// Extension is the message as it is sent.
+func (m Unwanted) Extension() *Extension {
+	return &Extension{unwantedExtension, codec.AppendInt(nil, m.Entry)}
+}
+
+// Unwanted reports whether the extension is such a message.
+func (m *Extension) Unwanted() (Unwanted, bool) {
+	r := codec.NewReader(m.Fields)
+	return Unwanted{r.Uvarint()}, m.Number == unwantedExtension && r.Err() == nil
+}
+
+// MaxUnwanted is how many chains a reader may name in that way on one list. A sender ignores any more.
+const MaxUnwanted = 4096
