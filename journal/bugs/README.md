@@ -31,7 +31,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
-- [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
@@ -53,7 +52,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
-- [twin-starves-on-slow-line](twin-starves-on-slow-line.md): while a folder and its copy both run, their backlogs barely reach a hub on slow lines
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 
 ## Fixed: saved writes, repair and backups
@@ -842,6 +840,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [browser-misses-present-peer](browser-misses-present-peer.md): without WebSockets, a page with over ten absent peers might never call a present one
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md): confirming a cut's bystanders dropped its dispute
+- [cancelled-backlog-crawls](cancelled-backlog-crawls.md): a backlog of over 65,000 cancelled operations comes at about 1,000 a second
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
 - [check-outlives-its-column](check-outlives-its-column.md): `DROP COLUMN` keeps a `CHECK` that SQLite drops
 - [chmod-stops-intact-folder](chmod-stops-intact-folder.md): after `chmod -R` or a backup by hard links, an intact folder refused everything
@@ -976,6 +975,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [lost-plain-value-passes-verify](lost-plain-value-passes-verify.md): `verify` passed though the device had lost an own value that a plain column names
 - [many-keys-clock-lasts](many-keys-clock-lasts.md): a fast clock outlasts its revocation if several stolen keys work together
 - [many-keys-row-inherits](many-keys-row-inherits.md): dozens of stolen keys can make a row that is entered again inherit its old counts or children
+- [many-lost-groups-unheard](many-lost-groups-unheard.md): a device that is revoked in over 64 groups does not hear of them all
 - [many-scopes-cannot-replace](many-scopes-cannot-replace.md): a replacement failed if it needed over 64 of the replacer's grants
 - [merge-drops-last-column](merge-drops-last-column.md): a column vanishes when a concurrent change takes its table's 1,024th place
 - [merged-foreign-keys-refuse-inserts](merged-foreign-keys-refuse-inserts.md): after two founders each add a table's 64th foreign key, no device can give the 65th a value
@@ -1096,6 +1096,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [tightening-drops-merged-count](tightening-drops-merged-count.md): a constraint that every row passed took 20 off a count
 - [tightening-hides-settled-row](tightening-hides-settled-row.md): rewording a CHECK hid a row whose value came from a settlement
 - [top-up-drains-first-reserve](top-up-drains-first-reserve.md): after a top-up, a granter's reserve may not pay to revoke everyone
+- [twin-starves-on-slow-line](twin-starves-on-slow-line.md): while a folder and its copy both run, their backlogs barely reach a hub on slow lines
 - [two-submitters-subtract-twice](two-submitters-subtract-twice.md): two devices submitted one drop, and a count of 40 became −60
 - [two-successors](two-successors.md): two tickets to replace one key each let a device in
 - [unchanged-schema-wipes-tables](unchanged-schema-wipes-tables.md): the founding file empties its tables when it is given to `migrate`
