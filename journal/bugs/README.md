@@ -829,6 +829,9 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [ack-outlasts-empty-disk](ack-outlasts-empty-disk.md): a phone with the only copy of a write counted it as acknowledged
 - [acked-by-outlasts-drop](acked-by-outlasts-drop.md): `acked_by` names a peer that has since dropped the group
 - [app-folder-serves-values](app-folder-serves-values.md): an app's folder could be the replica's own `values/`
+- [app-photos-fail-with-groups](app-photos-fail-with-groups.md): with groups, the app can add no photo
+- [app-shows-unfetched-shelter-empty](app-shows-unfetched-shelter-empty.md): the app offers a full shelter with all its places, if it has not fetched that group
+- [app-shuts-out-new-founder](app-shuts-out-new-founder.md): the app tells a founder who was added later that it is shut out
 - [applied-count-wipes-later-addition](applied-count-wipes-later-addition.md): applying a conflict about a count erased later additions
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [based-on-refuses-every-migration](based-on-refuses-every-migration.md): every migration with `based_on` is refused
@@ -851,6 +854,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [comment-hides-commit](comment-hides-commit.md): `tidewatch sql` refuses a `BEGIN` or a `COMMIT` that has a comment
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
+- [console-delete-hides-other-rows](console-delete-hides-other-rows.md): the console says that no other row goes with a deletion, and other rows go
 - [console-deletes-unseen-write](console-deletes-unseen-write.md): the console's Delete removed a row that had changed since it was shown
 - [container-ignores-time-zone](container-ignores-time-zone.md): in the container, `revoke --since 14:00` is UTC whatever `TZ` says
 - [contents-null-until-it-comes](contents-null-until-it-comes.md): `contents()` gave NULL for a value that had yet to come, in an answer that said `synced`

@@ -1,6 +1,6 @@
 // Generated from internal/console/web by npm run build.
 "use strict";
-import { get, quote, records } from "./api.js";
+import { get, query, quote, records } from "./api.js";
 import { dialog, form, h } from "./dom.js";
 import { plural } from "./format.js";
 export function ask(title, warning, verb, act) {
@@ -45,13 +45,31 @@ async function listEffects(table, where, key) {
     const [counted] = await records(`SELECT count(*) AS n FROM ${quote(child)} WHERE ${conditions.join(" OR ")}`, key);
     if (counted?.n) effects.push(`${hasCycle ? "At least " : ""}${plural(Number(counted.n), "row")} of ${child} ${fate}.`);
   }
-  return effects;
+  const children = [...reached.values()].map(({ child }) => child);
+  return [...effects, ...await listUnknowns(table, children)];
+}
+async function listUnknowns(table, children) {
+  const sql = "SELECT name FROM sqlite_master WHERE type = 'trigger' AND tbl_name COLLATE NOCASE IN (SELECT value FROM json_each(?)) ORDER BY name";
+  const { rows: triggers, groups, unsynced_groups: unsynced } = await query(sql, [JSON.stringify([table, ...children])]);
+  const lacksGroups = groups && (!groups.includes("*") || Boolean(unsynced?.length));
+  return [
+    ...children.length > 0 && lacksGroups ? ["Rows of groups that this device lacks, or has not synced, may be deleted too."] : [],
+    ...triggers.length > 0 ? [`Triggers may change or delete other rows: ${triggers.join(", ")}.`] : []
+  ];
 }
 export function askToDelete(table, where, key, remove) {
   const warning = h("div", { "aria-live": "polite" }, "Rows that refer to it may be deleted too.");
-  ask("Delete this row?", warning, "Delete it on every device", remove);
-  listEffects(table, where, key).then(
-    (effects) => warning.replaceChildren(...(effects.length > 0 ? effects : ["No other row goes with it."]).map((text) => h("p", text))),
-    () => warning.append(" They could not be counted.")
-  );
+  let said;
+  async function recount() {
+    const effects = await listEffects(table, where, key).catch(() => ["Rows that refer to it may be deleted too. They could not be counted."]);
+    const lines = effects.length > 0 ? effects : ["No other row goes with it."], before = said;
+    warning.replaceChildren(...lines.map((text) => h("p", text)));
+    said = lines.join();
+    return (before ?? said) === said;
+  }
+  ask("Delete this row?", warning, "Delete it on every device", async () => {
+    if (!await recount()) throw new Error("What goes with this row has changed. It is not deleted yet. Confirm again to delete it.");
+    return remove();
+  });
+  void recount();
 }

@@ -53,13 +53,13 @@ interface Grant {
 
 /**
  * What a device may still do, apart from some grants that are ending: its roles in words, or "" if none is known here.
- * It `mayHaveMore` if this phone does not follow every group, or has no answer.
+ * It `mayHaveMore` if this phone has not synced every group, or has no answer.
  */
 export function useRolesLeft(key: string, ending: { id: string }[] = []): { roles: string; mayHaveMore: boolean } {
-  const { rows, loading, error, groups } = useLive<Grant>("SELECT id, role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live' ORDER BY scope, role", [key]);
+  const { rows, loading, error, groups, unsynced_groups: unsynced } = useLive<Grant>("SELECT id, role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live' ORDER BY scope, role", [key]);
   const left = rows.filter((grant) => !ending.some(({ id }) => id === grant.id));
   const roles = new Set(left.map(({ role, scope }) => `${role} in ${scope === "*" ? "every group" : scope}`));
-  const seesAll = groups === undefined || groups.includes("*");
+  const seesAll = groups === undefined || groups.includes("*") && !unsynced?.length;
   return { roles: [...roles].join(", "), mayHaveMore: loading || error !== undefined || !seesAll };
 }
 
@@ -87,6 +87,8 @@ export interface Shelter {
   full?: number;
   /** Whether this phone holds its group's rows. If not, `occupancy` and `note` mean nothing. */
   isFollowed: boolean;
+  /** Whether `occupancy` and `note` are what was reported. A report that is missing may not have been fetched yet. */
+  isKnown: boolean;
   occupancy: number;
   note: string;
 }
@@ -133,6 +135,8 @@ interface World {
   /** The replica does not answer, so `status` is only the last that it gave. */
   isStopped: boolean;
   shelters: Shelter[];
+  /** The groups of which this phone may lack rows. "*" stands for any that it does not know. */
+  unsynced: string[];
   layout: Layout;
 }
 
@@ -143,21 +147,21 @@ export const useWorld = () => useContext(context)!;
 /** Whether a grant's scope reaches a group. */
 const covers = (person: Person, org: string) => person.scope === "*" || person.scope === org;
 
-/** Whether this device is a founder, or undefined until that is known. The founders' grant is not a row. */
-function useFounder({ db: genesis, key }: Status): boolean | undefined {
+/** Whether this device is a founder, or undefined until the replica is ready. The founders' grant is not a row, so no query can follow it. */
+function useFounder({ key, ready }: Status): boolean | undefined {
   const db = useTidewatch();
   const [founder, setFounder] = useState<boolean>();
   useEffect(() => {
     const stop = new AbortController(), { signal } = stop;
     (async () => {
-      while (!signal.aborted) {
-        const found = await db.explain(genesis, { signal }).catch(() => undefined);
-        if (found) return setFounder(found.founders!.includes(key));
-        await new Promise((resolve) => setTimeout(resolve, 1000));
+      while (ready && !signal.aborted) {
+        const catalog = await db.catalog({ signal }).catch(() => undefined);
+        if (catalog) setFounder(catalog.founders.keys.includes(key));
+        await new Promise((resolve) => setTimeout(resolve, catalog ? 10_000 : 1000));
       }
     })();
     return () => stop.abort();
-  }, [db, genesis, key]);
+  }, [db, key, ready]);
   return founder;
 }
 
@@ -184,10 +188,16 @@ function useOrg(status: Status, reached: string[], suggested?: string): [org: st
   return [chosen ?? suggested ?? "", choose];
 }
 
-function useShelters({ list }: Layout): Shelter[] {
-  const { rows, groups } = useLive<Shelter>(list);
+/** A phone gets its home group's reports as it joins, so it knows those even while it is offline. */
+function useShelters({ list }: Layout, { home, ready }: Status): Pick<World, "shelters" | "unsynced"> {
+  const { rows, groups, unsynced_groups: unsynced } = useLive<Shelter & { unreported?: number }>(list);
   const follows = (org: string) => groups === undefined || groups.includes("*") || groups.includes(org);
-  return useMemo(() => rows.map((row) => ({ ...withNumbers(row), isFollowed: follows(row.org) })), [rows, groups]);
+  const isFetched = (org: string) => org === home && ready || !unsynced?.some((group) => group === org || group === "*");
+  const shelters = useMemo(
+    () => rows.map((row) => ({ ...withNumbers(row), isFollowed: follows(row.org), isKnown: follows(row.org) && (!row.unreported || isFetched(row.org)) })),
+    [rows, groups, unsynced, home, ready],
+  );
+  return { shelters, unsynced: unsynced ?? [] };
 }
 
 interface WorldProps extends Pick<World, "status" | "isStopped"> {
@@ -202,7 +212,7 @@ export function WorldProvider(props: WorldProps) {
 function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { layout: Layout }) {
   const { key, allowance } = status;
   const listed = useLive<Person>(peopleSql("key = ?"), [key]);
-  const shelters = useShelters(layout);
+  const { shelters, unsynced } = useShelters(layout, status);
   const founder = useFounder(status);
   const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
   const grants = founder ? [{ ...nobody, role: "founder", scope: "*", live: 1 }] : listed.rows;
@@ -213,10 +223,10 @@ function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { la
   const scope = founder ? "*" : homeOf(status, grants);
   const [onlyGroup, setOnlyGroup] = useState<string>();
   if (onlyGroup === undefined && sheltering.length === 1) setOnlyGroup(sheltering[0]);
-  const [org, chooseOrg] = useOrg(status, grants.flatMap(groupsOf), founder === undefined ? undefined : scope === "*" ? onlyGroup : scope);
-  if (listed.loading || founder === undefined) return <p className="empty">Starting…</p>;
+  const [org, chooseOrg] = useOrg(status, grants.flatMap(groupsOf), scope === "*" ? onlyGroup : scope);
+  if (listed.loading || founder === undefined && grants.length === 0 && status.ready) return <p className="empty">Starting…</p>;
   if (grants.length === 0 && listed.error) return <p className="empty">This phone's rights cannot be read just now.</p>;
-  if (grants.length === 0 && status.behind > 0) return <p className="empty">Fetching the database…</p>;
+  if (grants.length === 0 && (status.behind > 0 || !status.ready)) return <p className="empty">Fetching the database…</p>;
 
   const live = grants.filter((grant) => grant.live);
   const holds = (role: string, group: string) => group !== "" && live.some((grant) => covers(grant, group) && !outranks(role, grant.role));
@@ -227,7 +237,7 @@ function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { la
     name: status.name ?? null, left: allowance && Number(allowance.left) / Number(allowance.each),
     org, orgs, chooseOrg, holds, reports: holds("volunteer", org), coordinates: holds("coordinator", org),
   };
-  return <context.Provider value={{ me, status, isStopped, shelters, layout }}>{children}</context.Provider>;
+  return <context.Provider value={{ me, status, isStopped, shelters, unsynced, layout }}>{children}</context.Provider>;
 }
 
 export const nameOf = ({ key, name }: { key: string; name?: string | null }) => name ?? `Device ${key.slice(0, 6)}`;

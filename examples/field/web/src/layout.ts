@@ -27,7 +27,8 @@ export const withoutGroups: Layout = {
  * itself could be meant as a total, so two of them would be listed as a conflict.
  */
 export const withGroups: Layout = {
-  list: `SELECT s.*, state = 'closed' AS closed, state = 'full' AS "full", ifnull(occupancy, 0) AS occupancy, ifnull(note, '') AS note
+  list: `SELECT s.*, state = 'closed' AS closed, state = 'full' AS "full", ifnull(occupancy, 0) AS occupancy, ifnull(note, '') AS note,
+      r.org IS NULL AS unreported
     FROM shelters s LEFT JOIN reports r ON (r.org, r.shelter) = (s.org, s.id) ORDER BY name`,
   beginReport: "INSERT INTO reports (org, shelter) VALUES (:org, :id) ON CONFLICT DO NOTHING",
   countIn: "UPDATE reports SET occupancy = occupancy + :people WHERE org = :org AND shelter = :id AND (:people > 0 OR occupancy > 0)",

@@ -12,10 +12,10 @@ export interface Place {
 
 export const kilometres = (a: Place, b: Place) => L.latLng(a.lat, a.lon).distanceTo([b.lat, b.lon]) / 1000;
 
-export const isRoomKnown = (s: Shelter) => s.isFollowed || Boolean(s.full);
+export const isRoomKnown = (s: Shelter) => s.isKnown || Boolean(s.full);
 
 /** How many more people a shelter is known to have room for. Phones that are apart can count it below zero. */
-export const room = (s: Shelter) => s.full || !s.isFollowed ? 0 : s.capacity - Math.max(0, s.occupancy);
+export const room = (s: Shelter) => s.full || !s.isKnown ? 0 : s.capacity - Math.max(0, s.occupancy);
 
 export function toneOf(s: Shelter) {
   if (s.closed || !isRoomKnown(s)) return "off";

@@ -50,7 +50,7 @@ export function Photos(subject: Subject) {
 }
 
 function Album({ of, org, id, title }: Subject) {
-  const db = useTidewatch(), { me } = useWorld(), write = useWrite();
+  const db = useTidewatch(), { me, status } = useWorld(), write = useWrite();
   const [attempt, problem, busy] = useAttempt();
   const chooser = useRef<HTMLInputElement>(null);
   const photos = useRows<Photo>(
@@ -59,7 +59,7 @@ function Album({ of, org, id, title }: Subject) {
     [org, id],
   );
   async function add(file: File) {
-    const picture = await db.putValue(await shrink(file));
+    const picture = await db.putValue(await shrink(file), status.partitions ? { group: org } : {});
     const photoId = crypto.getRandomValues(new Uint32Array(2)).join("-");
     await write(`INSERT INTO photos (org, id, ${of}, taker, taken, picture) VALUES (?, ?, ?, author(), ?, ?)`, [org, photoId, id, Date.now(), picture]);
   }

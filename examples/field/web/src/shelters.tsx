@@ -90,6 +90,7 @@ function ShelterSheet({ shelter: s, isGone, onClose }: ShelterProps & { onClose(
   return (
     <Sheet title={s.name} note={!isGone && summary} onClose={onClose}>
       {isGone && <p className="banner warn" role="alert">This shelter has just been removed. Copy anything that you have typed and still need.</p>}
+      {s.isFollowed && !s.isKnown && !isGone && <p className="banner warn">This phone may not have the {s.org} group's headcount and note yet. What you count here is added to theirs.</p>}
       {s.isFollowed ? <Report shelter={s} isGone={isGone} /> : !isGone && <p className="banner off">It is meant for {s.capacity} people. Only the {s.org} group has this shelter's headcount and note.</p>}
       {!isGone && <Photos of="shelter" org={s.org} id={s.id} title={s.name} />}
       <Stock shelter={s} isGone={isGone} />
@@ -129,7 +130,7 @@ function Report({ shelter: s, isGone }: ShelterProps) {
       )}
       {problem}
       <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
-      {editing ? <NoteForm shelter={s} isGone={isGone} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || "Nothing to report."}</p>}
+      {editing ? <NoteForm shelter={s} isGone={isGone} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || (s.isKnown ? "Nothing to report." : "Not known.")}</p>}
     </>
   );
 }

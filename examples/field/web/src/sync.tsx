@@ -16,7 +16,7 @@ const connected = (s: Status) => s.peers.filter((peer) => peer.member && !peer.r
 /** Counts the writes and the photos that only this phone has. */
 export const unsent = (s: Status) => s.unacknowledged + (s.values?.unshared ?? 0);
 
-function summary(s: Status, me: Me, isStopped: boolean, isFailing: boolean) {
+function summary(s: Status, me: Me, isStopped: boolean, isFailing: boolean, lacksGroups: boolean) {
   if (isStopped) return { tone: "bad", Icon: TriangleAlert, text: "Stopped" };
   if (!me.live) return { tone: "bad", Icon: CloudOff, text: "Shut out" };
   const waiting = unsent(s) > 0 ? ` · ${unsent(s)} unsent` : "";
@@ -24,13 +24,14 @@ function summary(s: Status, me: Me, isStopped: boolean, isFailing: boolean) {
   if (isFailing) return { tone: "bad", Icon: TriangleAlert, text: `Incomplete${waiting}` };
   if (connected(s).length === 0) return { tone: "warn", Icon: CloudOff, text: `Offline${waiting}` };
   if (!s.synced || s.limited_by) return { tone: "info", Icon: RefreshCw, text: `Catching up${waiting}` };
-  return waiting ? { tone: "info", Icon: RefreshCw, text: `Sending${waiting}` } : { tone: "good", Icon: Check, text: "Up to date" };
+  if (waiting) return { tone: "info", Icon: RefreshCw, text: `Sending${waiting}` };
+  return lacksGroups ? { tone: "warn", Icon: TriangleAlert, text: "Partly up to date" } : { tone: "good", Icon: Check, text: "Up to date" };
 }
 
 export function SyncPill() {
-  const { me, status, isStopped } = useWorld();
+  const { me, status, isStopped, unsynced } = useWorld();
   const [open, setOpen] = useState(false);
-  const { tone, Icon, text } = summary(status, me, isStopped, useUnanswered("failing"));
+  const { tone, Icon, text } = summary(status, me, isStopped, useUnanswered("failing"), unsynced.length > 0);
   return (
     <>
       <button className={`chip pill ${tone}`} aria-live="polite" onClick={() => setOpen(true)}><Icon />{text}</button>
@@ -40,7 +41,7 @@ export function SyncPill() {
 }
 
 function SyncSheet({ onClose }: { onClose(): void }) {
-  const db = useTidewatch(), { me, status: s } = useWorld();
+  const db = useTidewatch(), { me, status: s, unsynced } = useWorld();
   const [attempt, problem] = useAttempt();
   const [isDeciding, setDeciding] = useState(false);
   const peers = connected(s);
@@ -55,6 +56,9 @@ function SyncSheet({ onClose }: { onClose(): void }) {
       </p>
       {s.unacknowledged > 0 && <Unsent key={s.unacknowledged} />}
       {s.behind > 0 && <p>About {count(s.behind, "change")} still to fetch.</p>}
+      {s.synced && unsynced.length > 0 && (
+        <p className="banner warn">These groups' rows may be out of date or missing: {unsynced.map((group) => group === "*" ? "any that this phone has not heard of" : group).join(", ")}.</p>
+      )}
       {s.limited_by && <p>This phone's {s.limited_by} cannot keep up, so other people's changes show late.</p>}
       {(s.metered || s.battery_low) && <p>To save {s.metered ? "data" : "battery"}, this phone leaves it to others to pass changes on.</p>}
       {peers.length > 0 && <><h3>In reach</h3><p>{peers.map(nameOf).join(", ")}</p></>}
