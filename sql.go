@@ -198,7 +198,8 @@ const Now = -1
 // error ends it. The first batch comes at once, and may be empty. A batch is
 // valid until the next.
 //
-// A position beyond the log's end is [ErrNotFound]. To resume, use [DB.ChangesFrom].
+// A position beyond the log's end is [ErrNotFound]. After a restore, a repair or a dropped group,
+// the stream may begin earlier than asked, as [DB.Bookmark] says. To resume, use [DB.ChangesFrom].
 func (db *DB) Changes(ctx context.Context, after int64) iter.Seq2[[]Change, error] {
 	return func(yield func([]Change, error) bool) {
 		bookmark, err := db.Bookmark(ctx, after)
@@ -210,7 +211,8 @@ func (db *DB) Changes(ctx context.Context, after int64) iter.Seq2[[]Change, erro
 	}
 }
 
-// Bookmark marks a position of the present log, or [Now].
+// Bookmark marks a position of the present log, or [Now]. If the position may have named another
+// operation before a restore, a repair or a dropped group, it marks the last one that cannot have.
 func (db *DB) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
 	bookmark, err := watch.Mark(ctx, db.node.Load().Watched(), position)
 	return bookmark, db.wrap(err)

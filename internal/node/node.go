@@ -221,6 +221,10 @@ func Start(c Config) (*Node, error) {
 	if c.IsUnstamped && !c.isRestart && r.Log.Journal().Get(stampedFact) != nil {
 		c.Copied, c.HasLatestTickets = true, false
 	}
+	hasLostItsDisk := r.Log.Len() == 0 && !replica.IsNewKey(c.Folder, c.Signer.Key())
+	if c.Copied || hasLostItsDisk || r.Log.Journal().IsIncomplete() {
+		r.Log.Journal().NoteRestored(uint64(r.Log.Len()))
+	}
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {
 		if err := n.Inviter.NoteRestore(); err != nil {

@@ -49,8 +49,16 @@ func errOtherLog(position int64) error {
 }
 
 // Mark marks a position of the present log, or the latest that is visible if that is negative.
+// If the position may be of an earlier log, it marks the last that the two logs surely share.
 func Mark(ctx context.Context, s Source, position int64) (Bookmark, error) {
-	return call(ctx, s, func(ctx context.Context) (Bookmark, error) { return bookmarkAt(ctx, s, position) })
+	return call(ctx, s, func(ctx context.Context) (Bookmark, error) {
+		marked, err := bookmarkAt(ctx, s, position)
+		if err != nil || position <= 0 {
+			return marked, err
+		}
+		shared := inspect(s, func(r *replica.Replica) uint64 { return r.Log.Journal().SurelyShared(uint64(position)) })
+		return bookmarkAt(ctx, s, int64(shared))
+	})
 }
 
 func bookmarkAt(ctx context.Context, s Source, position int64) (Bookmark, error) {
@@ -60,10 +68,10 @@ func bookmarkAt(ctx context.Context, s Source, position int64) (Bookmark, error)
 	switch visible := shown.Position(); {
 	case position < 0:
 		p = visible
-	case p > visible:
+	case position > int64(visible):
 		// The tables may be behind the log.
 		saved := inspect(s, func(r *replica.Replica) replica.Pos { return r.Log.Len() })
-		if p > saved {
+		if position > int64(saved) {
 			return Bookmark{}, errOtherLog(position)
 		}
 		if err := s.Reach(ctx, p); err != nil {

@@ -290,6 +290,7 @@ type Rewind struct {
 // Rewind must succeed before the log is cut or replaced. The journal is then not level until the next Save.
 func (j *Journal) Rewind(r Rewind) error {
 	payload := Extent{Length: min(r.Length, j.Extent().Length)}.appendEntry(j.appendMissing(nil, r.Missing))
+	payload = j.appendRenumbered(payload, r.Length, j.Extent().Length)
 	if r.LostTimes != nil {
 		payload = r.LostTimes.appendEntry(payload)
 	}
