@@ -80,7 +80,7 @@ func TestABarePositionMissesNothingAfterADrop(t *testing.T) {
 	seen := must(device.Status()).Position
 	device = OnlyNorth(c, device, dir, c.Hub)
 	Eventually(t, "it has dropped south", func() bool { return device.DropGroup(t.Context(), "south") == nil })
-	unseen := must(AddTask(t, c.Hub, "north", "first"))
+	unseen := must(AddTask(t, c.Hub, "north", "unseen"))
 	for i := range seen {
 		Spread(c, must(AddTask(t, c.Hub, "north", fmt.Sprint(i))), device)
 	}
