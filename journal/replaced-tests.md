@@ -431,3 +431,8 @@ Two tests expected a founder's own schema change to take an applied write out of
 
 - `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote` applied the write a second time. It now demands the same row without that, and no conflict.
 - `TestASettlementIsListedAgainOnceItsColumnCanHideARow` has the same assertions, for a settlement that the founder has not seen. `TestARewordedCheckTakesNoAppliedValueOut` has the case that it left.
+
+## A bare position
+
+`TestBugABarePositionMissesChanges` gave one replica's position to another, as a stand-in for a restore. Positions mean nothing to another replica, and no folder can know of that.
+The tests in positions_test.go make the same demand after a real restore, cut, empty disk and drop. The first three failed before the fix. They have had no second reader.

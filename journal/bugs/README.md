@@ -45,7 +45,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
 - [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
-- [safety-is-opt-in](safety-is-opt-in.md): a program that resumes by a bare position, or posts a schema without `based_on`, is not protected
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it
@@ -844,6 +843,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [busy-key-inherits-children](busy-key-inherits-children.md): a key that over 32 devices have saved passes its children to the next row
 - [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md): confirming a cut's bystanders dropped its dispute
 - [cancelled-backlog-crawls](cancelled-backlog-crawls.md): a backlog of over 65,000 cancelled operations comes at about 1,000 a second
+- [cascade-leaves-cycle-of-lives](cascade-leaves-cycle-of-lives.md): rows that a cascade had removed came back in a cycle
 - [chdir-splits-the-folder](chdir-splits-the-folder.md): after `os.Chdir`, a replica that was opened by a relative path wrote to another folder
 - [check-outlives-its-column](check-outlives-its-column.md): `DROP COLUMN` keeps a `CHECK` that SQLite drops
 - [chmod-stops-intact-folder](chmod-stops-intact-folder.md): after `chmod -R` or a backup by hard links, an intact folder refused everything
@@ -852,6 +852,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
 - [command-reads-old-copy](command-reads-old-copy.md): a command answered from a restored folder without its own saved write
 - [comment-hides-commit](comment-hides-commit.md): `tidewatch sql` refuses a `BEGIN` or a `COMMIT` that has a comment
+- [commit-clears-arrived-reference](commit-clears-arrived-reference.md): a COMMIT that deleted a parent cleared a reference which had arrived meanwhile
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [console-delete-hides-other-rows](console-delete-hides-other-rows.md): the console says that no other row goes with a deletion, and other rows go
@@ -1070,6 +1071,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [roots-command-hides-restore](roots-command-hides-restore.md): after root had run a command in a service's folder, a restored copy passed for a restart
 - [roots-files-lock-out-service](roots-files-lock-out-service.md): after root's command in a service's folder, the service cannot read its files
 - [run-saves-twice](run-saves-twice.md): a double click on the console's Run wrote twice under one report
+- [safety-is-opt-in](safety-is-opt-in.md): a stream that is resumed by a bare position can miss changes
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted

@@ -118,7 +118,8 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 	return nil
 }
 
-// checkBelow fails if a write has arrived to a row that would go with the row which an edit deletes or replaces.
+// checkBelow fails if a write has arrived to a row that would go with the row which an edit deletes or replaces,
+// or has set a reference that would then read NULL.
 func (m *meanwhile) checkBelow(t *table, e *merge.Edit) error {
 	type row struct {
 		table *table
@@ -131,16 +132,20 @@ func (m *meanwhile) checkBelow(t *table, e *merge.Edit) error {
 			return errOvertaken("%s %.100v", r.table.Name, r.key)
 		}
 		for _, fk := range r.table.children {
-			outlastsReplace := i == 0 && e.Verb != op.Delete && fk.OnDelete != schema.Cascade
-			if fk.Nulls() || outlastsReplace {
+			if outlastsReplace := i == 0 && e.Verb != op.Delete && fk.Plain(); outlastsReplace {
 				continue
 			}
-			m.fold.db.each(selectChildren{fk}, func(s *sqlite3.Stmt) {
-				child := row{fk.child, readColumns(nil, s)}
-				if key := string(child.table.layout.appendKey(nil, child.key)); !m.below[key] {
+			var children []row
+			m.fold.db.each(selectChildren{fk}, func(s *sqlite3.Stmt) { children = append(children, row{fk.child, readColumns(nil, s)}) }, r.key...)
+			for _, child := range children {
+				key := string(child.table.layout.appendKey(nil, child.key))
+				if fk.Nulls() && m.touched(key, func(it merge.Item) bool { return it.Slot == fk.slot }) {
+					return errOvertaken("%s %.100v", child.table.Name, child.key)
+				}
+				if !fk.Nulls() && !m.below[key] {
 					m.below[key], rows = true, append(rows, child)
 				}
-			}, r.key...)
+			}
 		}
 	}
 	return nil

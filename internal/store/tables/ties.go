@@ -31,7 +31,7 @@ func (s *stamper) ties() (ties Adjustments) {
 	if len(shaken) == 0 {
 		return ties
 	}
-	written, adjuster := map[merge.RowKey][]*merge.Edit{}, s.adjuster()
+	written := map[merge.RowKey][]*merge.Edit{}
 	for i := range s.tx.Edits {
 		k := s.tx.Edits[i].Row(s.tx.Catalog)
 		written[k] = append(written[k], &s.tx.Edits[i])
@@ -45,7 +45,7 @@ func (s *stamper) ties() (ties Adjustments) {
 		for _, h := range t.hiders() {
 			column := t.cellColumn(h.columns)
 			if column >= 0 && !s.isRewritten(t.Columns[column].ID, s.tables.stamped[k], written[k]) {
-				ties.Add(adjuster.tieBeforeLosing(lost, t, primary, h))
+				ties.Add(s.tieBeforeLosing(lost, written, t, primary, h))
 			}
 		}
 	}
@@ -53,13 +53,16 @@ func (s *stamper) ties() (ties Adjustments) {
 }
 
 // tieBeforeLosing ties the lives of a row that one constraint would treat otherwise than the row, once some supports are lost.
-func (a *Adjuster) tieBeforeLosing(lost map[string]merge.Kinds, t *table, key []op.Value, h hider) Adjustments {
+func (s *stamper) tieBeforeLosing(lost map[string]merge.Kinds, written map[merge.RowKey][]*merge.Edit, t *table, key []op.Value, h hider) Adjustments {
+	a := s.adjuster()
 	isLost := func(values []op.Value) bool { return lost[h.support(values)].For(h.fk != nil && h.fk.Plain()) }
 	former := sync.OnceValue(func() map[op.Life]bool { return a.livesEverGiven(t, key, h, isLost) })
 	return a.tie(t, key, t.outsideKey(h.columns), func(shown []op.Value, life judgedLife) need {
 		stays := !isLost(shown)
 		switch {
 		case !stays && !isLost(life.values):
+			return bound
+		case !stays && h.support(life.values) != h.support(shown) && s.mayLeadBack(written, t, key, h, life):
 			return bound
 		case stays && isLost(life.values) && life.yielded[h.id] == nil:
 			return necessary
@@ -68,6 +71,32 @@ func (a *Adjuster) tieBeforeLosing(lost map[string]merge.Kinds, t *table, key []
 		}
 		return needless
 	})
+}
+
+// mayLeadBack reports whether the lives above one life may point back at its row. Lives in a cycle hold each other up, so the
+// life's parent would then outlast the cascade that SQL has seen remove it. A row that the tables have yet to show may point anywhere.
+func (s *stamper) mayLeadBack(written map[merge.RowKey][]*merge.Edit, t *table, key []op.Value, h hider, life judgedLife) bool {
+	const mostRows = 256
+	if h.fk == nil || !slices.Contains(h.fk.parent.groundsAbove((*table).hiders), h.ground) {
+		return false
+	}
+	a, own := s.adjuster(), string(t.layout.appendKey(nil, key))
+	for above, i := []string{h.support(life.values)}, 0; i < len(above); i++ {
+		table, primary := a.fold.splitKey(above[i])
+		k := merge.KeyOf(table.ID, primary)
+		mayMove := slices.ContainsFunc(written[k], func(e *merge.Edit) bool { return e.Verb != op.Delete })
+		if above[i] == own || i == mostRows || mayMove || s.tables.stamped[k].depth != 0 {
+			return true
+		}
+		for _, each := range a.familyOf(table, primary, a.row(table, primary)).lives {
+			for _, up := range table.hiders() {
+				if parent := up.support(each.values); up.fk != nil && parent != "" && len(above) <= mostRows && !slices.Contains(above, parent) {
+					above = append(above, parent)
+				}
+			}
+		}
+	}
+	return false
 }
 
 // livesEverGiven finds the lives to which any live write has given wanted values in the columns of a constraint.

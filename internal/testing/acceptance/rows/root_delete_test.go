@@ -111,18 +111,22 @@ func TestARestoredDeletersLaterWriteIsNoWitness(t *testing.T) {
 func TestARemovalIsOvertakenByAWriteBelowItsRow(t *testing.T) {
 	const tree = `CREATE TABLE sites (id TEXT PRIMARY KEY);
 		CREATE TABLE rooms (id TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE);
-		CREATE TABLE t (id TEXT PRIMARY KEY, room TEXT REFERENCES rooms ON DELETE CASCADE, n INTEGER)`
+		CREATE TABLE t (id TEXT PRIMARY KEY, room TEXT REFERENCES rooms ON DELETE CASCADE, n INTEGER, lent TEXT REFERENCES rooms ON DELETE SET NULL)`
 	const rows = `INSERT INTO sites VALUES ('gym'), ('mill')
 		INSERT INTO rooms VALUES ('hall', 'gym'), ('loft', 'mill')
-		INSERT INTO t VALUES ('cot', 'hall', 1)`
+		INSERT INTO t VALUES ('cot', 'hall', 1, NULL), ('saw', 'loft', 1, 'hall'), ('axe', 'loft', 1, NULL)`
 	for _, test := range []struct {
 		removal, arrival string
 		isOvertaken      bool
 	}{
-		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'hall', 1)`, true},
+		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'hall', 1, NULL)`, true},
 		{`DELETE FROM sites WHERE id = 'gym'`, `UPDATE t SET n = 2`, true},
-		{`REPLACE INTO sites VALUES ('gym')`, `INSERT INTO t VALUES ('pump', 'hall', 1)`, true},
-		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'loft', 1)`, false},
+		{`REPLACE INTO sites VALUES ('gym')`, `INSERT INTO t VALUES ('pump', 'hall', 1, NULL)`, true},
+		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'loft', 1, NULL)`, false},
+		{`DELETE FROM sites WHERE id = 'gym'`, `INSERT INTO t VALUES ('pump', 'loft', 1, 'hall')`, true},
+		{`DELETE FROM rooms WHERE id = 'hall'`, `UPDATE t SET lent = 'hall' WHERE id = 'axe'`, true},
+		{`REPLACE INTO rooms VALUES ('hall', 'gym')`, `UPDATE t SET lent = 'hall' WHERE id = 'axe'`, true},
+		{`DELETE FROM rooms WHERE id = 'hall'`, `UPDATE t SET n = 2 WHERE id = 'saw'`, false},
 	} {
 		t.Run(test.removal+"/"+test.arrival, func(t *testing.T) {
 			founder, member := TwoFounded(t, tree, rows)

@@ -148,3 +148,45 @@ func TestAnUpdateAddsNoHiddenLifeByAnOldTie(t *testing.T) {
 	p.write(p.founder, `UPDATE t SET shelter = NULL`)
 	p.want(`[[NULL NULL 5 0]]`, selectTask)
 }
+
+const (
+	campTree      = `CREATE TABLE t (id TEXT PRIMARY KEY, parent TEXT REFERENCES t ON DELETE CASCADE, beds COUNTER);`
+	strikeTheCamp = `DELETE FROM t WHERE id = 'camp'`
+	annexUnderGym = `UPDATE t SET parent = 'gym' WHERE id = 'annex'`
+)
+
+// enteredTwiceInATree has the founder put the gym and the hall in the camp, after the member has entered some of those elsewhere.
+func enteredTwiceInATree(t *testing.T, members string) pair {
+	p := newPair(t, campTree, `INSERT INTO t VALUES ('camp', NULL, 0), ('annex', 'camp', 0)`)
+	p.write(p.member, `INSERT INTO t VALUES `+members)
+	p.write(p.founder, `INSERT INTO t VALUES ('gym', 'camp', 30), ('hall', 'camp', 0)`)
+	p.want(`[["camp" 40]]`, `SELECT parent, beds FROM t WHERE id = 'gym'`)
+	return p
+}
+
+func TestACascadeLeavesNoCycleOfLives(t *testing.T) {
+	for name, story := range map[string][]string{
+		"a move":                         {`('gym', 'annex', 10)`, annexUnderGym, strikeTheCamp},
+		"a move in the same transaction": {`('gym', 'annex', 10)`, annexUnderGym + "; " + strikeTheCamp},
+		"a REPLACE":                      {`('gym', 'annex', 10)`, annexUnderGym, `REPLACE INTO t VALUES ('camp', NULL, 0)`},
+		"its own parent":                 {`('gym', 'gym', 10)`, strikeTheCamp},
+		"two rows":                       {`('gym', 'hall', 10), ('hall', 'gym', 0)`, strikeTheCamp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := enteredTwiceInATree(t, story[0])
+			p.write(p.founder, story[1:]...)
+			p.want(`[]`, `SELECT id FROM t WHERE id <> 'camp'`)
+			p.want(`[]`, `SELECT kind, key FROM tidewatch_conflicts`)
+		})
+	}
+}
+
+func TestUnderRulesTwoOnlyACascadeThatWouldLeaveACycleIsRefused(t *testing.T) {
+	t.Parallel()
+	Play(t, enteredTwiceInATree(t, `('gym', 'annex', 10)`).founder, strikeTheCamp+"\nSELECT id FROM t => []")
+	Play(t, enteredTwiceInATree(t, `('gym', 'gym', 10)`).founder, strikeTheCamp+` => !t ["gym"] (first set its
+		UPDATE t SET parent = 'camp' WHERE id = 'gym'
+		`+strikeTheCamp+`
+		SELECT id FROM t => []`)
+}
