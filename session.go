@@ -101,6 +101,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 	case kind == sandbox.Begin || kind == sandbox.Commit || kind == sandbox.Rollback:
 		return sandbox.Result{}, s.control(ctx, kind, st.SQL)
 	case s.tx != nil:
+		defer s.tally.KeepKeysOff(s.tallyAtBegin)
 		return s.runInside(ctx, kind, st)
 	case kind == sandbox.Savepoint:
 		return s.beginBySavepoint(ctx, node.Deferred, st)
@@ -109,7 +110,7 @@ func (s *Session) run(ctx context.Context, st sandbox.Statement) (sandbox.Result
 			return sandbox.Result{}, err
 		}
 		defer s.Close()
-		return s.run(ctx, st)
+		return s.runInside(ctx, kind, st)
 	case kind == sandbox.Read:
 		rows, err := s.db.node.Load().Query(ctx, node.Query{Statement: st, IsUnmarked: true})
 		return sandbox.Result{Columns: rows.Columns, Types: rows.Types, Rows: rows.Rows}, err

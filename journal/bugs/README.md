@@ -927,6 +927,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [first-backup-passes-for-latest](first-backup-passes-for-latest.md): a copy from before the first grant answered and forked its key
 - [first-run-forgets-value-flags](first-run-forgets-value-flags.md): a first run that fetched no database forgot the flags for values
 - [floods-on-slow-disk](floods-on-slow-disk.md): on a slow disk, replicas take over 30 s to converge after nested forks
+- [foreign-keys-off-still-cascades](foreign-keys-off-still-cascades.md): `PRAGMA foreign_keys = OFF` succeeds, and the next `REPLACE` still deletes the children
 - [former-parent-silences-conflict](former-parent-silences-conflict.md): a row that was moved to a deleted parent vanished unlisted
 - [fresh-row-taken-for-copy](fresh-row-taken-for-copy.md): a row that was entered afresh was listed as `copied`
 - [frozen-page-stops-offline](frozen-page-stops-offline.md): a page that was working offline lost its replica when it was frozen

@@ -31,6 +31,11 @@ type Tally struct {
 // client may have written in an earlier request, so zero would be a wrong answer.
 func UnknownTally() Tally { return Tally{unnumbered: true, uncounted: true, untotalled: true} }
 
+// KeepKeysOff takes back a PRAGMA foreign_keys = ON in a transaction that began with them off, since SQLite ignores it there.
+func (t *Tally) KeepKeysOff(atBegin Tally) {
+	t.wantsNoActions = t.wantsNoActions || atBegin.wantsNoActions
+}
+
 // RowID is what last_insert_rowid() would say.
 func (t Tally) RowID() (int64, error) {
 	if t.unnumbered {

@@ -1,0 +1,33 @@
+package calls_test
+
+import (
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+func TestForeignKeysAreNotTurnedOffAndForgotten(t *testing.T) {
+	t.Parallel()
+	db := Found(t, `CREATE TABLE p (id TEXT PRIMARY KEY); CREATE TABLE c (p TEXT REFERENCES p ON DELETE CASCADE)`)
+	if _, err := db.Exec(t.Context(), `PRAGMA foreign_keys = OFF`); err == nil {
+		t.Error("a request that only turns them off has succeeded")
+	} else {
+		WantCode(t, tidewatch.ErrSyntax, err)
+	}
+	Play(t, db, `
+		INSERT INTO p VALUES ('a')
+		INSERT INTO c VALUES ('a')
+		PRAGMA foreign_keys = OFF
+		BEGIN
+		PRAGMA foreign_keys = ON
+		REPLACE INTO p VALUES ('a') => !cannot be turned off
+		ROLLBACK
+		PRAGMA foreign_keys = ON
+		BEGIN
+		PRAGMA foreign_keys = OFF
+		PRAGMA foreign_keys = ON
+		REPLACE INTO p VALUES ('a')
+		COMMIT
+		SELECT count(*) FROM c => [[0]]`)
+}

@@ -1,0 +1,15 @@
+# foreign-keys-off-still-cascades: `PRAGMA foreign_keys = OFF` succeeds, and the next `REPLACE` still deletes the children
+
+**Status:** fixed.
+
+**Found by.** An independent check of the clients.
+
+**How it showed.** The pragma was in one request, and the write in the next. Or the pragma was turned on again inside a transaction, where SQLite ignores it (P56).
+
+**Cause.** The setting ended with its request, and could be changed in a transaction.
+
+**Fix.** A write request that has only that pragma is refused. A transaction that began with the pragma off keeps it off.
+
+**Cost.** A program that sent the pragma alone must send it with its writes.
+
+**Test.** `TestForeignKeysAreNotTurnedOffAndForgotten` in internal/testing/acceptance/calls.
