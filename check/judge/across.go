@@ -149,7 +149,7 @@ func (j *judge) judgeFaults() {
 }
 
 // waitsForAnAbsentPeer reports whether a read was put off by a replica that had answered none since its start, during
-// a partition or while a peer was down. A restored replica has to wait for its peers, whether or not its disk is full.
+// a partition or while a peer was down or paused. A restored replica has to wait for its peers, whether or not its disk is full.
 func (j *judge) waitsForAnAbsentPeer(replica int, read *record.Event) bool {
 	if read.Stale || !strings.Contains(read.Name, "is a copy or has been restored") || !isCatchingUp(j.records[replica], read.Begin) {
 		return false
@@ -158,8 +158,9 @@ func (j *judge) waitsForAnAbsentPeer(replica int, read *record.Event) bool {
 	if !slices.ContainsFunc(j.records[replica], func(e record.Event) bool { return isRestore(e) && e.Begin < read.End }) {
 		return false
 	}
-	for _, f := range j.all(record.Fault) {
-		if strings.HasSuffix(f.Name, "partition") && f.Begin < read.End && read.Begin < f.End {
+	for victim, f := range j.all(record.Fault) {
+		keepsAway := strings.HasSuffix(f.Name, "partition") || f.Name == record.Pause && victim != replica
+		if keepsAway && f.Begin < read.End && read.Begin < f.End {
 			return true
 		}
 	}

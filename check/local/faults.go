@@ -56,7 +56,7 @@ var faults = []fault{
 		s.Shutdown()
 		return s.restart, nil
 	}},
-	{"pause", oneReplica, nil, func(s *injection) (func() error, error) {
+	{record.Pause, oneReplica, nil, func(s *injection) (func() error, error) {
 		return func() error { return s.signal("CONT") }, s.signal("STOP")
 	}},
 	{"partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(false) }},

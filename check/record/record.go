@@ -59,6 +59,7 @@ const (
 // The faults that the judge must know from the rest.
 const (
 	DiskFull     = "full disk"
+	Pause        = "pause"
 	OldDisk      = "old disk"
 	EmptyDisk    = "empty disk"
 	NewKey       = "a new key"
