@@ -25,10 +25,12 @@ func (f *Floor) addDoubts(partition string, k kind, source op.Key, ids []op.ID) 
 	if len(ids) == 0 || source == (op.Key{}) || !f.log.IsMember(source) {
 		return
 	}
-	if at := slices.Index(ids, Unnamed); at >= 0 {
+	ids = slices.DeleteFunc(ids, func(id op.ID) bool { return id != Unnamed && f.IsGivenUp(id) })
+	// In a later run, word that names nothing may be of another loss.
+	if at := slices.Index(ids, Unnamed); at >= 0 && !f.givenUp.isOfThisRun[unnamedBy(source)] {
 		ids[at] = unnamedBy(source)
 	}
-	ids = slices.DeleteFunc(ids, func(id op.ID) bool { return id == Unnamed || f.givenUp[id] })
+	ids = slices.DeleteFunc(ids, func(id op.ID) bool { return id == Unnamed })
 	f.noteChange(f.editRow(partition).add(origin{kind: k, source: source}, ids...))
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 // version is the first byte of a floor's encoding. Version 1 ends after the rows. Version 3 has only more values and flags.
-const version = 3
+// Version 4 adds what was given up.
+const version = 4
 
 const (
 	flagAllOpen  = 1 << iota
@@ -42,7 +43,7 @@ func (f *Floor) Encode() []byte {
 	for _, k := range f.meetings {
 		b = append(append(b, k[:]...), byte(f.keepers[k].saved()))
 	}
-	return b
+	return appendIDs(b, f.givenUp.toSave())
 }
 
 func (r *row) append(b []byte) []byte {
@@ -111,6 +112,9 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 		f.upgradeKinds()
 	} else {
 		f.readWordsAndKeepers(r)
+	}
+	if found >= 4 {
+		f.givenUp.add(readIDs(r, mostGivenUp), false)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("reading the floor: %w", err)

@@ -75,13 +75,13 @@ type Floor struct {
 	hasLostKeepers bool
 	// spent is the owner's words that have been acted on, and given at every start since.
 	spent Words
+	// givenUp only grows, as the owner gives up lost work.
+	givenUp waiver
 
 	// The remaining fields last for one run, and are not saved.
 
 	// cancelled has the entries that were fetched and found cancelled, since the verdicts last changed.
 	cancelled map[op.ID]bool
-	// givenUp has the entries that the owner has given up. The peers may have heard of those from this very replica.
-	givenUp map[op.ID]bool
 	// consulted has the members that have been asked, keepers or not, since the folder was last found to be old or damaged.
 	consulted map[op.Key]bool
 	// isOnlyCalled is what SetOnlyCalled was last told.
@@ -95,7 +95,7 @@ type Floor struct {
 func New(log Log) *Floor {
 	return &Floor{
 		log: log, rows: map[string]*row{}, other: &row{}, open: map[string]bool{}, keepers: map[op.Key]inquiry{},
-		cancelled: map[op.ID]bool{}, givenUp: map[op.ID]bool{}, consulted: map[op.Key]bool{},
+		cancelled: map[op.ID]bool{}, consulted: map[op.Key]bool{},
 	}
 }
 
@@ -303,9 +303,7 @@ func (f *Floor) GiveUp() {
 	f.hasGivenUp = true
 	for _, partition := range f.following.Partitions() {
 		r := f.editRow(partition)
-		for _, id := range f.missing(r, anyKind) {
-			f.givenUp[id] = true
-		}
+		f.givenUp.add(f.missing(r, anyKind), true)
 		if r.misses(lacked) || r.isStalled && meansStalled {
 			r.fill, r.isStalled = filled, false
 		}

@@ -16,6 +16,8 @@ type truth struct {
 	proved  [devices]set // own writes whose signatures each honest member has shown it
 	once    set          // what the folder has ever held, or been shown its own signature on
 	excused set          // what it has rightly stopped waiting for
+	doubts  set          // what any honest source has said that it lacks
+	givenUp set          // what it knew that it lacked when its owner gave up lost work
 
 	unrooted    scope // no chain of finished downloads leads here from whoever opened these
 	lapsed      scope // such a chain did, until it left these out
@@ -155,9 +157,10 @@ func (w *world) watch(d *device) {
 
 // noteSource takes in a source of a download that is not over, or a file that begins a partition.
 func (w *world) noteSource(d *device, source, p int, said testimony, isFirstFile bool) {
+	d.truth.doubts |= said.lacks
 	if t := &d.truth; (t.unrooted | t.unconsulted).has(p) || isFirstFile {
 		t.sources[source] |= said.has
-		t.rumours |= said.lacks
+		t.rumours |= said.lacks &^ t.givenUp
 	}
 }
 
@@ -224,6 +227,9 @@ func (w *world) noteLink(d, s *device, p int, proved set) {
 	gone := (t.sources[s.id] | t.proved[s.id]) & w.in[p] &^ w.history(s.log, p)
 	t.rumours, t.sources[s.id], t.proved[s.id] = t.rumours|gone, t.sources[s.id]&^gone, t.proved[s.id]&^gone
 	w.noteSource(d, s.id, p, w.testimonyOf(s, p), false)
+	if proved&t.givenUp != 0 { // A folder with no account of a write of its own has to count as restored.
+		t.unvouched = everything
+	}
 	if t.once |= proved; s.id != liar {
 		t.proved[s.id] |= proved
 	} else if proved != 0 {
@@ -254,6 +260,7 @@ func (w *world) checkNote(d *device, n note, before set) {
 			w.find(noteStops, d, root)
 		}
 		t.stoppedBy, w.isDisturbed = append(slices.Clip(t.stoppedBy), n), true
+		t.unvouched = everything // It now counts as restored.
 	}
 	isUndone := t.backedUp.event != 0 && n.moment.epoch == t.backedUp.epoch && n.moment.event > t.backedUp.event
 	if isUndone && n.moment.log.count() > d.log.count() && w.rules.answers(w, d) && !w.isRevoked(d.log, d.id) {
@@ -285,6 +292,13 @@ func (w *world) forgetUnsaved(d *device) {
 	}
 }
 
+// noteRoom takes in that a disk has room again, and so records the groups that the present run leaves out.
+func (w *world) noteRoom(d *device) {
+	for p := range (granted[d.id] &^ d.narrowing).all() {
+		w.noteLeft(d, p)
+	}
+}
+
 func (w *world) noteLeft(d *device, p int) {
 	d.truth.left |= 1 << p
 	d.truth.lapsed |= 1 << p &^ d.truth.unrooted
@@ -305,6 +319,7 @@ func (w *world) noteAccepted(d *device, givesUp bool) {
 	t.excused = t.shown &^ d.log
 	for p := range w.follows(d).all() {
 		if givesUp {
+			t.givenUp |= w.lacks(d, p, t.shown|t.heardOf()|t.doubts)
 			t.shown, t.rumours = t.shown&^(w.in[p]&^d.log), t.rumours&^w.in[p]
 			t.unrooted, t.unfetched = t.unrooted&^(1<<p), t.unfetched&^(1<<p)
 			for source := range t.sources {

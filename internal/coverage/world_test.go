@@ -141,6 +141,8 @@ func (w *world) save(d *device, ops set) (isSaved bool) {
 func (w *world) setRoom(d *device, to room) {
 	if d.room != noRoom {
 		d.savedTruth = d.truth
+	} else if to != noRoom {
+		w.noteRoom(d)
 	}
 	d.room, d.isBehind = to, d.isBehind && to != roomForAll
 	w.save(d, 0)

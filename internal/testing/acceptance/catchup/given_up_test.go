@@ -8,15 +8,11 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 func TestAFileRevivesNoLossThatWasGivenUp(t *testing.T) { hearOfALossAgain(t, false) }
 
-func TestBugAfterARestartAFileRevivesALossThatWasGivenUp(t *testing.T) {
-	knownbug.Expect(t, "given-up-loss-returns")
-	hearOfALossAgain(t, true)
-}
+func TestAfterARestartAFileRevivesNoLossThatWasGivenUp(t *testing.T) { hearOfALossAgain(t, true) }
 
 // A member's file says that it has lost a task. The hub imports that file before its owner gives the task up, and again afterwards.
 func hearOfALossAgain(t *testing.T, restarts bool) {
