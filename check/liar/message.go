@@ -64,6 +64,8 @@ const (
 // These are added messages, so their fields come as bytes.
 const tagStalled, tagHint, tagKeepers = 128, 129, 130
 
+const tagLastWrites = 133
+
 // The protocol's limits.
 const (
 	wireVersion        = 8
@@ -121,6 +123,7 @@ var layouts = map[byte]string{
 	tagStanding:      "uuuuuss",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",
+	tagLastWrites:    "b",
 	tagNarrowed:      "s",
 	tagOffer:         "[i]",
 	tagProgress:      "uuuii",

@@ -39,8 +39,6 @@ type catchUp struct {
 	words, staleWords coverage.Words
 	// asked has the peers from which this run has had all that they have, since the floor last closed.
 	asked map[op.Key]bool
-	// dropped has a followed group for each unasked keeper that has dropped one, and so may have this device's writes only in a file.
-	dropped map[op.Key]string
 	// carriersBy is until when the first opening waits for members of the followed groups. It is zero until the floor may open.
 	carriersBy time.Time
 
@@ -130,6 +128,7 @@ func (c *catchUp) hear(peers []engine.PeerStatus) {
 		if p.ProvedOwn && p.Member && c.acceptance != accepted && !n.isRevoked(n.key) {
 			c.floor.Prove(p.Key, p.Proof.Partition, p.Proof.ID())
 		}
+		c.hearOfDroppedWrites(p)
 	}
 }
 
@@ -210,7 +209,7 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 	for _, p := range peers {
 		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
 		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || c.roll.hasHeardAll)
-		hasGivenAll = hasGivenAll && !c.hasDropped(p) && !p.OffersMore
+		hasGivenAll = hasGivenAll && c.unexplainedDrop(p) == "" && !p.OffersMore
 		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor
 		if !hasGivenAll && !hasNothing {
 			continue
@@ -223,22 +222,6 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 			c.asked[p.Key] = true
 		}
 	}
-}
-
-func (c *catchUp) noteRetraction(r engine.Retraction) {
-	if r.From != 0 || !c.floor.following.Has(r.Group) || c.floor.IsOpen() || c.floor.HasAsked(r.Peer) || len(c.dropped) >= limit.AwaitedPeers {
-		return
-	}
-	if c.dropped == nil {
-		c.dropped = map[op.Key]string{}
-	}
-	c.dropped[r.Peer] = r.Group
-}
-
-// hasDropped reports whether a keeper has dropped a followed group, and has not fetched that again.
-func (c *catchUp) hasDropped(p engine.PeerStatus) bool {
-	group, found := c.dropped[p.Key]
-	return found && (!p.CaughtUpIn.Has(group) || p.WaitsIn.Has(group))
 }
 
 // review lets the floor give way as far as the peers allow. It returns how ready the replica then is, and when to review again at the latest, or zero.
@@ -458,16 +441,15 @@ func (c *catchUp) whyWaiting(peers []engine.PeerStatus) string {
 	o, awaitsPeers := c.floor.ToOpening(), c.roll.isOld && c.roll.absence > 0
 	unasked, absent := c.floor.Unasked(), c.roll.absent(peers)
 	named := slices.DeleteFunc(slices.Clone(absent), func(k op.Key) bool { return k == op.Key{} })
-	switch dropper := slices.IndexFunc(peers, c.hasDropped); {
+	switch ofDrop := c.whyDropHolds(o, peers); {
+	case ofDrop != "" && (o.Cause == coverage.Proved || !awaitsPeers || len(named) == 0):
+		return ofDrop
 	case o.Cause == coverage.Proved:
 		return describe(o) + "; to go on without it, and so fork the key, start with --accept-old-disk"
 	case awaitsPeers && len(named) > 0 && len(peers) == 0:
 		return "it has yet to catch up with " + someOf(named) + ", and has no link; --peer names an address"
 	case awaitsPeers && len(named) > 0:
 		return "it has yet to catch up with " + someOf(named)
-	case o.Cause == coverage.Old && dropper >= 0:
-		return fmt.Sprintf("%s has dropped the group %q, and may have this device's writes in its dropped.*.ops; "+
-			"have it follow the group again, or import those files and give --accept-old-disk", peers[dropper].Key.Short(), c.dropped[peers[dropper].Key])
 	case awaitsPeers && len(absent) > 0:
 		return "it has yet to reach an address that it was given; if nobody is there any more, leave the address out, or give --accept-old-disk"
 	case awaitsPeers && len(peers) > 0:

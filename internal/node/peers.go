@@ -109,7 +109,7 @@ func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	if err != nil {
 		n.peers.dropped = n.floor.GroupsWithLosses()
 	}
-	n.engine.SetDropped(now, n.peers.dropped)
+	n.tellOfDrops(now)
 	n.replica.Author.RecallLastWrite(saved.LastWrite)
 	return saved, knowsPeers
 }
@@ -196,12 +196,16 @@ func (n *Node) linkedPeers() []engine.PeerStatus {
 		p := &peers[i]
 		_, member := n.members.group(p.Key) // The engine may learn of a grant a step later.
 		p.Member = p.Member || member
-		// A liar may show what the device has signed in another database, or in a group that it does not want.
-		// A device that is not narrowed wants any, since an old folder may not know of the grant that it wrote under.
-		isWanted := p.Proof.Partition == schema.Root || len(n.replica.Ledger.Narrowed()) == 0 || n.history.Keeps(p.Proof.Partition)
-		p.ProvedOwn = p.ProvedOwn && p.Proof.DB == n.replica.Ledger.DB() && isWanted
+		p.ProvedOwn = p.ProvedOwn && n.wantsOwn(p.Proof)
 	}
 	return peers
+}
+
+// wantsOwn reports whether a write that the device has signed belongs in this log. A liar may show one of another database, or of a group
+// that the device leaves out. A device that is not narrowed wants any group, since an old folder may not know of the grant that it wrote under.
+func (n *Node) wantsOwn(h op.SignedHeader) bool {
+	isKept := h.Partition == schema.Root || len(n.replica.Ledger.Narrowed()) == 0 || n.history.Keeps(h.Partition)
+	return isKept && h.DB == n.replica.Ledger.DB()
 }
 
 // unreached counts the addresses that the replica is trying to reach.
@@ -272,7 +276,6 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
 	for _, r := range n.engine.TakeRetractions() {
 		w.unsaid = w.acks.takeBack(r) || w.unsaid
-		n.catchUp.noteRetraction(r)
 	}
 	for _, p := range peers {
 		w.newAcks = w.acks.note(p) || w.newAcks

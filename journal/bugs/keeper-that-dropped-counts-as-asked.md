@@ -12,4 +12,4 @@
 
 **Test.** `TestACopyDoesNotGoByAPeerThatHasDroppedItsGroup` in internal/testing/acceptance/catchup.
 
-**Cost.** Such a restore usually needs its owner's word.
+**Cost.** Such a restore usually needed its owner's word, until [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md) was fixed.

@@ -27,6 +27,9 @@ func DropGroup(folder disk.FS, own op.Key, group string, told []op.Key, o oplog.
 		if err := outlastDrop(from, own, group); err != nil {
 			return fmt.Errorf("saving request ids: %w", err)
 		}
+		if err := keepLastWrites(from, group); err != nil {
+			return fmt.Errorf("saving the authors' last writes: %w", err)
+		}
 		if err := setAside(folder, droppedFormat, log, toKeep(from, own, group, told)); err != nil {
 			return fmt.Errorf("setting operations aside: %w", err)
 		}
@@ -90,24 +93,21 @@ func readTips(folder disk.FS, name string, own op.Key, tips map[string]apitype.T
 
 // toKeep lists those operations of a group that must stay on this disk, ascending. The peer who has confirmed that it has
 // them may have lied, and none was asked about leftovers. An author who has not been told of the drop still counts on this
-// device's acknowledgement, and such a write is of use only with its past, so all that came before it stays too.
+// device's acknowledgement. An operation is of use only with its past, so all that came before any of those stays too.
 func toKeep(l *ledger.Ledger, own op.Key, group string, told []op.Key) (kept []Pos) {
 	log := l.Log()
 	leftover := l.View().Leftover
-	var released []Pos // since the last write of an author who has not been told
+	needed := 0
 	for p, e := range log.Entries(1, log.Len()) {
-		switch author := log.KeyOf(e.Author); {
-		case log.PartitionOf(e.Author) != group:
-		case author == own || l.IsLocal(p) || leftover.Has(p):
-			kept = append(kept, p)
-		case slices.Contains(told, author):
-			released = append(released, p)
-		default:
-			kept, released = append(append(kept, released...), p), nil
+		if log.PartitionOf(e.Author) != group {
+			continue
+		}
+		kept = append(kept, p)
+		if author := log.KeyOf(e.Author); author == own || l.IsLocal(p) || leftover.Has(p) || !slices.Contains(told, author) {
+			needed = len(kept)
 		}
 	}
-	slices.Sort(kept)
-	return kept
+	return kept[:needed]
 }
 
 // setAside writes some operations to an export file.

@@ -15,6 +15,15 @@ import (
 // This file has how a device that drops a group takes back its acknowledgements there. A peer remembers acknowledgements after the
 // link has closed, so the peer is told on every later link too. A device that has lost its disk cannot know what it had acknowledged,
 // but its pulls show what it lacks.
+//
+// The device also shows each peer the last writes of that peer's which it had in the group, since the peer may have been restored without them.
+
+// A Drop is a group in which this replica takes back its acknowledgements.
+type Drop struct {
+	Group string
+	// LastWrites has the ends of each author's branches that the replica has deleted. It is nil if those are not known.
+	LastWrites map[op.Key][]op.SignedHeader
+}
 
 // A Retraction is a peer's word that it no longer holds what it has acknowledged in a group.
 type Retraction struct {
@@ -28,14 +37,18 @@ type Retraction struct {
 type retracting struct {
 	droppedTold []string // the groups of which the peer has been told
 	droppedSeen int      // the number of the peer's Dropped messages
+	// unexplainedDrops has the groups of those messages for which no LastWrites has come.
+	unexplainedDrops []string
+	// droppedOwn has the writes that the peer has dropped, that this device has provably signed, and that it lacked when it was told.
+	droppedOwn []op.SignedHeader
 	// firstPulled has the earliest operation that the peer has pulled in each partition.
 	firstPulled map[string]dag.Index
 }
 
 // SetDropped names the groups in which this replica takes back its acknowledgements. Each
 // peer that may read one of them is told, before any question that is asked afterwards.
-func (e *Engine) SetDropped(now time.Time, groups []string) {
-	e.dropped = slices.Clone(groups)
+func (e *Engine) SetDropped(now time.Time, drops []Drop) {
+	e.dropped = drops
 	for _, l := range e.links {
 		l.tellDropped()
 	}
@@ -57,11 +70,15 @@ func (e *Engine) TakeRetractions() (taken []Retraction) {
 }
 
 func (l *link) tellDropped() {
-	for _, group := range l.engine.dropped {
-		isDue := l.greeted() && len(l.droppedTold) < wire.MaxGroups && !slices.Contains(l.droppedTold, group)
-		if isDue && l.mayRead(group) {
-			l.droppedTold = append(l.droppedTold, group)
-			l.out.add(&wire.Dropped{Group: group})
+	for _, d := range l.engine.dropped {
+		isDue := l.greeted() && len(l.droppedTold) < wire.MaxGroups && !slices.Contains(l.droppedTold, d.Group)
+		if !isDue || !l.mayRead(d.Group) {
+			continue
+		}
+		l.droppedTold = append(l.droppedTold, d.Group)
+		l.out.add(&wire.Dropped{Group: d.Group})
+		if d.LastWrites != nil {
+			l.out.add(wire.LastWrites{Group: d.Group, Headers: d.LastWrites[l.peer.Key]}.Extension())
 		}
 	}
 }
@@ -78,7 +95,26 @@ func (l *link) onDropped(m *wire.Dropped) error {
 		return errors.New("too many dropped groups, or the root among them")
 	}
 	l.engine.retract(Retraction{Peer: l.peer.Key, Group: m.Group})
-	l.engine.news = true
+	l.unexplainedDrops, l.engine.news = append(l.unexplainedDrops, m.Group), true
+	return nil
+}
+
+// onLastWrites ignores a message that is not about the latest drop, so the peer can have only so many signatures checked.
+func (l *link) onLastWrites(m wire.LastWrites) error {
+	last := len(l.unexplainedDrops) - 1
+	if last < 0 || l.unexplainedDrops[last] != m.Group {
+		return nil
+	}
+	l.unexplainedDrops, l.engine.news = slices.Clip(l.unexplainedDrops[:last]), true
+	for _, header := range m.Headers {
+		l.source.Waste++
+		if !l.engine.hasSigned(header) {
+			return op.ErrSignature
+		}
+		if header.Partition == m.Group && l.engine.history.Find(header.ID()) == 0 {
+			l.droppedOwn = append(l.droppedOwn, header)
+		}
+	}
 	return nil
 }
 

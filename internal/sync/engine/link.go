@@ -76,6 +76,9 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Extension:
+		if writes, is := m.LastWrites(); is {
+			return l.onLastWrites(writes)
+		}
 		l.onExtension(m)
 	case *wire.Ping:
 		l.pong = &wire.Pong{Nonce: m.Nonce}

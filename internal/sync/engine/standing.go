@@ -195,14 +195,18 @@ func (l *link) onSigned(m *wire.Signed) error {
 	}
 	isLatest := l.maySign == limit.KeyBranches
 	l.maySign--
-	header, id := m.Header, m.Header.ID()
-	if header.Author != l.engine.config.Key || !(op.Signing{Key: &header.Author, ID: &id, Sig: &header.Sig}).IsGood() {
+	if !l.engine.hasSigned(m.Header) {
 		return op.ErrSignature
 	}
 	if isLatest || !l.provedOurs() {
-		l.signed, l.engine.news = &header, true
+		l.signed, l.engine.news = new(m.Header), true
 	}
 	return nil
+}
+
+// hasSigned reports whether a header is of this device's key, and well signed.
+func (e *Engine) hasSigned(header op.SignedHeader) bool {
+	return header.Author == e.config.Key && op.Signing{Key: &header.Author, ID: new(header.ID()), Sig: &header.Sig}.IsGood()
 }
 
 // provedOurs reports whether the peer has proved that this device lacks an operation of its own.

@@ -33,6 +33,10 @@ type PeerStatus struct {
 	// ProvedOwn is set if the peer has shown this device's signature of an operation that we still lack. Proof is that operation's header.
 	ProvedOwn bool
 	Proof     op.SignedHeader
+	// DroppedOwn has this device's writes that the peer has shown from groups which it has dropped, and that we lacked then.
+	// UnexplainedDrops has the dropped groups of which the peer cannot say that. The caller must modify neither.
+	DroppedOwn       []op.SignedHeader
+	UnexplainedDrops []string
 	// IsBusy is set if the peer was itself starting, fetching a backlog or unable to save, by the time that CaughtUp speaks of.
 	IsBusy bool
 	// Absence is zero if by then the peer knew of no absent peer that may have had more. See SetRollCall.
@@ -92,7 +96,7 @@ func (l *link) status() PeerStatus {
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
 		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
-		Statement: l.statement, StatedUpTo: l.statedUpTo,
+		Statement: l.statement, StatedUpTo: l.statedUpTo, DroppedOwn: l.droppedOwn, UnexplainedDrops: l.unexplainedDrops,
 	}
 	if l.permit.member {
 		status.Reads, status.IsCutShort = l.permit.scope.Intersect(l.wants), l.permit.until != 0

@@ -32,19 +32,28 @@ type Confirm struct {
 }
 
 func (m *Confirm) Append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendBytes(append(b, tagConfirm), m.Group), len(m.Headers))
-	for i := range m.Headers {
-		b = m.Headers[i].Append(b)
-	}
-	return b
+	return appendHeaders(codec.AppendBytes(append(b, tagConfirm), m.Group), m.Headers)
 }
 
 func (m *Confirm) read(r *codec.Reader) {
 	m.Group = string(r.Bytes(limit.NameBytes, "a group's name"))
-	m.Headers = make([]op.SignedHeader, r.Count(MaxWanted, len(op.Signature{}), "the number of signed headers"))
-	for i := range m.Headers {
-		m.Headers[i] = op.ReadSignedHeader(r)
+	m.Headers = readHeaders(r, MaxWanted)
+}
+
+func appendHeaders(b []byte, headers []op.SignedHeader) []byte {
+	b = codec.AppendInt(b, len(headers))
+	for i := range headers {
+		b = headers[i].Append(b)
 	}
+	return b
+}
+
+func readHeaders(r *codec.Reader, most int) []op.SignedHeader {
+	headers := make([]op.SignedHeader, r.Count(most, len(op.Signature{}), "the number of signed headers"))
+	for i := range headers {
+		headers[i] = op.ReadSignedHeader(r)
+	}
+	return headers
 }
 
 // Confirmed answers Confirm.

@@ -1,9 +1,6 @@
 package catchup_test
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -51,9 +48,7 @@ func TestADropKeepsWhatItHasAcknowledgedToAnAbsentWriter(t *testing.T) {
 	Eventually(t, "south is dropped", func() bool { return must(laptop.Status()).Synced && laptop.DropGroup(t.Context(), "south") == nil })
 	must(0, c.Hub.Close())
 
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "dropped.*.ops"))) {
-		must(survivor.Import(t.Context(), bytes.NewReader(must(os.ReadFile(path))), 0, nil))
-	}
+	importDropped(t, survivor, dir)
 	if _, err := survivor.Op(t.Context(), *result.Op); err != nil {
 		t.Errorf("the laptop's disk does not give back the write that it acknowledged: %v", err)
 	}
