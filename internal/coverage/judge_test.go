@@ -227,7 +227,7 @@ func (w *world) noteLink(d, s *device, p int, proved set) {
 	gone := (t.sources[s.id] | t.proved[s.id]) & w.in[p] &^ w.history(s.log, p)
 	t.rumours, t.sources[s.id], t.proved[s.id] = t.rumours|gone, t.sources[s.id]&^gone, t.proved[s.id]&^gone
 	w.noteSource(d, s.id, p, w.testimonyOf(s, p), false)
-	if proved&t.givenUp != 0 { // A folder with no account of a write of its own has to count as restored.
+	if proved != 0 && !t.unconsulted.has(p) && w.lacks(d, p, t.shown) == 0 { // A folder with no account of a write of its own has to count as restored.
 		t.unvouched = everything
 	}
 	if t.once |= proved; s.id != liar {
@@ -260,7 +260,6 @@ func (w *world) checkNote(d *device, n note, before set) {
 			w.find(noteStops, d, root)
 		}
 		t.stoppedBy, w.isDisturbed = append(slices.Clip(t.stoppedBy), n), true
-		t.unvouched = everything // It now counts as restored.
 	}
 	isUndone := t.backedUp.event != 0 && n.moment.epoch == t.backedUp.epoch && n.moment.event > t.backedUp.event
 	if isUndone && n.moment.log.count() > d.log.count() && w.rules.answers(w, d) && !w.isRevoked(d.log, d.id) {
