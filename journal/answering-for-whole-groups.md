@@ -27,6 +27,20 @@ The first form also answered for the north while a keeper of the south was away.
 No rule can have both. Take two histories from one backup. In one, the hub deletes a shelter while only the south is linked. In the other it does nothing. With the south away, the restored hub gets the same bytes in both,
 and the north's right rows differ. So while any keeper is away, no group is known to be whole.
 
+## No narrower form is safe
+
+That proof needs a hub that can delete a shelter. So each way of ruling such a write out was looked at.
+
+| answer for the north if | why it fails |
+| --- | --- |
+| the table has no foreign key into the root | The lost root write may be a revocation or a policy, which cancels rows of any table |
+| the hub has no right to write in the root | It may have been granted one after the backup, and the absent keeper may alone have that grant |
+| the absent keeper may read only the south | It may have been granted the north since, and have the hub's write there: widened-keeper-goes-unasked |
+| every member who can grant has been asked | Founders sign offline, so the absent keeper may itself have submitted their grant |
+| a peer hands back a note of progress that is no later than the backup | A note bounds the lost disk from below. The hub may have gone on with the absent keeper alone |
+
+Each rests on the restored root, which is the very thing in doubt. A damaged log is different, since its journal names all that it had. That hub already answers for its whole groups with peers away.
+
 ## What it costs
 
 A restored hub answers nothing until every past peer is back, or its owner speaks. Each statement reads one atomic pointer, as before.

@@ -50,6 +50,13 @@ func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) er
 	if err != nil {
 		return err
 	}
+	return g.showSynced(s)
+}
+
+func (g *globals) showSynced(s tidewatch.Status) error {
+	if s.Reason != "" { // A hub is synced though some group is not.
+		printWarning(g.notes, "this device may still lack something: "+s.Reason)
+	}
 	if s.Values != nil && s.Values.OverQuota > 0 {
 		printWarning(g.notes, "this device has not fetched "+terminal.Count(s.Values.OverQuota, "value")+" beyond their authors' quotas; see --value-quota")
 	}
@@ -163,8 +170,14 @@ func stalledAt(s tidewatch.Status, state tidewatch.SyncState, patience time.Dura
 			return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
 		}
 	}
-	if s.Synced && s.Reason != "" {
+	isLevel := members(s) > 0 && !slices.ContainsFunc(s.Peers, func(p tidewatch.Peer) bool { return p.Refusal != "" || p.Member && !p.CaughtUp })
+	if (s.Synced || isLevel) && s.Reason != "" {
 		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: "this device is not in sync: " + s.Reason}
+	}
+	if isLevel && !s.Synced && s.Unacknowledged == 0 && s.Behind == 0 {
+		const message = "this device has all that its peers have, but each of them needs an upgrade or is still catching up itself, " +
+			"and may lack others' work; a peer has saved all this device's writes"
+		return &tidewatch.Error{Code: tidewatch.ErrTimeout, Message: message}
 	}
 	return stalled(s, patience)
 }

@@ -80,6 +80,8 @@ func GoOn(ctx context.Context, n *Node, words coverage.Words) error {
 			case words&coverage.Accepts == 0:
 			case n.history.Logged() == 0:
 				c.acceptance = toBeAccepted
+			case c.floor.IsOpen() && !c.floor.IsOld() && c.floor.SureLack().Cause == coverage.None:
+				c.floor.Accept() // It ends no wait, and so must not cover a sign of an old disk that comes later.
 			default:
 				c.accept()
 			}

@@ -181,7 +181,7 @@ func (c *catchUp) callRoll(peers []engine.PeerStatus) (unreached int) {
 		return 0
 	}
 	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(), given...)
-	roll.hasHeardAll = len(roll.needed) > 0 && c.hasHeardEveryMember(peers)
+	roll.hasHeardAll = (roll.isOld || len(roll.needed) > 0) && c.hasHeardEveryMember(peers)
 	if !c.floor.IsOld() && c.floor.MayOpen() { // A hub whose log was cut knows what it lacks, and in which groups.
 		roll.needed = nil
 	} else if roll.isOld {
@@ -347,7 +347,7 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	n, k := c.node, c.floor
 	s.waited = c.answers(peers)
 	isMending := c.seeker.isRepairing() && !c.seeker.hasSought // What a list has brought may free what is stranded.
-	s.inTouch = s.waited && !c.waits() && k.IsWhole(schema.Root) && !isLagging && !isMending && slices.ContainsFunc(peers, isCaughtUp)
+	s.inTouch = s.waited && !c.waits() && k.IsWhole(schema.Root) && !isLagging && !isMending && slices.ContainsFunc(upgraded(peers), isCaughtUp)
 	s.damaged, s.lacksOwn, s.strandedOwn = c.damage()
 	if s.waited {
 		s.awaited = c.whyUnsynced(peers)
@@ -366,6 +366,15 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	}
 	s.ownChain = n.history.Logged() > 0 && s.refusal == errBehind && c.roll.knowsOwnChain(peers, unreached)
 	return s
+}
+
+// upgraded leaves out the peers that a raise has cut off. Those hear of no more writes, so to be level with one is not to be synced.
+func upgraded(peers []engine.PeerStatus) []engine.PeerStatus {
+	needsUpgrade := func(p engine.PeerStatus) bool { return p.NeedsUpgrade }
+	if !slices.ContainsFunc(peers, needsUpgrade) {
+		return peers
+	}
+	return slices.DeleteFunc(slices.Clone(peers), needsUpgrade)
 }
 
 // damage says what a cut of the log has left missing: see readyState.

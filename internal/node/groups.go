@@ -101,6 +101,7 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	if !was.Partitioned {
 		return true
 	}
+	peers = upgraded(peers)
 	isFed := func(group string) bool {
 		return isVouchedIn(group, peers) && n.floor.IsSynced(group)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -40,10 +41,10 @@ func (r *registrar) Meet(member op.Key) {
 	}
 }
 
-// Own gives nothing while the folder waits, since its list may be shorter than the one that it would replace.
+// Own gives nothing until the folder may answer in some group, since its list may be shorter than the one that it would replace.
 func (r *registrar) Own() (wire.KeeperList, bool) {
 	floor := r.node.floor
-	if !floor.IsOpen() {
+	if !floor.IsOpen() && !floor.IsWhole(schema.Root) {
 		return wire.KeeperList{}, false
 	}
 	if r.revision != floor.Revision() || r.generation != floor.generation {

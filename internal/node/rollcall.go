@@ -29,7 +29,7 @@ type rollCall struct {
 	keepers []op.Key
 	// needed has the peers that an old folder has yet to ask. The zero key stands for any that cannot be named.
 	needed []op.Key
-	// hasHeardAll is set if no member is left from which a needed peer that waits could get anything back.
+	// hasHeardAll is set if no member is left from which a peer that waits could get anything back.
 	hasHeardAll bool
 	// isAlone is set if the replica has no reason to think that it has any peer.
 	isAlone bool
@@ -89,6 +89,9 @@ func (r *rollCall) review(now time.Time, peers []engine.PeerStatus, unreached in
 	working := slices.DeleteFunc(slices.Clone(peers), func(p engine.PeerStatus) bool { return !isCaughtUp(p) })
 	sure := slices.DeleteFunc(slices.Clone(working), func(p engine.PeerStatus) bool { return p.Absence > 0 })
 	greatest, _, isCovered := absencesAmong(peers, sure, groups)
+	if r.isOld && r.hasHeardAll && len(sure) > 0 {
+		greatest = 0
+	}
 	neededAbsence := r.absenceOfNeeded(peers)
 	greatest = max(greatest, neededAbsence)
 	hasMember := slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Member })

@@ -21,6 +21,8 @@ type PeerStatus struct {
 	Member bool   // the peer may read here
 	// IsAwaited says that the peer has shown a grant which will count once the log has it.
 	IsAwaited bool
+	// NeedsUpgrade says that the peer lacks the rules of a raise, and so takes nothing more from anyone.
+	NeedsUpgrade bool
 
 	Started  bool   // the peer has opened a list for us
 	Refusal  string // why the peer will not let us read, or only so far
@@ -98,6 +100,7 @@ func (l *link) status() PeerStatus {
 		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
 		Statement: l.statement, StatedUpTo: l.statedUpTo, DroppedOwn: l.droppedOwn, UnexplainedDrops: l.unexplainedDrops,
 	}
+	status.NeedsUpgrade = l.permit.reason == ledger.ErrUpgradeNeeded.Error()
 	if l.permit.member {
 		status.Reads, status.IsCutShort = l.permit.scope.Intersect(l.wants), l.permit.until != 0
 	}

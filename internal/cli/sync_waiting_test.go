@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch"
+)
+
+// The hub is a copy, and waits for an address at which nobody answers.
+func TestSyncWithAWaitingHubSaysThatTheWritesAreSaved(t *testing.T) {
+	f, dir := newField(t), t.TempDir()
+	key, err := tidewatch.DeviceKey(dir)
+	f.check(err)
+	_, err = f.office.Grant(t.Context(), tidewatch.Grant{Key: key, Role: "clerk", Scope: "*"})
+	f.check(err)
+	office, err := f.office.Status()
+	f.check(err)
+	options := tidewatch.Options{DB: office.DB, Listen: []string{"127.0.0.1:0"}, NoDiscovery: true, Peers: office.Addrs}
+	hub, err := tidewatch.Open(dir, options)
+	f.check(err)
+	f.check(hub.Ready(t.Context()))
+	f.check(hub.Close())
+	f.check(f.office.Pause())
+	options.Copied = true
+	hub, err = tidewatch.Open(dir, options)
+	f.check(err)
+	defer hub.Close()
+
+	f.write(f.phone, 1, 10)
+	const want = "is still catching up itself, and may lack others' work; a peer has saved all this device's writes"
+	for deadline := time.Now().Add(30 * time.Second); ; {
+		err := f.sync(time.Second, f.addr(hub))
+		if err != nil && strings.Contains(err.Error(), want) {
+			return
+		}
+		if err == nil || time.Now().After(deadline) {
+			t.Fatalf("sync ends with %v", err)
+		}
+	}
+}
+
+func TestSyncNamesWhatTheDeviceIsKnownToLack(t *testing.T) {
+	s := tidewatch.Status{Ready: true, Reason: "ab12 has told of operations", Peers: []tidewatch.Peer{{Member: true, CaughtUp: true}}}
+	if err := stalledAt(s, tidewatch.SyncState{}, time.Second); !strings.Contains(err.Error(), s.Reason) {
+		t.Errorf("a sync that fails says %q", err)
+	}
+	var notes strings.Builder
+	g := &globals{out: &notes, notes: &notes}
+	if err := g.showSynced(s); err != nil || !strings.Contains(notes.String(), s.Reason) {
+		t.Errorf("a hub's sync says %q (%v)", &notes, err)
+	}
+}
