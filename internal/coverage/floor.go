@@ -73,6 +73,8 @@ type Floor struct {
 	meetings []op.Key
 	// hasLostKeepers is set from when the folder is found to have lost that list, until it answers again.
 	hasLostKeepers bool
+	// recollection only rises while hasLostKeepers is set, and is otherwise unknown.
+	recollection recollection
 	// spent is the owner's words that have been acted on, and given at every start since.
 	spent Words
 	// givenUp only grows, as the owner gives up lost work.
@@ -202,7 +204,7 @@ func (f *Floor) MarkCopied() { f.markOld() }
 // MarkEmptied takes in that the folder began empty with a key that was made elsewhere.
 func (f *Floor) MarkEmptied() {
 	f.markOld()
-	f.hasLostKeepers = true
+	f.hasLostKeepers, f.recollection = true, unknown
 }
 
 func (f *Floor) markOld() {

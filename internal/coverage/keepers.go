@@ -36,6 +36,29 @@ func (i inquiry) saved() inquiry {
 	return i
 }
 
+// A recollection says what the peers have shown of a key's past to a folder that has lost its list of keepers. The values are saved.
+type recollection uint8
+
+const (
+	// unknown means that the key may never have had a peer.
+	unknown recollection = iota
+	// hadPeers means that the key has had peers, and that none has handed back a list. Earlier builds neither leave nor keep one.
+	hadPeers
+	// listed means that a list has come back.
+	listed
+)
+
+func (f *Floor) recollect(r recollection) {
+	if f.hasLostKeepers && f.recollection < r {
+		f.recollection = r
+		f.revision++
+	}
+}
+
+// NoteEarlierDisk takes in that a peer has shown a note which this device signed on another disk. Until a list
+// of keepers comes back too, a folder that has lost its own asks every member.
+func (f *Floor) NoteEarlierDisk() { f.recollect(hadPeers) }
+
 // NoteKeeper takes in that a member is linked.
 func (f *Floor) NoteKeeper(member op.Key) {
 	if f.isKeeper(member) || len(f.keepers) > limit.AwaitedPeers {
@@ -68,13 +91,18 @@ func (f *Floor) isKeeper(k op.Key) bool {
 // InheritKeepers gives some keepers to a floor that has none, since it was lost or was saved by an earlier build.
 func (f *Floor) InheritKeepers(members []op.Key) {
 	if len(f.keepers) == 0 {
-		f.RecallKeepers(members)
+		f.addKeepers(members)
 	}
 }
 
 // RecallKeepers takes in a list that Keepers has provably given on this device.
-// A folder that knew the earliest key of a shortened list also knew those before, and so lacks none.
 func (f *Floor) RecallKeepers(members []op.Key) {
+	f.recollect(listed)
+	f.addKeepers(members)
+}
+
+// addKeepers takes in a list. A folder that knew the earliest key of a shortened list also knew those before, and so lacks none.
+func (f *Floor) addKeepers(members []op.Key) {
 	isShortened := len(members) > 1 && members[0] == Unlisted
 	if isShortened && f.isKeeper(members[1]) && (f.keepers[members[1]] != met || f.IsOpen()) {
 		members = members[1:]
@@ -113,7 +141,9 @@ func (f *Floor) setInquiries(to inquiry) {
 		f.keepers[k] = to
 	}
 	clear(f.consulted)
-	f.hasLostKeepers = f.hasLostKeepers && to == unasked
+	if to != unasked {
+		f.hasLostKeepers, f.recollection = false, unknown
+	}
 }
 
 // NoteAsked takes in that the log has saved all that a peer has of the followed partitions, and that the peer expects nothing back from others.
@@ -142,7 +172,7 @@ func (f *Floor) Unasked() (keys []op.Key) {
 			keys = append(keys, k)
 		}
 	}
-	if f.keepers[Unlisted] == unasked || f.hasLostKeepers && f.isOnlyCalled {
+	if f.keepers[Unlisted] == unasked || f.hasLostKeepers && f.isOnlyCalled || f.recollection == hadPeers {
 		for k := range f.log.Readers(Root) {
 			if len(keys) >= limit.AwaitedPeers {
 				break

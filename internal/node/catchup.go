@@ -115,6 +115,7 @@ func (c *catchUp) hear(peers []engine.PeerStatus) {
 		}
 		c.floor.Hear(heard.Source, heard.Parts)
 	}
+	n.notary.checkEarly()
 	if n.registrar.recall() {
 		c.noteRestored()
 	}

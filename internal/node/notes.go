@@ -2,8 +2,10 @@ package node
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -19,6 +21,8 @@ const noteSaveGap = time.Minute
 type notary struct {
 	*deposits[wire.Note]
 	own wire.Note // the last that was signed
+	// early has the notes that came back while the log was empty, and so could not be checked. This folder has signed none of them.
+	early []wire.Note
 }
 
 func newNotary(n *Node) *notary {
@@ -42,12 +46,38 @@ func (b *notary) Own() (wire.Note, bool) {
 func (b *notary) Returned(note wire.Note) {
 	n := b.node
 	saved := uint64(n.history.Logged())
-	if !note.IsAhead(n.floor.Progress(saved)) || !b.attestation(note.Progress).IsSignedBy(n.key, note.Sig) {
+	if saved == 0 && len(b.early) < limit.AwaitedPeers {
+		b.early = append(b.early, note)
+	}
+	own := n.floor.Progress(saved)
+	isOfFirstDisk := note.Generation == 0 && own.Generation > 0 // A folder that begins with a used key begins with a later generation.
+	if !note.IsAhead(own) && !isOfFirstDisk || !b.hasSigned(note) {
 		return
 	}
+	b.noteEarlierDisk()
 	if wasOld := n.floor.IsOld(); n.floor.NoteProgress(note.Progress, saved) && !wasOld {
 		n.logger.Warn("a peer has a later note of this device's progress, so the disk has been rolled back; catching up", "had", note.Saved, "has", saved)
 	}
+}
+
+func (b *notary) hasSigned(note wire.Note) bool {
+	return b.attestation(note.Progress).IsSignedBy(b.node.key, note.Sig)
+}
+
+// checkEarly checks the early notes, once the log says which database they must be of.
+func (b *notary) checkEarly() {
+	if b.node.history.Logged() == 0 {
+		return
+	}
+	if slices.ContainsFunc(b.early, b.hasSigned) {
+		b.noteEarlierDisk()
+	}
+	b.early = nil
+}
+
+func (b *notary) noteEarlierDisk() {
+	b.node.floor.NoteEarlierDisk()
+	b.node.catchUp.noteRestored()
 }
 
 // Keep does not check the signature. Only the member can have sent the note, and only the member is ever shown it.

@@ -1,4 +1,4 @@
-# outdated-peer-makes-synced: a device whose only peer was cut off by a raise called itself synced
+# cut-off-peer-vouches: a device whose only peer was cut off by a raise called itself synced
 
 **Status:** fixed.
 
