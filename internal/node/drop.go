@@ -78,7 +78,7 @@ func (n *Node) retract(ctx context.Context, group string) error {
 	if !slices.Contains(n.peers.dropped, group) {
 		n.peers.dropped = append(n.peers.dropped, group)
 	}
-	n.tellOfDrops(time.Now())
+	n.engine.SetDropped(time.Now(), n.floor.drops(n.peers.dropped))
 	n.mu.Unlock()
 	if err := n.savePeers(true); err != nil {
 		return fmt.Errorf("saving the list of dropped groups: %w", err)
@@ -110,22 +110,21 @@ func (n *Node) reviewDropped(now time.Time) {
 	w, following := &n.peers, n.following.Load()
 	if slices.ContainsFunc(w.dropped, following.isSynced) {
 		w.dropped, w.unsaid = slices.DeleteFunc(w.dropped, following.isSynced), true
-		n.tellOfDrops(now)
+		n.engine.SetDropped(now, n.floor.drops(n.peers.dropped))
 	}
 }
 
-// tellOfDrops gives the engine the dropped groups, with what each author had last written there.
-func (n *Node) tellOfDrops(now time.Time) {
-	var drops []engine.Drop
-	lossy := n.floor.GroupsWithLosses()
-	for _, group := range n.peers.dropped {
+// drops describes some dropped groups for the engine, with what each author had last written there.
+func (k *floorKeeper) drops(groups []string) (drops []engine.Drop) {
+	lossy := k.GroupsWithLosses()
+	for _, group := range groups {
 		d := engine.Drop{Group: group, LastWrites: map[op.Key][]op.SignedHeader{}}
-		if hasDeleted := !n.floor.Holds(group) || slices.Contains(lossy, group); hasDeleted {
-			d.LastWrites = replica.DroppedWrites(n.replica.Log, group)
+		if hasDeleted := !k.Holds(group) || slices.Contains(lossy, group); hasDeleted {
+			d.LastWrites = replica.DroppedWrites(k.node.replica.Log, group)
 		}
 		drops = append(drops, d)
 	}
-	n.engine.SetDropped(now, drops)
+	return drops
 }
 
 // confirm asks the peers until one says that it follows a group and has those operations.

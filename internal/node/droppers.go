@@ -19,7 +19,7 @@ func (c *catchUp) hearOfDroppedWrites(p engine.PeerStatus) {
 		return
 	}
 	for _, h := range p.DroppedOwn {
-		if id := h.ID(); n.wantsOwn(h) && !k.IsGivenUp(id) {
+		if id := h.ID(); k.wantsOwn(h) && !k.IsGivenUp(id) {
 			k.Prove(p.Key, h.Partition, id)
 		}
 	}

@@ -109,7 +109,7 @@ func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	if err != nil {
 		n.peers.dropped = n.floor.GroupsWithLosses()
 	}
-	n.tellOfDrops(now)
+	n.engine.SetDropped(now, n.floor.drops(n.peers.dropped))
 	n.replica.Author.RecallLastWrite(saved.LastWrite)
 	return saved, knowsPeers
 }
@@ -196,14 +196,15 @@ func (n *Node) linkedPeers() []engine.PeerStatus {
 		p := &peers[i]
 		_, member := n.members.group(p.Key) // The engine may learn of a grant a step later.
 		p.Member = p.Member || member
-		p.ProvedOwn = p.ProvedOwn && n.wantsOwn(p.Proof)
+		p.ProvedOwn = p.ProvedOwn && n.floor.wantsOwn(p.Proof)
 	}
 	return peers
 }
 
 // wantsOwn reports whether a write that the device has signed belongs in this log. A liar may show one of another database, or of a group
 // that the device leaves out. A device that is not narrowed wants any group, since an old folder may not know of the grant that it wrote under.
-func (n *Node) wantsOwn(h op.SignedHeader) bool {
+func (k *floorKeeper) wantsOwn(h op.SignedHeader) bool {
+	n := k.node
 	isKept := h.Partition == schema.Root || len(n.replica.Ledger.Narrowed()) == 0 || n.history.Keeps(h.Partition)
 	return isKept && h.DB == n.replica.Ledger.DB()
 }

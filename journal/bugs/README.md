@@ -13,13 +13,11 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
-- [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
-- [given-up-loss-returns](given-up-loss-returns.md): after a restart, word of a loss that was given up counts again
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
@@ -52,6 +50,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
+- [waiting-peer-prolongs-restore](waiting-peer-prolongs-restore.md): while a member is away, a peer's bare word that it waits prolongs a restore
 
 ## Fixed: saved writes, repair and backups
 
@@ -885,6 +884,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup
 - [cut-in-one-group-stops-hub](cut-in-one-group-stops-hub.md): damage to another's write in one group stopped a hub altogether
 - [cut-log-answers-without-peers](cut-log-answers-without-peers.md): a damaged folder that knew of no peer answered with 16 of its 100 rows
+- [cut-off-peer-vouches](cut-off-peer-vouches.md): a device whose only peer was cut off by a raise called itself synced
 - [damaged-copy-counts-as-shared](damaged-copy-counts-as-shared.md): a value counts as shared though its keeper's copy is damaged
 - [damaged-keeper-frees-last-copy](damaged-keeper-frees-last-copy.md): a follower whose file was damaged said that it kept the value, so a leaver deleted the last sound copy
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
@@ -905,6 +905,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [draft-lost-with-shelter](draft-lost-with-shelter.md): a typed note vanished when its shelter was deleted elsewhere
 - [driver-spins-on-absent-group](driver-spins-on-absent-group.md): a `database/sql` write that waited for one group took a whole core
 - [driver-time-outranks-current-timestamp](driver-time-outranks-current-timestamp.md): a `time.Time` counted as later than every `CURRENT_TIMESTAMP` of its day
+- [drop-keeps-write-without-past](drop-keeps-write-without-past.md): a drop set the device's own write aside without its parents
+- [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
 - [dropped-key-erases-offline-edits](dropped-key-erases-offline-edits.md): dropping a foreign key erased an offline phone's edits of a row that showed
 - [dump-drops-content-table](dump-drops-content-table.md): loading a dump leaves out a user's table called like a full-text index's `_content`
 - [dump-shuffles-rowids](dump-shuffles-rowids.md): loading a dump gives random rowids to a table with no primary key
@@ -941,8 +943,10 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [get-value-is-not-retried](get-value-is-not-retried.md): `getValue`, `exportOps` and `importOps` failed at once during a restart
 - [give-up-leaves-stranded-repair](give-up-leaves-stranded-repair.md): `--give-up-lost-work` did not end a repair that had stranded an own write
 - [give-up-waives-other-groups](give-up-waives-other-groups.md): giving up a loss in one group let a newcomer vouch for another
+- [given-up-loss-returns](given-up-loss-returns.md): after a restart, word of a loss that was given up counts again
 - [gorm-fails-second-start](gorm-fails-second-start.md): GORM's unchanged `AutoMigrate` fails at the second start if a column is `decimal(10,2)`
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
+- [groups-only-member-holds-restored-hub](groups-only-member-holds-restored-hub.md): one member's word that it waits held a restored hub, though every member had been heard
 - [handover-before-group-is-back](handover-before-group-is-back.md): a replacement that joined before its inviter had fetched the group got none of the rows
 - [handover-skips-every-trigger](handover-skips-every-trigger.md): an `updated_at` trigger makes `replace` skip every trigger of its table
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
@@ -950,6 +954,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-cycle-cannot-be-restored](hidden-cycle-cannot-be-restored.md): a hidden row that pointed at its own child could not be restored
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
+- [idle-accept-covers-later-rollback](idle-accept-covers-later-rollback.md): `accept-old-disk` on a healthy replica switched off its later checks
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
 - [ignore-drops-row-for-random-key](ignore-drops-row-for-random-key.md): `INSERT OR IGNORE` skips its row if the random key fails a `CHECK`
 - [import-skips-values](import-skips-values.md): `import` skipped the values of a device that was not enrolled yet
@@ -1010,11 +1015,13 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [old-hub-answers-unmarked](old-hub-answers-unmarked.md): a restored hub read its groups without its own writes, through calls that cannot say so
 - [old-hub-changes-all-in-part](old-hub-changes-all-in-part.md): an UPDATE or DELETE with no WHERE ran on a restored hub that lacked a group
 - [old-label-stays-shared](old-label-stays-shared.md): a value that was shared under d1b82ab3 stayed shared after its keeper was revoked
+- [old-peer-ends-restore-wait](old-peer-ends-restore-wait.md): beside an earlier build, an emptied device answered without its own write
 - [one-call-transaction-is-locked](one-call-transaction-is-locked.md): a libSQL transaction in one call could still fail because of a peer's write
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [output-replaces-damaged-backup](output-replaces-damaged-backup.md): `value get` and `propose` replace a backup whose first bytes are damaged
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
+- [partly-whole-folder-lists-no-keepers](partly-whole-folder-lists-no-keepers.md): a folder that answered for some groups left no list of keepers
 - [past-row-has-anothers-rowid](past-row-has-anothers-rowid.md): in one past view, a look-up by key gives a row another row's `rowid`
 - [phone-import-hides-failure](phone-import-hides-failure.md): on a phone, the import of half a backup threw nothing
 - [phone-stream-ends-at-repair](phone-stream-ends-at-repair.md): a phone's stream of changes ended at a repair, with no error
@@ -1092,6 +1099,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stranded-delivery-cannot-move](stranded-delivery-cannot-move.md): a stranded delivery could not be moved to a shelter that lacked the item
 - [strangers-rollback-saves-half](strangers-rollback-saves-half.md): a count of abandoned transactions still let half of one be saved
 - [subscribe-shares-kept-rows](subscribe-shares-kept-rows.md): a Go subscriber that changed its answer spoiled the next difference
+- [sync-hides-why-it-is-not-done](sync-hides-why-it-is-not-done.md): `sync` said "nothing has arrived" though a waiting hub had saved its write
 - [sync-ignores-value-flags](sync-ignores-value-flags.md): while `serve` ran, `sync` took the flags for values and ignored them
 - [sync-leaves-photos-behind](sync-leaves-photos-behind.md): `sync` gave an emptied hub the rows and no photos, and ended well
 - [thousand-groups-slow-on-phones](thousand-groups-slow-on-phones.md): on phones' lines, two members of over a thousand groups who know none of each other's grants take over 30 s to converge
