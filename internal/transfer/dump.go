@@ -68,14 +68,14 @@ func (d *dump) add(sql string) bool {
 	case startsWith(words, "INSERT INTO") && len(words) > 2:
 		return d.addInsert(sql, words)
 	case startsWith(words, "CREATE TABLE") && slices.Index(words, "(") > 0:
-		table := nameOf(words[slices.Index(words, "(")-1])
+		table := sandbox.Unquote(words[slices.Index(words, "(")-1])
 		if d.isSQLites(table) {
 			return true
 		}
 		d.definitions, d.created[table], d.parents[table] = append(d.definitions, sql), sql, nil
 		for i, word := range words[:len(words)-1] {
 			if word == "REFERENCES" {
-				d.parents[table] = append(d.parents[table], nameOf(words[i+1]))
+				d.parents[table] = append(d.parents[table], sandbox.Unquote(words[i+1]))
 			}
 		}
 	case startsWith(words, "CREATE INDEX", "CREATE UNIQUE INDEX"):
@@ -89,7 +89,7 @@ func (d *dump) add(sql string) bool {
 }
 
 func (d *dump) addInsert(sql string, words []string) bool {
-	table := nameOf(words[2])
+	table := sandbox.Unquote(words[2])
 	_, isMade := d.parents[table]
 	switch definition := fullTextIn(sql); {
 	case definition != "":
@@ -118,7 +118,7 @@ func fullTextIn(sql string) string {
 // noteInsides notes just the tables that an index's options have SQLite make. Any other table is the user's.
 func (d *dump) noteInsides(definition string) {
 	words := sandbox.Words(definition)
-	name := nameOf(words[max(slices.Index(words, "USING"), 1)-1])
+	name := sandbox.Unquote(words[max(slices.Index(words, "USING"), 1)-1])
 	d.insides = append(d.insides, name+"_DATA", name+"_IDX", name+"_CONFIG")
 	if optionOf(words, "COLUMNSIZE") != "0" {
 		d.insides = append(d.insides, name+"_DOCSIZE")
@@ -131,7 +131,7 @@ func (d *dump) noteInsides(definition string) {
 func optionOf(words []string, option string) string {
 	for i := range len(words) - 2 {
 		if words[i] == option && words[i+1] == "=" {
-			return nameOf(words[i+2])
+			return sandbox.Unquote(words[i+2])
 		}
 	}
 	return ""
@@ -180,5 +180,3 @@ func startsWith(words []string, phrases ...string) bool {
 		return len(words) >= len(prefix) && slices.Equal(words[:len(prefix)], prefix)
 	})
 }
-
-func nameOf(word string) string { return strings.Trim(word, "\"'`[]") }

@@ -12,6 +12,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
+- [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
@@ -909,8 +910,10 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
 - [dropped-key-erases-offline-edits](dropped-key-erases-offline-edits.md): dropping a foreign key erased an offline phone's edits of a row that showed
 - [dump-drops-content-table](dump-drops-content-table.md): loading a dump leaves out a user's table called like a full-text index's `_content`
+- [dump-mixes-bracketed-names](dump-mixes-bracketed-names.md): a dump with the tables `t` and `"[t]"` loads the first with its columns swapped
 - [dump-shuffles-rowids](dump-shuffles-rowids.md): loading a dump gives random rowids to a table with no primary key
 - [early-erasure](early-erasure.md): a wrong clock and a lying peer together shortened the wait
+- [early-year-reads-as-modern](early-year-reads-as-modern.md): `fromSQLTime` reads the year 1 as 2001 if the time has a zone
 - [editor-overwrites-newer-value](editor-overwrites-newer-value.md): the console's editor replaced a value that had changed since it opened
 - [encrypt-leaves-linked-files-plain](encrypt-leaves-linked-files-plain.md): `encrypt` leaves a linked key or log readable
 - [encrypt-passes-over-subfolders](encrypt-passes-over-subfolders.md): `encrypt` reports success, and leaves a subfolder with a readable backup and key

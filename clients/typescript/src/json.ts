@@ -38,7 +38,7 @@ export function toSQLTime(time: Date): string {
 
 /** Reads a time as SQLite does: one with no zone is in UTC. `new Date` would take it for local time. */
 export function fromSQLTime(text: string): Date {
-  const time = new Date(text.replace(/[ T]([\d:.]+)$/, "T$1Z"));
+  const time = new Date(text.replace(/[ T]([\d:.]+) ?(Z|[+-]\d\d:\d\d)?$/, (_, clock, zone = "Z") => `T${clock}${zone}`));
   if (Number.isNaN(time.getTime())) throw bad(`${JSON.stringify(text)} is not a time`);
   return time;
 }

@@ -430,6 +430,7 @@ test("a time compares with SQLite's own, and reads back in any zone", async (t) 
   t.after(() => process.env.TZ = zone);
   process.env.TZ = "America/Los_Angeles";
   const { db } = await Replica.found(t), noon = Date.UTC(2027, 0, 9, 12);
+  assert.equal(fromSQLTime("0001-01-01 01:00:00+01:00").toISOString(), "0001-01-01T00:00:00.000Z");
   for (const shiftMs of [-60_000, -1, 0, 1, 60_000]) {
     const at = new Date(noon + shiftMs), sql = "SELECT (:at > noon) - (:at < noon) AS sign FROM (SELECT datetime('2027-01-09 12:00') AS noon)";
     assert.deepEqual((await db.query(sql, [toSQLTime(at)])).rows, [{ sign: Math.sign(shiftMs) }]);

@@ -61,7 +61,7 @@ function toSQLTime(time) {
   return encode(time).slice(1, -1).replace("T", " ").replace(/(\.000)?Z/, "");
 }
 function fromSQLTime(text) {
-  const time = new Date(text.replace(/[ T]([\d:.]+)$/, "T$1Z"));
+  const time = new Date(text.replace(/[ T]([\d:.]+) ?(Z|[+-]\d\d:\d\d)?$/, (_, clock, zone = "Z") => `T${clock}${zone}`));
   if (Number.isNaN(time.getTime())) throw bad(`${JSON.stringify(text)} is not a time`);
   return time;
 }

@@ -41,6 +41,9 @@ func (t token) name() string {
 	return t.text
 }
 
+// Unquote gives the name that one of a statement's Words spells.
+func Unquote(word string) string { return token{text: word}.name() }
+
 // tokens splits SQL as SQLite does, as far as telling names and keywords from
 // strings and comments goes. It accepts anything.
 func tokens(sql string) iter.Seq[token] {
