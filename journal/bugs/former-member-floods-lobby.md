@@ -18,4 +18,7 @@ That member differs from the former one only by its credentials, so this would n
 
 No other choice of whom to evict can close it, by reasoning alone. Until its handshake ends, the member's call looks like each of the 2,000 that come meanwhile, and the lobby holds 128. So under any rule it finishes about one time in 16 at best, and a faster flood makes that as rare as it likes. A cure must change the handshake.
 
+A second call could carry credentials in its knock, sealed to the key that the listener showed in the first. That was reasoned, and not built. At the flood's rate a guest lasts for about 6 ms,
+and a few kilobytes of credentials take longer than that to leave a phone. Each of the flood's calls would also have its credentials judged under the replica's lock.
+
 **Test.** `TestBugAFormerMembersFloodKeepsAnUnknownMemberOut` in internal/transport is expected to fail, with "none of the member's handshakes was left to finish".

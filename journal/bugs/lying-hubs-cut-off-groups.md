@@ -47,6 +47,9 @@ The last would pass the test. But among 8,000 devices it cut off 22% and 20%, an
 
 A fourth attempt changed only which known hub a device picks, on the same ten networks. Hubs from different sources cut off 26% and 19%. Asking on, and picking the hubs that the fewest sources had named, cut off 14% and 11%. Neither was kept.
 
+A fifth attempt, in the model, had every device ask its callers for peers, as hubs do, go on asking every 4 s, and move towards its own choice of hubs. On eight networks of 1,200 that cut off 7.8% and 6.8%, which is within the test's bound.
+But among 8,000 it cut off 18% and 15%, and left 27% of the devices with no hub, in place of 14%. With devices and hubs also moving towards their own choice of outsiders, it cut off 16% and 13%. Neither was kept.
+
 **Test.** `TestBugLiarsCutOffManyDevicesOfSmallGroups` in internal/transport/peering/bug_lying_hubs_cut_off_groups_test.go is expected to fail.
 
 **Cost.** None.

@@ -20,3 +20,4 @@ A link for each copy was considered, and not built. A stolen key would multiply 
 
 **Cost.** The copies share the time of one link, so their backlogs add up. A device whose connection dies in silence, within 18 s of opening and before it is level, waits up to 4 s for its next link.
 A copy that runs an earlier build answers no hail, so its link gives way after 4 s of silence. A thief who has the key and calls without pause can still keep its owner from a link, as before, until the key is revoked.
+Two copies that both write still find their disks old at some turns, and refuse writes until they have caught up. In one run of 100 writes, 18 were refused, where 7 were before.

@@ -41,3 +41,11 @@ func TestManyCancelledWritesAmongLiveOnesAreFetchedInTime(t *testing.T) {
 	authors := syncnet.Authors("member", 8)
 	fetchCancelled(t, syncnet.Weave(authors, 150_000), authors[1:]...)
 }
+
+// The chain is left off the list only until its first descendant. From there on each live operation would have to wait for its parent.
+func TestACancelledChainThatGoesOnAmongLiveWritesIsFetchedInTime(t *testing.T) {
+	long.Test(t)
+	authors := syncnet.Authors("member", 2)
+	offline := chainOf(authors[0], 20_000)
+	fetchCancelled(t, append(offline, syncnet.Weave(authors, 150_000, offline...)...), authors[0])
+}

@@ -23,6 +23,7 @@ const partBytes = 32 << 10
 // nothing may show where the reader's part of the very earliest's chain ends, so that one could fill
 // the answer with what the reader holds. Those that follow it therefore go first, while they fit whole.
 func (f *Feed) OnWantAncestors(m *wire.WantAncestors, view *names.View, until dag.Index) (err error) {
+	f.unwanted = nil // The reader has come to a descendant. What follows may be interleaved with live operations, and is best listed.
 	f.ancestors, err = f.chooseAncestors(m, view, until)
 	return err
 }

@@ -171,6 +171,7 @@ func (s *Source) Request(now time.Time) *wire.WantAncestors {
 	}
 	s.needed, s.alone = needed, len(ids) == 1
 	s.pool.Backfills++
+	s.overflowing = nil // The request takes back every Unwanted.
 	return s.cache.Request(ids, s.held(), s.makeRoom())
 }
 

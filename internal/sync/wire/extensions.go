@@ -61,7 +61,7 @@ func (m *Extension) Inquiry() (Inquiry, bool) {
 	return read, r.Err() == nil
 }
 
-// Unwanted asks a sender to leave the cancelled operations of an entry's chain off the rest of its list.
+// Unwanted asks a sender to leave the cancelled operations of an entry's chain off its list, until the next WantAncestors.
 type Unwanted struct{ Entry uint64 }
 
 // Extension is the message as it is sent.
@@ -75,5 +75,5 @@ func (m *Extension) Unwanted() (Unwanted, bool) {
 	return Unwanted{r.Uvarint()}, m.Number == unwantedExtension && r.Err() == nil
 }
 
-// MaxUnwanted is how many chains a reader may name in that way on one list. A sender ignores any more.
+// MaxUnwanted is how many chains a reader may name in that way at a time. A sender ignores any more.
 const MaxUnwanted = 4096
