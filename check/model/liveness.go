@@ -73,10 +73,7 @@ func (m *Model) upholds(g wire.Ref, e *entry) bool {
 
 // ending is the revocations that end a grant.
 func (m *Model) ending(g wire.Ref) []*entry {
-	if len(m.standing[g]) > 0 {
-		return m.standing[g]
-	}
-	return m.standing[m.Grant(g).Base]
+	return slices.Concat(m.standing[g], m.standing[m.Grant(g).Base])
 }
 
 // waitsFor reports whether a revocation has a mark that has not come, and that may turn out to keep e.

@@ -87,18 +87,19 @@ func (x *barrierIndex) addRevocation(a *authority.Act) {
 	}
 }
 
-// revocationsOf lists the saved revocations that name a grant, or else those that name its base.
+// revocationsOf lists the saved revocations that name a grant or its base, in the log's order.
 func (j *Judge) revocationsOf(id authority.GrantID) []grantRevocation {
 	found := j.revocationsNaming(id)
 	g, _ := j.roster.Authority().Grant(id)
-	if len(found) > 0 || g.Base == 0 {
+	if g.Base == 0 {
 		return found
 	}
 	for _, r := range j.revocationsNaming(g.Base) {
 		r.revokes = []authority.Target{{Key: g.Key, Grants: []authority.GrantID{id}, Cut: r.revokes[0].Cut}}
 		found = append(found, r)
 	}
-	return found
+	slices.SortStableFunc(found, func(a, b grantRevocation) int { return cmp.Compare(a.pos, b.pos) })
+	return slices.CompactFunc(found, func(a, b grantRevocation) bool { return a.pos == b.pos })
 }
 
 // revocationsNaming lists the saved revocations that name a grant, in the log's order.

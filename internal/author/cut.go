@@ -78,21 +78,44 @@ func (r *revoker) cutThrough(tips []Pos) (cut, error) {
 	return c, nil
 }
 
-// cutOf is the tips in the partitions where one grant matters.
+// cutOf is the tips in the partitions where one grant matters. A base's cut binds its top-ups, so it also has their partitions.
 func (p *planner) cutOf(g authority.Grant) cut {
 	if len(p.tips) == 0 {
 		return nil
 	}
-	return p.cutFor(g, func(chain oplog.Author) []Pos {
-		partition := p.a.log.PartitionOf(chain)
-		s, isSuspended := p.a.suspensionOf(g.ID, chain)
-		if !isSuspended {
-			return p.tips[partition]
+	c := p.cutFor(g, func(chain oplog.Author) []Pos { return p.tipsUnder(g.ID, chain) })
+	for _, topUp := range p.topUps[g.ID] {
+		for used := range p.a.desk.Authority().Accounts(topUp) {
+			chain := oplog.Author(used)
+			partition := p.a.log.PartitionOf(chain)
+			both, _ := p.cutThrough(slices.Concat(c[partition], p.tipsUnder(topUp, chain))) // These are on the branches of p.tips.
+			if !slices.Equal(both[partition], c[partition]) {
+				p.checkRevivesNothing(g.ID, chain, both[partition])
+			}
+			c[partition] = both[partition]
 		}
-		isElsewhere := func(tip Pos) bool { return p.a.desk.Mark(tip).Partition != partition }
-		c, _ := p.cutThrough(s.keeps(slices.DeleteFunc(slices.Clone(p.given), isElsewhere))) // These are on the branches of p.tips.
-		return c[partition]
-	})
+	}
+	return c
+}
+
+// tipsUnder is what one grant keeps of a chain.
+func (p *planner) tipsUnder(g authority.GrantID, chain oplog.Author) []Pos {
+	partition := p.a.log.PartitionOf(chain)
+	s, isSuspended := p.a.suspensionOf(g, chain)
+	if !isSuspended {
+		return p.tips[partition]
+	}
+	isElsewhere := func(tip Pos) bool { return p.a.desk.Mark(tip).Partition != partition }
+	c, _ := p.cutThrough(s.keeps(slices.DeleteFunc(slices.Clone(p.given), isElsewhere))) // These are on the branches of p.tips.
+	return c[partition]
+}
+
+// checkRevivesNothing refuses the plan if to keep some tips for the sake of a top-up would bring back the suspended work of its base.
+func (p *planner) checkRevivesNothing(base authority.GrantID, chain oplog.Author, tips []Pos) {
+	if s, isSuspended := p.a.suspensionOf(base, chain); isSuspended && len(s.lastCancelled(tips)) > 0 && p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since key %s has work under a top-up that follows suspended work, and a cut keeps both or neither; "+
+			"name the operations to keep, or a time", schema.ErrConstraint, p.target.Short())
+	}
 }
 
 // cutFor gathers the tips of each chain that has used a grant, or on which the grant stands by.

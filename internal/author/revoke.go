@@ -171,6 +171,8 @@ type planner struct {
 	keepsLive      bool  // see Keep.Live
 	given          []Pos // the tips
 	tips           cut   // those that no other follows
+	// topUps has, for each base, its top-ups among the grants to end.
+	topUps map[authority.GrantID][]authority.GrantID
 
 	revocations []op.Revocation
 	withdrawals []op.Withdrawal
@@ -185,6 +187,12 @@ func (p *planner) plan(tips []Pos) (err error) {
 	theirs, unwritable, err := p.grantsToEnd(p.cutOf)
 	if err != nil {
 		return err
+	}
+	p.topUps = map[authority.GrantID][]authority.GrantID{}
+	for _, g := range theirs {
+		if g.Base != 0 {
+			p.topUps[g.Base] = append(p.topUps[g.Base], g.ID)
+		}
 	}
 	p.end(theirs)
 	p.checkUnseenGrants(theirs, unwritable)

@@ -111,7 +111,11 @@ func (p *planner) isLooserThan(revocation *authority.Act) bool {
 		isCancelled := func(at Pos) bool {
 			return at != 0 && !slices.ContainsFunc(kept, func(tip Pos) bool { return a.log.Ancestor(tip, a.seq(at)) == at })
 		}
-		for _, id := range ended.Grants {
+		grants := slices.Clone(ended.Grants)
+		for _, base := range ended.Grants {
+			grants = append(grants, p.topUps[base]...)
+		}
+		for _, id := range grants {
 			usesOthers := func(at Pos) bool { return !slices.Contains(a.desk.Op(at).Uses, id) }
 			for chain := range a.desk.Authority().Accounts(id) {
 				tips := p.tips[a.log.PartitionOf(oplog.Author(chain))]

@@ -8,7 +8,7 @@
 
 **Cause.** A copy was compared only with the writes that its handover had taken for live. A revived update is listed by itself, as stranded, but a delete never is.
 
-**Fix.** A copy is listed, as one with no original, while a delete of the old row is live that the handover's barriers had cancelled. A delete that is merely concurrent with a change of owner is as before.
+**Fix.** A copy is listed, as one with no original, while a delete of the old row is live that the handover took for cancelled. That missed [a delete on its way](handover-undoes-delete.md).
 
 **Test.** `TestACopyIsListedWhileADeleteThatItsHandoverTookForCancelledIsLive`, in internal/testing/acceptance/members.
 

@@ -11,7 +11,7 @@
 **Fix.** The inviter repeats the handover each time that it saves a revocation of the key, or withdraws one, while the key is no member. The rows go to the successor, or to that one's own if the inviter has replaced it too.
 If a row cannot go, the answer says why, and that `recut KEY --keep-live` tries again. A full book of tickets forgets a successor last.
 
-**What is still open.** A cut that another device moves hands nothing over until that command is run on the inviter. The row is right meanwhile, and shows everywhere. The inviter does not act on hearing of the move, since a thief could then have it sign any row: see [the rule](../handover.md).
+**What is still open.** A cut that another device moves hands nothing over until that command is run on the inviter. So it is with a row that reaches the inviter after the join. The row is right meanwhile, and shows everywhere. The inviter does not act on hearing of the move, since a thief could then have it sign any row: see [the rule](../handover.md).
 Left to try: name the successor in its grant, so that whoever moves the cut can hand over. That changes the format of grants.
 
 **Test.** `TestARowThatACutBringsBackGoesToTheReplacement`, and successor_test.go beside it, in internal/testing/acceptance/members. `TestBugARowThatAnotherDevicesCutBringsBackGoesToTheReplacement` is expected to fail.

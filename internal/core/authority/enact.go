@@ -76,7 +76,7 @@ func (s *State) putGrant(g Grant, maker op.ID, made bool) {
 	if g.Partition == schema.Root {
 		s.groups.set(g.Scope, s.groups.get(g.Scope)+sign(made))
 	}
-	if s.endingsOf(g.ID) != nil {
+	if !s.endingsOf(g.ID).isEmpty() {
 		s.putEnded(g, made)
 	} else {
 		s.putLive(g, maker, made)
@@ -111,7 +111,7 @@ func (s *State) reviseProofs(g GrantID) {
 				s.sums.put(p.partition, s.log.ID(p.pos), live)
 			}
 		}
-		s.lapsed.Put(p.pos, live && (!p.enacted || s.endingsOf(g) != nil))
+		s.lapsed.Put(p.pos, live && (!p.enacted || !s.endingsOf(g).isEmpty()))
 	}
 }
 
@@ -150,25 +150,22 @@ func (s *State) reviseLapsed(p Pos) {
 func (s *State) putEnding(e *ending, stands bool) {
 	shared := leaf(uint64(e.by), e)
 	for _, id := range e.grants {
-		heirs, wasRevoked := s.heirsOf(id), s.endingsOf(id) != nil
-		for _, affected := range append(heirs, id) {
-			s.touch(affected)
-			s.forgetReaches(affected, e.by)
+		affected := s.withTopUps(id)
+		wasLive := make([]bool, len(affected))
+		for i, g := range affected {
+			s.touch(g)
+			s.forgetReaches(g, s.endings.get(id), e.by)
+			wasLive[i] = s.endingsOf(g).isEmpty()
 		}
-		before := s.endings.get(id)
-		after := before.without(shared.key)
+		after := s.endings.get(id).without(shared.key)
 		if stands {
 			after = after.with(shared)
 		}
 		s.endings.set(id, after)
-		if isRevoked := s.endingsOf(id) != nil; isRevoked != wasRevoked {
-			s.putRevoked(id, isRevoked)
-		}
-		if (before == nil) == (after == nil) {
-			continue
-		}
-		for _, heir := range heirs {
-			s.putRevoked(heir, after != nil)
+		for i, g := range affected {
+			if isLive := s.endingsOf(g).isEmpty(); isLive != wasLive[i] {
+				s.putRevoked(g, !isLive)
+			}
 		}
 	}
 }
@@ -225,7 +222,7 @@ func (s *State) putArrival(a arrival) {
 	s.changes++
 	for e := range state.by.values {
 		for _, id := range e.grants {
-			for _, affected := range append(s.heirsOf(id), id) {
+			for _, affected := range s.withTopUps(id) {
 				s.touch(affected)
 			}
 		}

@@ -32,7 +32,7 @@ type reach struct {
 	// keptBy is set for a suspended grant whose revocations all wait for marks. Waiting
 	// lifts no suspension, so an operation also needs one of these to keep it. What they keep
 	// changes when a mark comes, and putArrival then replaces the trie, so the reach differs too.
-	keptBy *trie[*ending]
+	keptBy grantEndings
 }
 
 type reachKey struct {
@@ -55,19 +55,27 @@ func (s *State) reach(g GrantID, c Chain) reach {
 
 func (s *State) reachIfMade(g GrantID, c Chain) reach {
 	endings, proofs := s.endingsOf(g), s.proofs.get(g)
-	if endings == nil && proofs == nil {
+	if endings.isEmpty() && proofs == nil {
 		return reach{all: true}
 	}
 	partition := s.log.Partition(c)
 	suspended := s.proof(g, partition).enacted
-	if endings == nil || suspended && s.endings.get(g) == nil {
+	if endings.isEmpty() || suspended && endings.own == nil {
 		return reach{all: !suspended}
 	}
-	r := s.spared(endings, c, partition)
+	r := s.sparedByAll(endings, c, partition)
 	if suspended && r.through > 0 {
 		r.keptBy = endings
 	}
 	return r
+}
+
+// sparedByAll is what all of a grant's revocations keep or wait for. There must be some.
+func (s *State) sparedByAll(endings grantEndings, c Chain, partition string) reach {
+	if endings.own == nil || endings.ofBase == nil {
+		return s.spared(cmp.Or(endings.own, endings.ofBase), c, partition)
+	}
+	return s.intersect(c, s.spared(endings.own, c, partition), s.spared(endings.ofBase, c, partition))
 }
 
 // spared is what all of some revocations keep or wait for. The answer for each branch of
@@ -91,9 +99,9 @@ func (s *State) spared(endings *trie[*ending], c Chain, partition string) reach 
 const leastRemembered = 8
 
 // forgetReaches forgets the branches that will be replaced if the revocation at p is added
-// to a grant's endings, or removed.
-func (s *State) forgetReaches(g GrantID, p Pos) {
-	for branch := range s.endingsOf(g).path(uint64(p)) {
+// to some of a grant's endings, or removed.
+func (s *State) forgetReaches(g GrantID, endings *trie[*ending], p Pos) {
+	for branch := range endings.path(uint64(p)) {
 		for c := range s.accounts.of(g) {
 			if key := (reachKey{branch, s.log.Partition(c)}); s.reaches.get(key).known {
 				s.reaches.set(key, knownReach{})
@@ -167,7 +175,7 @@ func (s *State) contains(r reach, o Op) bool {
 		return true
 	case o.Seq > r.through:
 		return false
-	case r.keptBy == nil:
+	case r.keptBy.isEmpty():
 		return true
 	}
 	partition := s.log.Partition(o.Chain)
@@ -215,10 +223,10 @@ func (s *State) Reaches(r Reach, o Op) bool { return s.contains(r.reach, o) }
 // There are none if it has no revocation.
 func (s *State) Kept(g GrantID, c Chain) []Pos {
 	endings := s.endingsOf(g)
-	if endings == nil {
+	if endings.isEmpty() {
 		return nil
 	}
-	tips := s.spared(endings, c, s.log.Partition(c)).tips
+	tips := s.sparedByAll(endings, c, s.log.Partition(c)).tips
 	slices.Sort(tips[:])
 	return slices.DeleteFunc(slices.Compact(tips[:]), func(tip Pos) bool { return tip == 0 })
 }
@@ -227,9 +235,11 @@ func (s *State) Kept(g GrantID, c Chain) []Pos {
 func (s *State) Revocations(g GrantID) iter.Seq[Pos] { return revocationsIn(s.endingsOf(g)) }
 
 // RevocationsNaming yields the standing revocations that name a grant.
-func (s *State) RevocationsNaming(g GrantID) iter.Seq[Pos] { return revocationsIn(s.endings.get(g)) }
+func (s *State) RevocationsNaming(g GrantID) iter.Seq[Pos] {
+	return revocationsIn(grantEndings{own: s.endings.get(g)})
+}
 
-func revocationsIn(endings *trie[*ending]) iter.Seq[Pos] {
+func revocationsIn(endings grantEndings) iter.Seq[Pos] {
 	return func(yield func(Pos) bool) {
 		for e := range endings.values {
 			if !yield(e.by) {
@@ -269,14 +279,14 @@ func (s *State) WouldAllow(g GrantID, partition string, seq uint32) bool {
 		return false
 	}
 	endings := s.endingsOf(g)
-	return endings == nil || seq <= s.waitedFor(endings, g, partition)
+	return endings.isEmpty() || seq <= s.waitedFor(endings, g, partition)
 }
 
 // waitedFor is the greatest seq up to which all of a grant's revocations wait.
-func (s *State) waitedFor(endings *trie[*ending], g GrantID, partition string) uint32 {
+func (s *State) waitedFor(endings grantEndings, g GrantID, partition string) uint32 {
 	for c := range s.accounts.of(g) {
 		if s.log.Partition(c) == partition {
-			return s.spared(endings, c, partition).through
+			return s.sparedByAll(endings, c, partition).through
 		}
 	}
 	least := ^uint32(0)
@@ -318,7 +328,7 @@ func (s *State) BlameGrant(g GrantID) Cause { return s.BlameGrantBut(g, noRevoca
 // BlameGrantBut is BlameGrant, but passes over some of the revocations that stand.
 func (s *State) BlameGrantBut(g GrantID, ignores func(revocation Pos) bool) Cause {
 	cause := s.blameMaker(g, map[Pos]Cause{}, ignores)
-	for e := range s.endingsBut(g, ignores).values {
+	for e := range s.endingsOf(g).values {
 		if !ignores(e.by) {
 			return earlier(cause, Cause{g, g, e.by})
 		}
@@ -396,7 +406,7 @@ func (s *State) blame(o Op, known map[Pos]Cause, ignores func(Pos) bool) (cause 
 	for _, g := range o.Uses {
 		cause = earlier(cause, s.blameMaker(g, known, ignores))
 		kept := false
-		for e := range s.endingsBut(g, ignores).values {
+		for e := range s.endingsOf(g).values {
 			if ignores(e.by) {
 				continue
 			}

@@ -120,7 +120,7 @@ type walk struct {
 // appendWalks covers the operations that one reach has and another lacks. Allowed says
 // whether the first is what the grant allows now.
 func (s *State) appendWalks(walks []walk, key accountKey, has, lacks reach, allowed bool) []walk {
-	exact := has.keptBy == nil && lacks.keptBy == nil
+	exact := has.keptBy.isEmpty() && lacks.keptBy.isEmpty()
 	if has == lacks && exact {
 		return walks
 	}
@@ -314,7 +314,7 @@ func (s *State) Omit(acts []Pos) {
 			s.sums.put(a.Partition, a.ID, false)
 		}
 		for _, g := range a.Makes {
-			if s.endingsOf(g.ID) == nil {
+			if s.endingsOf(g.ID).isEmpty() {
 				s.putLive(g, a.ID, false)
 			}
 		}

@@ -1,10 +1,13 @@
 package authority
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // A revocation cannot name a top-up that its author has not seen. So from rules 3 on, a top-up names its base: an earlier
-// grant with the same key and terms. While no revocation of the top-up itself stands, those of its base count as its own,
-// but lift no suspension. The two grants have one rank, so a verdict still depends only on verdicts of higher rank.
+// grant with the same key and terms. The base's revocations count for the top-up too, but lift no suspension unless
+// some revocation names the top-up. The two grants have one rank, so a verdict still depends only on verdicts of higher rank.
 
 // topUps has the grants that are made and have a base.
 type topUps struct {
@@ -29,35 +32,24 @@ func (s *State) TopUps(base GrantID) iter.Seq[GrantID] {
 	}
 }
 
-// endingsOf is the standing revocations that count for a grant.
-func (s *State) endingsOf(g GrantID) *trie[*ending] {
-	if own := s.endings.get(g); own != nil || s.topUps.bases.len() == 0 {
-		return own
+// grantEndings is the standing revocations that count for a grant: those that name the grant, and those that name its base.
+type grantEndings struct{ own, ofBase *trie[*ending] }
+
+func (s *State) endingsOf(g GrantID) grantEndings {
+	if s.topUps.bases.len() == 0 {
+		return grantEndings{own: s.endings.get(g)}
 	}
-	return s.endingsOfBase(g)
+	return grantEndings{s.endings.get(g), s.endings.get(s.topUps.bases.get(g))}
 }
 
-func (s *State) endingsOfBase(g GrantID) *trie[*ending] { return s.endings.get(s.topUps.bases.get(g)) }
+func (e grantEndings) isEmpty() bool { return e == grantEndings{} }
 
-// endingsBut is what endingsOf would be without some revocations, though the result may have those.
-func (s *State) endingsBut(g GrantID, ignores func(Pos) bool) *trie[*ending] {
-	own := s.endings.get(g)
-	for e := range own.values {
-		if !ignores(e.by) {
-			return own
-		}
-	}
-	return s.endingsOfBase(g)
-}
+// values yields the revocations in the log's order.
+func (e grantEndings) values(yield func(*ending) bool) { e.own.visitWith(e.ofBase, yield) }
 
-// heirsOf lists the top-ups for which a grant's revocations count.
-func (s *State) heirsOf(base GrantID) (heirs []GrantID) {
-	work := 0
-	for id := range s.TopUps(base) {
-		if work++; s.endings.get(id) == nil {
-			heirs = append(heirs, id)
-		}
-	}
-	s.stopped = s.stopped || work > 0 && s.stop != nil && s.stop(work)
-	return heirs
+// withTopUps lists the grants for which a grant's revocations count.
+func (s *State) withTopUps(base GrantID) []GrantID {
+	topUps := slices.Collect(s.TopUps(base))
+	s.stopped = s.stopped || len(topUps) > 0 && s.stop != nil && s.stop(len(topUps))
+	return append(topUps, base)
 }

@@ -104,6 +104,27 @@ func (t *trie[V]) visit(yield func(V) bool) (more bool) {
 	return t.left.visit(yield) && t.right.visit(yield)
 }
 
+// visitWith is visit for the keys of two tries, each once.
+func (t *trie[V]) visitWith(other *trie[V], yield func(V) bool) (more bool) {
+	switch {
+	case t == nil:
+		return other.visit(yield)
+	case other == nil || t.isLeaf() && other.isLeaf() && t.key == other.key:
+		return t.visit(yield)
+	case t.bit < other.bit:
+		return other.visitWith(t, yield)
+	case !t.spans(other.key) && t.key < other.key:
+		return t.visit(yield) && other.visit(yield)
+	case !t.spans(other.key):
+		return other.visit(yield) && t.visit(yield)
+	case t.bit == other.bit:
+		return t.left.visitWith(other.left, yield) && t.right.visitWith(other.right, yield)
+	case other.key&t.bit == 0:
+		return t.left.visitWith(other, yield) && t.right.visit(yield)
+	}
+	return t.left.visit(yield) && t.right.visitWith(other, yield)
+}
+
 // visitUnshared visits the keys of the leaves that the trie does not share with another. It passes over the branches that they share.
 func (t *trie[V]) visitUnshared(other *trie[V], visit func(key uint64)) {
 	for t != nil && other != nil && other.bit > t.bit {

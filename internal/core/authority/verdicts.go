@@ -47,7 +47,7 @@ func (s *State) Verdicts() Verdicts {
 	for word := range s.toggled {
 		var bits uint64
 		for i := range GrantID(wordBits) {
-			if s.endingsOf(word*wordBits+i) != nil {
+			if !s.endingsOf(word*wordBits + i).isEmpty() {
 				bits |= 1 << i
 			}
 		}

@@ -18,7 +18,7 @@ const (
 	EnteredAgain Kind = "entered_again"
 	// SavedBack is a write that saved a counter back, while another changed that counter. It may have been meant as a recount.
 	SavedBack Kind = "saved_back"
-	// Copied is an insert that has handed a row to another owner, with something from a write that has been cancelled since.
+	// Copied is a write that has handed a row to another owner, with something that the other live writes do not give.
 	Copied Kind = "copied"
 )
 
@@ -76,10 +76,12 @@ type finder struct {
 	// hidden is the write that stands for the row, if that is restorable.
 	hidden *Write
 	// These are nil until they are needed.
-	above    []*keyAbove      // whose cascades can have reached the row
-	hiders   []*keyAbove      // whose absence can hide one of the row's lives
-	counters map[int]*counter // by present column
-	lapses   map[*Write]lapse
+	above      []*keyAbove      // whose cascades can have reached the row
+	hiders     []*keyAbove      // whose absence can hide one of the row's lives
+	counters   map[int]*counter // by present column
+	lapses     map[*Write]lapse
+	staleCells map[int]staleCell // by an owner's present column
+	history    []*Write          // with the cancelled writes
 }
 
 func (f *finder) conflictAt(place int) (_ Conflict, found bool) {

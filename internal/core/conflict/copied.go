@@ -43,7 +43,7 @@ func (p *replay) set(set op.Set) {
 // An original is what an insert would have handed over, by the present verdicts.
 type original struct {
 	grounds []*Write // the writes that it has copied, cancelled or not
-	revived []*Write // the live deletes of the old row that were beyond a cut when it was copied
+	deletes []*Write // the live deletes of the old row that its writer lacked, or took for cancelled
 	isVoid  bool     // there would have been no row to hand over
 	// values has, by present column, what would take the place of each value that the insert has copied.
 	values map[int]op.Value
@@ -79,17 +79,22 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 		return o
 	}
 	old := s.source.HandedOver(insert)
-	isRevivedDelete := func(w *Write) bool {
-		return w.Verb == op.Delete && w.Fate != Cancelled && w.Pos != insert.Pos && s.source.WasCancelledFor(insert.Pos, w.Pos)
-	}
-	mayBeWrong := func(w *Write) bool {
-		return w.Fate == Cancelled || isRevivedDelete(w) || w.Verb == op.Insert && len(s.source.HandedOver(w)) > 0
-	}
-	if len(old) == 0 || !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
+	if len(old) == 0 {
 		return o
 	}
 	known := s.source.KnownTo(insert.Pos)
-	revived := slices.DeleteFunc(slices.Clone(old), func(w *Write) bool { return !isRevivedDelete(w) })
+	isUnseenDelete := func(w *Write) bool {
+		handsOverToo := func(fellow *Write) bool { return fellow.Verb == op.Insert && fellow.Pos == w.Pos }
+		return w.Verb == op.Delete && w.Fate != Cancelled && !known.Has(w.Pos) && !slices.ContainsFunc(fellows, handsOverToo)
+	}
+	mayBeWrong := func(w *Write) bool {
+		return w.Fate == Cancelled || isUnseenDelete(w) || w.Verb == op.Insert && len(s.source.HandedOver(w)) > 0
+	}
+	if !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
+		return o
+	}
+	all := slices.Clone(old)
+	deletes := slices.DeleteFunc(slices.Clone(old), func(w *Write) bool { return !isUnseenDelete(w) })
 	old = slices.DeleteFunc(old, func(w *Write) bool { return w.Pos >= insert.Pos || !known.Has(w.Pos) })
 	var lastInsert *Write
 	for _, w := range old {
@@ -104,18 +109,18 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 			continue
 		}
 		if honest.take(row, w); w == lastInsert {
-			earlier = s.originalOf(row, w, old, handovers-1)
+			earlier = s.originalOf(row, w, all, handovers-1)
 			honest.exists = !earlier.isVoid
 			maps.Copy(honest.values, earlier.values)
 		}
 	}
 	copied.take(row, insert)
-	revived = slices.DeleteFunc(revived, func(w *Write) bool {
+	deletes = slices.DeleteFunc(deletes, func(w *Write) bool {
 		return lastInsert == nil || w.Pos < lastInsert.Pos || !s.source.HasSeen(w.Pos, lastInsert.Pos)
 	})
 	o = original{
-		grounds: slices.Concat(earlier.grounds, old), revived: slices.Concat(earlier.revived, revived),
-		isVoid: seen.exists && (!honest.exists || len(revived) > 0), values: map[int]op.Value{},
+		grounds: slices.Concat(earlier.grounds, old), deletes: slices.Concat(earlier.deletes, deletes),
+		isVoid: seen.exists && (!honest.exists || len(deletes) > 0), values: map[int]op.Value{},
 	}
 	for column, was := range seen.values {
 		value, isSet := honest.values[column]
@@ -169,8 +174,11 @@ func (f *finder) copiedValue(place, column int, o *original) (v copiedValue) {
 
 // asCopy reports whether the write at a place has handed a row over, and the row shows something of that copy which the live writes do not give.
 func (f *finder) asCopy(c *Conflict, place int) bool {
+	if c.Write.Verb == op.Update {
+		return f.asRewrite(c)
+	}
 	o, columns := f.originalOf(f.row, c.Write, f.row.Writes, mostHandovers), f.row.Table.Columns
-	if c.copied = append(o.cancelled(), o.revived...); o.isVoid {
+	if c.copied = append(o.cancelled(), o.deletes...); o.isVoid {
 		return true
 	}
 	isWrong := map[int]bool{} // by cell
@@ -205,10 +213,13 @@ func (f *finder) isOutdated(c *Conflict) bool {
 		return false
 	}
 	known, o := f.source.KnownTo(dismissal.Marker.Pos), f.originalOf(f.row, c.Write, f.row.Writes, mostHandovers)
+	if c.Write.Verb == op.Update {
+		o.grounds = f.writesBehind(c)
+	}
 	for place, w := range f.row.Writes {
 		if f.corrects(f.row.Writes[:place+1], c.Write, &o) && !known.Has(w.Pos) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(slices.Concat(o.grounds, o.revived), func(w *Write) bool { return known.Has(w.Pos) != (w.Fate != Cancelled) })
+	return slices.ContainsFunc(slices.Concat(o.grounds, o.deletes), func(w *Write) bool { return known.Has(w.Pos) != (w.Fate != Cancelled) })
 }

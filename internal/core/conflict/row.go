@@ -25,8 +25,12 @@ type Source interface {
 	Outline(table *schema.Table, key []op.Value) []*Write
 	// HandedOver lists, in order, the writes to the key whose row an insert has handed to another owner, if it has. Cancelled writes are included.
 	HandedOver(insert *Write) []*Write
-	// WasCancelledFor reports whether the barriers that the writer of one operation held cancel another operation, which the writer need not have held.
-	WasCancelledFor(writer, p bitmap.Pos) bool
+	// OwnersSetBy lists what an update sets in the columns that hold a row's owners.
+	OwnersSetBy(update *Write) []op.Set
+	// History lists, in order, all the writes to a write's key. Cancelled writes are included.
+	History(w *Write) []*Write
+	// KnewRevoked reports whether the writer of an operation held a revocation of a key.
+	KnewRevoked(writer bitmap.Pos, k op.Key) bool
 	// Times gives each write to a key the time that its anchors would give it, if just some operations were live.
 	Times(table schema.TableID, key []op.Value, isLive func(bitmap.Pos) bool) map[Spot]int64
 	// Claims lists the writes, cancelled or not, that have claimed the value which a row has under a constraint. It gives them no fates.

@@ -13,6 +13,7 @@ import (
 type Hindsight struct {
 	view        *View
 	revocations map[authority.GrantID][]*act
+	byKey       map[op.Key][]Pos // the revocations again
 	proofs      map[authority.GrantID][]Pos
 	withdrawals map[Pos][]Pos                           // by revocation
 	bases       map[authority.GrantID]authority.GrantID // of the grants that have been asked about
@@ -23,7 +24,7 @@ type Hindsight struct {
 func (v View) Hindsight() *Hindsight {
 	h := &Hindsight{
 		view: &v, revocations: map[authority.GrantID][]*act{}, proofs: map[authority.GrantID][]Pos{},
-		withdrawals: map[Pos][]Pos{}, bases: map[authority.GrantID]authority.GrantID{},
+		withdrawals: map[Pos][]Pos{}, byKey: map[op.Key][]Pos{}, bases: map[authority.GrantID]authority.GrantID{},
 	}
 	for p, e := range v.source.entries(slices.Values(through(v.controlOps, v.Len))) {
 		switch e.Kind {
@@ -31,6 +32,9 @@ func (v View) Hindsight() *Hindsight {
 			revocation := &act{Act: v.source.act(p).Act}
 			for _, grant := range revokedBy(revocation) {
 				h.revocations[grant] = append(h.revocations[grant], revocation)
+			}
+			for _, target := range revocation.Revokes {
+				h.byKey[target.Key] = append(h.byKey[target.Key], p)
 			}
 		case op.KindWithdrawal:
 			revocation := v.source.act(p).Withdraws
@@ -42,6 +46,9 @@ func (v View) Hindsight() *Hindsight {
 	}
 	return h
 }
+
+// RevocationsOf lists the revocations that name a key's grants, whether or not they stand.
+func (h *Hindsight) RevocationsOf(k op.Key) []Pos { return h.byKey[k] }
 
 // CatalogBefore is the catalog of an operation's past.
 func (v View) CatalogBefore(p Pos) *schema.Catalog {
@@ -101,8 +108,8 @@ func (f *FormerVerdicts) upholds(g authority.GrantID, o authority.Op) bool {
 	s, isKept := &f.all.view.source, false
 	standing := f.standing(g)
 	isNamed := len(standing) > 0
-	if !isNamed && len(f.all.revocations) > 0 {
-		standing = f.standing(f.all.baseOf(g))
+	if len(f.all.revocations) > 0 {
+		standing = append(standing, f.standing(f.all.baseOf(g))...)
 	}
 	for _, r := range standing {
 		keeps, waits := s.spares(r, o)

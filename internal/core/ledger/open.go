@@ -128,8 +128,8 @@ type checkpoint struct {
 }
 
 // checkpointLayout begins a checkpoint. A log whose checkpoint begins otherwise is replayed.
-// The first layout began with a length, which was never zero.
-const checkpointLayout = "\x00\x02"
+// The first layout began with a length, which was never zero. The second has other verdicts on the work under a top-up.
+const checkpointLayout = "\x00\x03"
 
 // checkpoint encodes one for the log as it is saved. The log calls it.
 func (l *Ledger) checkpoint() []byte {

@@ -99,6 +99,9 @@ func (r Reviewer) doubtsAbout(a *act, before *View) (doubts []string) {
 		doubts = append(doubts, fmt.Sprintf("this replica lacks %d of the operations that it marks, such as %s in %s, and until that comes %s",
 			len(absent), absent[0].ID.Short(), DescribePartition(absent[0].Partition), effect))
 	}
+	if at := slices.IndexFunc(a.Makes, func(g authority.Grant) bool { return l.Desk().IsRevoked(g.ID) }); at >= 0 {
+		doubts = append(doubts, fmt.Sprintf("its grant to key %s was drafted as a top-up of a grant that has been revoked since, and would be revoked too", a.Makes[at].Key.Short()))
+	}
 	if a.Kind != op.KindSchema {
 		return append(doubts, r.unforeseenLosses(a, before)...)
 	}

@@ -121,3 +121,55 @@ func TestTopUpsAgreeWithTheModel(t *testing.T) {
 		})
 	}
 }
+
+func TestAFurtherRevocationRevivesNoWorkUnderATopUp(t *testing.T) {
+	g := newGroup()
+	topUp := g.add(g.coordinator.Next(g.topUp(t)))
+	stolen := g.reportUnder(topUp)
+	g.add(g.lead.Revoke(g.volunteer))
+	g.add(g.coordinator.Next(op.Revocation{Grants: []op.GrantRef{g.volunteer.Uses[0], ledgertest.Ref(topUp, 0)}, Cut: []op.ID{stolen.Op().ID}}))
+	g.cancels(t, stolen)
+	move := author.Keep{SinceMs: new(author.EndOfTime), Move: true}
+	if must(g.replica(t).PlanRevocation(g.coordinator.Key(), g.volunteer.Key(), move)).Warning == "" {
+		t.Error("a move does not say that the lead's cut goes on standing")
+	}
+}
+
+func TestKeepingAllKeepsTheWorkUnderATopUpOfASuspendedGrant(t *testing.T) {
+	for _, followsSuspendedWork := range []bool{false, true} {
+		g := newGroup()
+		base := g.last()
+		topUp := g.add(g.coordinator.Next(g.topUp(t)))
+		forker := *g.volunteer
+		if followsSuspendedWork {
+			g.add(g.volunteer.Next(op.Merge{}))
+		}
+		work := g.reportUnder(topUp)
+		var evidence []op.SignedHeader
+		for _, v := range branches(&forker, 5) {
+			evidence = append(evidence, v.Op().SignedHeader())
+		}
+		g.add(must(op.Verify(must(op.NewProof(forker.Uses[0], base.Op().Header(), evidence)))))
+		r := g.replica(t)
+		plan, err := r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), author.Keep{})
+		if followsSuspendedWork {
+			wantErr(t, err, schema.ErrConstraint)
+			plan, err = r.PlanRevocation(g.lead.Key(), g.volunteer.Key(), author.Keep{Through: []ledger.Pos{r.Pos(work)}})
+		}
+		for _, body := range must(plan, err).Revocations {
+			r.Do(g.lead.Signer, body)
+		}
+		if r.Cancelled().Has(r.Pos(work)) {
+			t.Error("the work is cancelled")
+		}
+	}
+}
+
+func TestAProposedGrantThatWouldBeRevokedAtOnceIsNotSubmitted(t *testing.T) {
+	g := newGroup()
+	proposer := *g.founder
+	proposal := proposer.Next(g.topUp(t))
+	g.add(g.lead.Revoke(g.volunteer))
+	_, _, err := g.replica(t).Reviewer().SubmitProposal(proposal, false)
+	wantErr(t, err, schema.ErrConstraint)
+}

@@ -50,6 +50,7 @@ type fold struct {
 	parents  map[schema.TableID]*table // those that a foreign key points at
 	numbered map[uint16]*table
 	bindings map[*schema.Table]*binding
+	owners   map[tableIn][]int // see ownersOutsideKey
 
 	log  *oplog.Reader
 	view ledger.View // says which catalog each operation was written under

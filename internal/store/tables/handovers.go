@@ -47,19 +47,24 @@ func handoversIn(o *rowsOp) (deletes map[int]int) {
 	return deletes
 }
 
-// ownersInKey lists the places in a table's primary key of the columns that a policy compares with author(), or that
-// point at such a column. Known has the answers so far, and ends a cycle of foreign keys.
-func ownersInKey(c *schema.Catalog, t *schema.Table, known map[schema.TableID][]int) (places []int) {
-	if places, isKnown := known[t.ID]; isKnown {
-		return places
-	}
-	known[t.ID] = nil
+// ownersOf lists the columns that a policy compares with author(), or that point at such a column.
+func ownersOf(c *schema.Catalog, t *schema.Table, known map[schema.TableID][]int) []int {
 	columns := t.OwnerColumns()
 	for _, fk := range t.ForeignKeys {
 		for _, place := range ownersInKey(c, c.TableByID(fk.Parent), known) {
 			columns = append(columns, fk.Columns[place])
 		}
 	}
+	return columns
+}
+
+// ownersInKey lists the places of the owners in a table's primary key. Known has the answers so far, and ends a cycle of foreign keys.
+func ownersInKey(c *schema.Catalog, t *schema.Table, known map[schema.TableID][]int) (places []int) {
+	if places, isKnown := known[t.ID]; isKnown {
+		return places
+	}
+	known[t.ID] = nil
+	columns := ownersOf(c, t, known)
 	for place, column := range t.Key {
 		if slices.Contains(columns, column) {
 			places = append(places, place)
@@ -122,6 +127,54 @@ func (s *conflictSource) HandedOver(insert *conflict.Write) []*conflict.Write {
 	return s.historyAt(insert.Own, key, func(merge.Write) bool { return true })
 }
 
-func (s *conflictSource) WasCancelledFor(writer, p Pos) bool {
-	return !s.knownTo(writer).verdicts.IsLive(p)
+// A tableIn is a table as one catalog has it.
+type tableIn struct {
+	catalog *schema.Catalog
+	table   *schema.Table
+}
+
+// ownersOutsideKey lists the owners that an update can set.
+func (f *fold) ownersOutsideKey(c *schema.Catalog, t *schema.Table) []int {
+	owners, isKnown := f.owners[tableIn{c, t}]
+	if !isKnown {
+		const most = 1024 // a liar can cite many combinations of schema changes
+		if f.owners == nil || len(f.owners) >= most {
+			f.owners = map[tableIn][]int{}
+		}
+		owners = slices.DeleteFunc(ownersOf(c, t, map[schema.TableID][]int{}), func(column int) bool { return slices.Contains(t.Key, column) })
+		f.owners[tableIn{c, t}] = owners
+	}
+	return owners
+}
+
+// recordRewrite makes a suspect of a row whose owner an update sets, if the update is new to the history.
+func (f *fold) recordRewrite(o *rowsOp, own *schema.Table, update *op.RawChange) {
+	owners := f.ownersOutsideKey(o.catalog, own)
+	if len(owners) == 0 || o.pos >= firstProvisional {
+		return
+	}
+	for set := range update.Sets.All() {
+		if slices.Contains(owners, set.Column) {
+			f.noteSaved(f.keyOfChange(o, update))
+			return
+		}
+	}
+}
+
+func (s *conflictSource) OwnersSetBy(update *conflict.Write) (sets []op.Set) {
+	owners := s.fold.ownersOutsideKey(update.Catalog, update.Own)
+	for _, set := range update.Sets {
+		if slices.Contains(owners, set.Column) {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
+func (s *conflictSource) History(w *conflict.Write) []*conflict.Write {
+	return s.historyAt(w.Own, string(s.fold.layoutOf(w.Own.ID).appendKey(nil, w.Key)), func(merge.Write) bool { return true })
+}
+
+func (s *conflictSource) KnewRevoked(writer Pos, k op.Key) bool {
+	return slices.ContainsFunc(s.inHindsight().RevocationsOf(k), func(revocation Pos) bool { return revocation < writer && s.HasSeen(writer, revocation) })
 }

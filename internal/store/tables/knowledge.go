@@ -27,9 +27,7 @@ func (s *conflictSource) inHindsight() *ledger.Hindsight {
 
 func (s *conflictSource) IsUndisputed(p Pos) bool { return s.inHindsight().IsUndisputed(p) }
 
-func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge { return s.knownTo(p) }
-
-func (s *conflictSource) knownTo(p Pos) *knowledge {
+func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge {
 	k := &knowledge{source: s, pos: p, partition: s.partitionAt(p), witnesses: map[string][]Pos{}}
 	k.verdicts = s.inHindsight().Under(k.holds)
 	return k

@@ -104,6 +104,9 @@ func (f *fold) enqueue(o *rowsOp, a action) {
 			continue // The marker of a settlement is no write.
 		}
 		own := o.catalog.TableByNumber(c.Table)
+		if a&record != 0 && c.Verb == op.Update {
+			f.recordRewrite(o, own, c)
+		}
 		b := f.binding(own)
 		write := merge.Stamp{Time: o.time + c.Lift, Depth: o.depth, Pos: o.pos, Place: place}
 		from := len(f.sets)

@@ -54,7 +54,7 @@ func (j *judge) upholds(g op.GrantRef, n *node) bool {
 		if !j.keeps(r, n) && !j.waitsFor(r, n) {
 			return false
 		}
-		kept = kept || j.keeps(r, n) && revokes(r, g)
+		kept = kept || j.keeps(r, n) && len(j.standingThatName(g)) > 0
 	}
 	return kept || !j.suspended(g, n.Partition)
 }
@@ -78,11 +78,11 @@ func (j *judge) standbys(n *node, barriers []*node) (held []schema.Held) {
 	return held
 }
 
-// standingRevocations is those that name a grant or, if there are none, those that name its base.
+// standingRevocations is those that name a grant or its base.
 func (j *judge) standingRevocations(g op.GrantRef) []*node {
 	standing := j.standingThatName(g)
-	if grants, isGrants := j.h.byID[g.Op].Body.(op.Grants); isGrants && len(standing) == 0 {
-		return j.standingThatName(grants[g.Index].Base)
+	if grants, isGrants := j.h.byID[g.Op].Body.(op.Grants); isGrants {
+		return append(standing, j.standingThatName(grants[g.Index].Base)...)
 	}
 	return standing
 }

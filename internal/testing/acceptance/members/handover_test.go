@@ -249,3 +249,13 @@ func TestADismissalDoesNotCoverALaterCorrection(t *testing.T) {
 	r.recutAndSettle(1, tidewatch.Apply)
 	Play(t, r.Hub, "SELECT hours FROM totals => [[104]]")
 }
+
+func TestACopyIsListedOnceADeleteArrivesThatWasOnItsWay(t *testing.T) {
+	l := losePhone(t, shifts+`CREATE POLICY tidy ON totals FOR DELETE USING (has_role('member'))`)
+	must(l.Hub.Exec(t.Context(), `INSERT INTO totals VALUES (?, 4)`, l.key))
+	other := l.offlineMember()
+	must(other.Exec(t.Context(), `DELETE FROM totals`))
+	l.successor(3)
+	Carry(t, other, l.Hub)
+	Play(t, l.Hub, `SELECT count(*) FROM tidewatch_conflicts WHERE kind = 'copied' AND recounts = '{}' => [[1]]`)
+}

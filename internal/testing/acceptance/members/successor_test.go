@@ -1,6 +1,7 @@
 package members_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -13,22 +14,28 @@ const totalsInGroups = `CREATE ROLE member GRANTED BY founder;
 	CREATE TABLE totals (org TEXT DEFAULT 'north', who TEXT, hours COUNTER, PRIMARY KEY (org, who)) PARTITION BY (org);
 	CREATE POLICY own ON totals USING (who = author());`
 
-// A lostPhone has entered a total of 4, added 100, and deleted the row.
+// A lostPhone is a device that is to be replaced.
 type lostPhone struct {
 	*County
 	key    tidewatch.Key
 	writes []tidewatch.ID
 }
 
+// losePhone has a phone enter a total of 4, add 100, and delete the row.
 func losePhone(t *testing.T, schema string) *lostPhone {
 	l := &lostPhone{County: foundWithHub(t, schema)}
+	l.write(`INSERT INTO totals (who, hours) VALUES (author(), 4)`, `UPDATE totals SET hours = hours + 100`, `DELETE FROM totals`)
+	return l
+}
+
+// write enrols the phone, and has it run some statements.
+func (l *lostPhone) write(statements ...string) {
 	phone, _ := l.Enrol("member", "north")
-	for _, sql := range []string{`INSERT INTO totals (who, hours) VALUES (author(), 4)`, `UPDATE totals SET hours = hours + 100`, `DELETE FROM totals`} {
-		written := must(phone.Exec(t.Context(), sql))
-		Await(t, l.Hub, written)
+	for _, sql := range statements {
+		written := must(phone.Exec(l.T.Context(), sql))
+		Await(l.T, l.Hub, written)
 		l.key, l.writes = phone.Key(), append(l.writes, *written.Op)
 	}
-	return l
 }
 
 func (l *lostPhone) keeping(writes int) tidewatch.Revocation {
@@ -54,6 +61,13 @@ func (l *lostPhone) recut(kept int) tidewatch.Result {
 	move := l.keeping(kept)
 	move.Move = true
 	return must(l.Hub.Revoke(l.T.Context(), move))
+}
+
+func (l *lostPhone) offlineMember() *tidewatch.DB {
+	member, _ := l.Enrol("member", "north")
+	must(0, errors.Join(member.Ready(l.T.Context()), member.Pause()))
+	Carry(l.T, l.Hub, member)
+	return member
 }
 
 func (l *lostPhone) wantHours(owner tidewatch.Key, want string) {
