@@ -89,10 +89,9 @@ func (p *planner) cutOf(g authority.Grant) cut {
 			chain := oplog.Author(used)
 			partition := p.a.log.PartitionOf(chain)
 			both, _ := p.cutThrough(slices.Concat(c[partition], p.tipsUnder(topUp, chain))) // These are on the branches of p.tips.
-			if !slices.Equal(both[partition], c[partition]) {
-				p.checkRevivesNothing(g.ID, chain, both[partition])
+			if slices.Equal(both[partition], c[partition]) || p.mayWiden(g.ID, chain, both[partition]) {
+				c[partition] = both[partition]
 			}
-			c[partition] = both[partition]
 		}
 	}
 	return c
@@ -110,12 +109,20 @@ func (p *planner) tipsUnder(g authority.GrantID, chain oplog.Author) []Pos {
 	return c[partition]
 }
 
-// checkRevivesNothing refuses the plan if to keep some tips for the sake of a top-up would bring back the suspended work of its base.
-func (p *planner) checkRevivesNothing(base authority.GrantID, chain oplog.Author, tips []Pos) {
-	if s, isSuspended := p.a.suspensionOf(base, chain); isSuspended && len(s.lastCancelled(tips)) > 0 && p.refusal == nil {
-		p.refusal = fmt.Errorf("%w: nothing was revoked, since key %s has work under a top-up that follows suspended work, and a cut keeps both or neither; "+
-			"name the operations to keep, or a time", schema.ErrConstraint, p.target.Short())
+// mayWiden reports whether a base can keep some tips for the sake of a top-up, and bring back no suspended work.
+// If not, a plan to keep all is refused unless it is partial, and any other warns.
+func (p *planner) mayWiden(base authority.GrantID, chain oplog.Author, tips []Pos) bool {
+	if s, isSuspended := p.a.suspensionOf(base, chain); !isSuspended || len(s.lastCancelled(tips)) == 0 {
+		return true
 	}
+	reason := fmt.Sprintf("key %s has work under a top-up that follows suspended work, and a cut keeps both or neither", p.target.Short())
+	if !p.keep.isDefault() || p.keep.Partial {
+		p.warn("%s; this keeps neither", reason)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. For neither, give keep_live (--keep-live). For both, give the present time as since (--since 0s)",
+			schema.ErrConstraint, reason)
+	}
+	return false
 }
 
 // cutFor gathers the tips of each chain that has used a grant, or on which the grant stands by.

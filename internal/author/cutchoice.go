@@ -37,6 +37,13 @@ type Keep struct {
 	Move bool
 }
 
+// ways says, for each way of choosing a cut, whether it is used.
+func (k Keep) ways() []bool {
+	return []bool{len(k.Tips) > 0, len(k.Through) > 0, k.SinceMs != nil, k.None, k.Live}
+}
+
+func (k Keep) isDefault() bool { return !slices.Contains(k.ways(), true) }
+
 // EndOfTime is the SinceMs that keeps all that is here, leftovers included.
 const EndOfTime int64 = math.MaxInt64
 
@@ -73,7 +80,7 @@ type proposer struct {
 
 // proposeCut finds the tips on every chain where a grant that the revoker can end matters.
 func (r *revoker) proposeCut(keep Keep) (_ Cut, err error) {
-	ways := []bool{len(keep.Tips) > 0, len(keep.Through) > 0, keep.SinceMs != nil, keep.None, keep.Live}
+	ways := keep.ways()
 	if first := slices.Index(ways, true); slices.Contains(ways[first+1:], true) {
 		return Cut{}, fmt.Errorf("%w: say what to keep in one way only", schema.ErrConstraint)
 	}

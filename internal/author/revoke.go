@@ -73,7 +73,7 @@ func (a *Author) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 // caller who hands those tips back gets the cut that was proposed, whatever has arrived since.
 func (a *Author) planRevocation(by op.Key, mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
 	r := &revoker{a: a, key: by, mine: mine, target: target, moves: keep.Move, standbyOn: map[authority.Terms][]oplog.Author{}}
-	p := planner{revoker: r, acceptsPartial: keep.Partial, keepsLive: keep.Live}
+	p := planner{revoker: r, keep: keep}
 	proposed, err := r.proposeCut(keep)
 	if err == nil {
 		err = p.plan(proposed.Tips)
@@ -167,10 +167,9 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 // A planner drafts the revocations that keep some tips, and nothing else.
 type planner struct {
 	*revoker
-	acceptsPartial bool  // see Keep.Partial
-	keepsLive      bool  // see Keep.Live
-	given          []Pos // the tips
-	tips           cut   // those that no other follows
+	keep  Keep
+	given []Pos // the tips
+	tips  cut   // those that no other follows
 	// topUps has, for each base, its top-ups among the grants to end.
 	topUps map[authority.GrantID][]authority.GrantID
 
@@ -247,7 +246,7 @@ func (p *planner) checkUnseenGrants(theirs []authority.Grant, unwritable []strin
 	}
 	reason := fmt.Sprintf("this device has left out or never fetched %d of the groups that it manages, such as %q, and can neither keep key %s's work there, nor end a grant that was made there",
 		len(unseen), example, p.target.Short())
-	if p.acceptsPartial {
+	if p.keep.Partial {
 		p.warn("%s; revoke it also from a device that follows them, which can move the cut", reason)
 	} else if p.refusal == nil {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Sync them (a whole export from a follower counts for a new group), or revoke it from a device that follows them. To end its other grants here and now, add partial (--partial)",
@@ -269,7 +268,7 @@ func (p *planner) endOnlyLive(theirs []authority.Grant, obstacle string) {
 	p.end(live)
 	reason := fmt.Sprintf("key %s has %d revoked or cancelled grants, which %s, "+
 		"and by which a withdrawal could make it a member again", p.target.Short(), len(theirs)-len(live), obstacle)
-	if p.acceptsPartial {
+	if p.keep.Partial {
 		p.warn("%s; only its live ones are ended, so have someone of higher rank revoke it too", reason)
 	} else if p.refusal == nil {
 		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Have someone of higher rank revoke it. To end its live grants here and now, add partial (--partial)",

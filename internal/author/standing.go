@@ -78,7 +78,7 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 		if hasOwn && !isOwn(revocation) {
 			continue
 		}
-		if p.keepsLive && p.isLooserThan(act) {
+		if p.keep.Live && p.isLooserThan(act) {
 			return fmt.Errorf("%w: nothing was changed, since key %s has live work that follows work which revocation %s cancels, and one cut would keep both. "+
 				"Name the operations to keep, or revoke the key again, which leaves that cut standing", schema.ErrConstraint, p.target.Short(), act.ID.Short())
 		}

@@ -951,9 +951,11 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
 - [groups-only-member-holds-restored-hub](groups-only-member-holds-restored-hub.md): one member's word that it waits held a restored hub, though every member had been heard
 - [handover-before-group-is-back](handover-before-group-is-back.md): a replacement that joined before its inviter had fetched the group got none of the rows
+- [handover-rewrites-whole-cell](handover-rewrites-whole-cell.md): a handover undid edits to the owner's cell, and kept a thief's, with no sign
 - [handover-skips-every-trigger](handover-skips-every-trigger.md): an `updated_at` trigger makes `replace` skip every trigger of its table
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
+- [handover-undoes-delete](handover-undoes-delete.md): a handover brought back a row whose delete was on its way, with no sign
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-cycle-cannot-be-restored](hidden-cycle-cannot-be-restored.md): a hidden row that pointed at its own child could not be restored
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
@@ -1032,6 +1034,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [plain-column-value-stays-home](plain-column-value-stays-home.md): once the last erasable column was dropped, a new device fetched no value that a plain column named
 - [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [pool-hides-abandoned-transaction](pool-hides-abandoned-transaction.md): half of a transaction that SQL left open on a pool was saved alone
+- [proposed-regrant-is-born-dead](proposed-regrant-is-born-dead.md): a grant that was proposed with its key's revocation was submitted, and granted nothing
 - [prudent-tie-hides-moved-row](prudent-tie-hides-moved-row.md): deleting an empty parent let another device's cascade take a count that it never had
 - [quick-taps-dropped](quick-taps-dropped.md): quick taps on "10 arrived" were dropped in silence
 - [race-detector-crashes-in-bubble](race-detector-crashes-in-bubble.md): the tests of values sometimes crashed in Go's runtime under the race detector
@@ -1085,6 +1088,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [safety-is-opt-in](safety-is-opt-in.md): a stream that is resumed by a bare position can miss changes
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign
+- [second-revocation-revives-top-up](second-revocation-revives-top-up.md): a second revocation brought back a thief's work under a top-up
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota

@@ -11,7 +11,7 @@ import (
 func loseShiftsPhone(t *testing.T) *lostPhone {
 	l := &lostPhone{County: foundWithHub(t, `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE shifts (id TEXT PRIMARY KEY, who TEXT, shelter INTEGER, CHECK (shelter IS NULL OR who IS NOT NULL));
-		CREATE POLICY own ON shifts FOR INSERT USING (has_role('member')) WITH CHECK (who = author());
+		CREATE POLICY own ON shifts USING (has_role('member')) WITH CHECK (who = author());
 		CREATE POLICY plan ON shifts USING (has_role('member'))`)}
 	l.write(`INSERT INTO shifts VALUES ('monday', author(), 1), ('tuesday', NULL, NULL)`,
 		`UPDATE shifts SET shelter = 2 WHERE id = 'monday'`, `UPDATE shifts SET who = author() WHERE id = 'tuesday'`)
