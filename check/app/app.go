@@ -41,6 +41,14 @@ const (
 	LooseLimit = 500
 )
 
+// Drops has, for some tables that have one constraint each, the schema change that drops it. Only stories make those.
+var Drops = map[uint64]string{
+	Tasks:       "ALTER TABLE tasks DROP FOREIGN KEY (shelter_org, shelter)",
+	Assignments: "ALTER TABLE assignments DROP FOREIGN KEY (org, task)",
+	Radios:      "ALTER TABLE radios DROP UNIQUE (org, channel)",
+	Batteries:   "ALTER TABLE batteries DROP FOREIGN KEY (org, radio)",
+}
+
 // The tables' numbers.
 const (
 	Shelters = iota

@@ -2,7 +2,6 @@ package model
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -50,7 +49,7 @@ func (m *Model) Hash() wire.ID {
 			e.hashed[place] = is
 		}
 	}
-	slices.SortFunc(m.versions, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID)) })
+	slices.SortFunc(m.versions, byDepthAndID)
 	var versions wire.Buffer
 	for _, v := range m.versions {
 		versions = versions.ID(v.ID)

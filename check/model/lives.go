@@ -28,6 +28,7 @@ type life struct {
 	name    wire.Life
 	values  app.Row
 	setAt   []int        // for each column, the place of the write that gave its value, or -1 for a blank
+	own     []*write     // the writes that are in their row if the life shows
 	counted []int        // the places of the additions and recounts that count
 	names   [][]wire.Dot // what it names for each foreign key
 	parents []string     // the key of the parent under each foreign key, or "" if that is no reference
@@ -152,7 +153,7 @@ func (f *fold) live(l *life, index writeIndex) {
 		if share == nothing {
 			continue
 		}
-		isEnded, isRepeat := w.isCoveredBy(l.ended), false
+		isEnded, isRepeat := w.isCoveredBy(l.ended), w.extent == withoutAdditions
 		switch w.Verb {
 		case wire.Delete:
 			opened, l.present = false, nil
@@ -160,6 +161,7 @@ func (f *fold) live(l *life, index writeIndex) {
 			l.present = append(l.present, w)
 			if !opened && !isEnded && w.Entry != wire.Replace && l.isReused {
 				l.counted, moves = nil, nil
+				l.own = slices.DeleteFunc(l.own, func(earlier *write) bool { return earlier.count != nil })
 			}
 			opened = opened || !isEnded
 			if w.Source != [8]byte{} {
@@ -171,6 +173,9 @@ func (f *fold) live(l *life, index writeIndex) {
 		}
 		if count := w.count; count != nil && !isEnded && !(isRepeat && count.Add) {
 			l.counted = append(l.counted, place)
+		}
+		if w.Verb != wire.Delete && (w.count == nil || !isEnded) {
+			l.own = append(l.own, w)
 		}
 		l.setCells(f.table, w, place, share)
 	}
@@ -184,11 +189,12 @@ func (l *life) setCells(table *app.Table, w *write, place int, share share) {
 	for _, set := range w.Sets {
 		column := int(set.Column)
 		isWidening := column >= len(table.Columns)
-		if isWidening || column == table.Counter || share == freeCells && table.IsConstrained(column) {
+		isConstrained := table.IsConstrained(column) && !w.lost.has(w.Table)
+		if isWidening || column == table.Counter || share == freeCells && isConstrained {
 			continue
 		}
 		l.values[1+column], l.setAt[column] = set.Value, place
-		if isBlank := w.begins && w.rulesNumber >= 3 && !table.IsConstrained(column) && set.Value == nil; isBlank { // No such column shares its cell.
+		if isBlank := w.begins && w.rulesNumber >= 3 && !isConstrained && set.Value == nil; isBlank { // No such column shares its cell.
 			l.setAt[column] = -1
 		}
 		if column == table.Unique {

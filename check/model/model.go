@@ -1,7 +1,7 @@
 // Package model works out what a replica must show, from the sections "Liveness",
 // "Admission" and "Tables and the state hash" of docs/protocol.md. It knows only
-// the app's schema and its changes, and folds every operation as if it were valid. It knows no
-// settlements, which only stories make.
+// the app's schema and its changes, and folds every operation as if it were valid.
+// Of the conflicts, it lists only those of the kind copied.
 package model
 
 import (
@@ -49,6 +49,9 @@ type Model struct {
 
 	rows           map[string]*row
 	tables         [][]*row
+	settled        []*row                       // those that have markers
+	lost           losses                       // by all the versions
+	isFormer       bool                         // the model only judges a parting, and no life is parted in it
 	claims         map[app.UniqueValue][]*write // by depth, id and place
 	causes         map[wire.ID]*cause
 	causesAreStale bool
@@ -67,6 +70,7 @@ type entry struct {
 	*Op
 	// rulesNumber is that of its catalog, or the one that it states.
 	rulesNumber uint64
+	lost        losses // in its catalog, or by the operation itself
 
 	live      bool
 	liveSince int
@@ -114,10 +118,12 @@ func (m *Model) Has(id wire.ID) bool { return m.ops[id] != nil }
 
 // Add applies an operation whose parents have all been added.
 func (m *Model) Add(op *Op) {
-	e := &entry{Op: op, rulesNumber: max(1, op.StatedRules())}
+	e := &entry{Op: op, rulesNumber: max(1, op.StatedRules()), lost: lossesOf(op)}
 	for _, parent := range op.Parents {
 		e.rulesNumber = max(e.rulesNumber, m.ops[parent].rulesNumber)
+		e.lost |= m.ops[parent].lost
 	}
+	m.lost |= e.lost
 	m.ops[op.ID] = e
 	for _, g := range op.Uses {
 		m.users[g] = append(m.users[g], e)
@@ -173,15 +179,25 @@ func (m *Model) Add(op *Op) {
 	}
 }
 
-func (m *Model) addWrites(e *entry) {
+func (m *Model) addChanges(e *entry) {
 	for place := range e.Changes {
 		w := m.newWrite(e, place)
+		if w.Settles != [8]byte{} {
+			if w.row.markers = append(w.row.markers, w); len(w.row.markers) == 1 {
+				m.settled = append(m.settled, w.row)
+			}
+			continue
+		}
 		w.row.insert(w)
 		m.touch(w.row)
 		e.writes = append(e.writes, w)
 		m.addCause(w)
 		m.addClaim(w)
 	}
+}
+
+func (m *Model) addWrites(e *entry) {
+	m.addChanges(e)
 	if m.isLoose(e) {
 		m.loose = append(m.loose, e)
 		m.exposed[e.Author] = append(m.exposed[e.Author], e)

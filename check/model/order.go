@@ -17,7 +17,8 @@ type write struct {
 	lives    []wire.Life // those that it names, or the one that it begins
 	begins   bool
 	count    *wire.Set // its addition or recount, if it has one
-	sortTime uint64    // scratch, for row.liveWrites
+	extent   extent
+	sortTime uint64 // scratch, for row.liveWrites
 }
 
 func (m *Model) newWrite(e *entry, place int) *write {
@@ -56,7 +57,7 @@ func compare(a, b *write) int {
 }
 
 func breakTie(a, b *write) int {
-	return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID), cmp.Compare(a.place, b.place))
+	return cmp.Or(byDepthAndID(a.entry, b.entry), cmp.Compare(a.place, b.place))
 }
 
 // comparer gives the order of a row's writes under some verdicts.
@@ -138,3 +139,7 @@ func (m *Model) canBeat(r *row, w, own *write) bool {
 
 // leadsTo reports whether e is by the author of another operation, and no later in its chain.
 func (e *entry) leadsTo(other *entry) bool { return e.Author == other.Author && e.Seq <= other.Seq }
+
+func byDepthAndID(a, b *entry) int {
+	return cmp.Or(cmp.Compare(a.Depth, b.Depth), wire.Compare(a.ID, b.ID))
+}

@@ -14,6 +14,7 @@ type row struct {
 	blank    app.Row
 	writes   []*write             // in order of their signed times, cancelled ones included
 	anchored []*write             // those that have anchors
+	markers  []*write             // which are no writes
 	byAuthor map[[8]byte][]*write // by the tag of each author
 	fold     *fold                // nil until it is needed
 	hashed   *state               // what the state hash has of this row
@@ -65,7 +66,7 @@ func (r *row) insert(w *write) {
 // liveWrites gives those in the order of writes.
 func (r *row) liveWrites() []*write {
 	isLive := func(e *entry) bool { return e.live }
-	writes := slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool { return !w.live })
+	writes := slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool { return !w.live || w.extent == idle })
 	if len(r.anchored) > 0 {
 		for _, w := range writes {
 			w.sortTime = r.time(w, isLive)
@@ -77,6 +78,7 @@ func (r *row) liveWrites() []*write {
 
 // refresh is called before rows are read, since verdicts may have changed.
 func (m *Model) refresh() {
+	defer m.reviewSettlements()
 	for e := range m.rejudged {
 		for _, w := range e.writes {
 			m.touch(w.row)
@@ -129,6 +131,13 @@ func (m *Model) showingLives(r *row) (lives []showing) {
 		leaders = map[*life][][]*life{}
 	}
 	for _, l := range r.fold.lives {
+		if m.isParted(r, l) {
+			continue
+		}
+		if m.lost.has(l.present[0].Table) {
+			lives = append(lives, showing{life: l})
+			continue
+		}
 		s, shows := showing{life: l}, mayPass(l, !m.hasLostValue(r, l), r.table.Unique)
 		for i, fk := range r.table.Foreign {
 			holds := !shows || l.parents[i] == "" || m.referenceHolds(fk, m.rows[l.parents[i]], l.names[i])

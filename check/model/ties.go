@@ -6,7 +6,7 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// This file follows "Ties and partings" in docs/protocol/tables.md. The app's schema loses no constraint, so no parting hides a life.
+// This file follows "Ties and partings" in docs/protocol/tables.md. partings.go has the rest.
 
 // leaders lists the lives to which a life yields in a constraint on some columns: all of them, and those of each tie that binds.
 func (f *fold) leaders(l *life, columns ...int) (all []*life, binding [][]*life) {
