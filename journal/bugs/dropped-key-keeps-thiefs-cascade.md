@@ -11,7 +11,18 @@ Under `SET NULL` the tasks kept their NULLs, and nothing was listed.
 
 **Fix.** In part. A reference that was cleared in vain is listed as `stranded`, and one call writes it again.
 
-**Left to try.** Under rules 3, partings in place of the deletes.
+**What failed.** Under rules 3, an update that has only [partings](../ties-and-partings.md) was built in place of each delete: [the patch](../experiments/partings-before-a-drop.patch). It passed the test that is expected to fail, and was left out for these:
+
+| trial | with deletes | with partings |
+| --- | --- | --- |
+| A town is deleted. The shelters' foreign key is dropped, and then the tasks' | no task | the removed task is back, since no life is parted in a former view |
+| 100 stories of `TestASavedWriteIsShownOrReplacedOrRemovedOrListed` | none fails | in one, a statement changes a row that it did not touch |
+| 200,000 removed rows: the founder's drop | 15 s | 39 s |
+| and a peer's import of it | 6.5 s | 40 s |
+
+The times are of one run each, on a busy machine. Former views within former views might mend the first, and would only add to the last, which is beyond the 30 s for converging. Every replica judges each parted row again by the dropped constraint.
+
+**Nothing is left to try.** The founder cannot refuse, since a thief's delete looks like any member's until the revocation. A parting cannot make a column read NULL, and rules 2 have none.
 
 **Test.** `TestAReferenceThatWasClearedForAThiefIsListed`. `TestBugRevokingAThiefUndoesACascadeWhoseKeyWasDropped` is expected to fail.
 

@@ -17,8 +17,12 @@
 **What failed, and wrong guesses.** Three fixes looked for the cause in the app, which cannot make a row without giving every column. Having it enter the note again [beat newer notes](restored-note-beats-newer-note.md), which is worse.
 A trigger cannot make the report with its shelter, since the two are in different partitions. Putting the count back in the insert loses as much, and brings back [a false conflict](false-counted-twice.md).
 
-**What is still open.** Rules 2: `TestBugUnderRulesTwoAFirstCountClearsAnUnseenNote`, in internal/testing/acceptance/rows.
+**Under rules 2 the note is now listed.** Its write is `stranded`, with the values that rules 3 would show, and to apply it writes those: `TestUnderRulesTwoAValueThatAnEmptyColumnClearsIsListed`.
+A later write to the column ends the conflict, so no older note is put over a newer one that the settler has.
 
-**Left to try.** Keeping the app's notes in a table of their own, with a migration that founders run. That would mend only this app, and asks as much of the founders as raising the rules.
+**What is still open.** The row shows no note until someone does that: `TestBugUnderRulesTwoAFirstCountClearsAnUnseenNote`, in internal/testing/acceptance/rows.
+
+**Nothing is left to try.** The counter's tables lack the key, just as for any new row. So a refusal would be of every insert that leaves a column out. The note's writer has not seen the count either.
+An insert that was dated back would lose to the note, but also to any earlier delete of its key, which strands the whole row. Notes in a table of their own would mend only this app, and ask as much of the founders as the raise does.
 
 **An independent try at breaking it.** Fourteen stories, with REPLACE, deletes, revocations, constraints and a new column; replicas agreed, and each result was as documented. An insert's NULL still clears an unseen value in a UNIQUE column.

@@ -41,4 +41,9 @@ Like a sole founder's purge, it misses what an offline device has entered again,
 Under rules 3 the new row's insert [parts from the old life](../ties-and-partings.md), so no adjustment is needed: `TestADropThatArrivesBeforeItsAdjustmentsAddsNoOldCount`.
 
 **What is left.** An insert has no partings if it was signed under rules 2, or if its device lacked the old life. The sum then still shows until the adjustments come: `TestBugUnderRulesTwoADropThatArrivesFirstAddsAnOldCount`.
-Left to try, for the root's tables alone: make the adjustments before the proposal is drafted, and refuse a submission that needs more.
+
+To make the adjustments before the proposal is drafted was then built, and passed that test. But a draft then deletes for good, on one device's word, even if it is never submitted.
+In a trial, a thief closed a shelter, and someone entered its water again. After one such draft, revoking the thief brought back none of the water's two orders, where it had brought back both. A lasting loss is worse than a passing sum, so it was left out.
+
+**Nothing is left to try.** The submitter could refuse every drop that needs an adjustment, but the only way out is to delete each such row with its children, which is worse again.
+A [parting by itself](dropped-key-keeps-thiefs-cascade.md) would be harmless in a draft, but needs rules 3, and failed its own trial. And no operation in the root can descend from a group's, so no order of writing helps a partitioned table.

@@ -19,4 +19,7 @@ What someone writes to the old row while it has returned is listed as `stranded`
 The phone has not heard of the drop, so it would have to refuse every use of a key that a cascade has emptied. The submitter has not heard of the insert, and a raise just before the drop does not reach the phone either.
 The phone could delete the old life as it enters the new one, but revoking a thief must bring back what the thief's cascade removed.
 
+**Nothing is left to try.** The submitter could refuse while it knows of any hidden row. But a phone can make both the cascade and the new row unheard, so it would have to refuse every drop and every looser `CHECK`.
+It could name no way out, since a device that has not heard of a raise writes under rules 2 for ever. The sum is listed, and one call recounts it.
+
 **An independent try at breaking it.** Drops and rewordings against offline inserts, moves and revocations; a parting that arrives after the change hides a life that was showing, even after a mere tightening (late-parting-hides-shown-life).

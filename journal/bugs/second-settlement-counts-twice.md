@@ -17,4 +17,7 @@
 **What is still open.** Rules 2 are frozen: `TestBugUnderRulesTwoASecondSettlementCountsTwice`. The second device has not heard of the first, so it could only refuse every settlement.
 Both could give the application the original's time, but that is usually before the new row's insert, where it does not count.
 
+**Nothing is left to try.** The only other place on which both devices would agree is just behind that insert. A recount or an edit from before either settlement would then beat the application, so a settlement would silently do nothing (P65).
+A refusal needs something that tells the second device from the first, and each has the same tables: one listed conflict, and no settlement.
+
 **An independent try at breaking it.** Over 2,000 random applications and dismissals on devices that were apart; replicas agreed on rows, and the new builds on conflicts. Two older bugs showed (delete-revives-lapsed-application, tightening-hides-settled-row).

@@ -59,3 +59,5 @@ The volunteer's history is that of any first delivery. The founder's is that of 
 
 A wider refusal was built: any insert with a counter or children, under a parent in its key that has been reused or replaced. It refused a write in 31 of the 78 stories of `TestUnderRulesOne`, all of which end rightly now.
 One device no longer did what SQLite does (`TestRowsThatCascadesRemovedAreEnteredAgainAsInSQLite`), and one `REPLACE` by a thief would stop all first deliveries to a shelter. So it was left out. The cure is the raise.
+
+Nothing is left to try under rules 1: a narrower refusal would have to tell apart two histories that are the same on the refusing device.

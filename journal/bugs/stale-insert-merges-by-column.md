@@ -29,3 +29,5 @@ It then shows there with only the founder's 5, and no child, where now it has 40
 **What is still open.** `TestBugUnderRulesOneAStaleInsertGivesItsChildren` in internal/testing/acceptance/rows/bug_rules1_test.go is expected to fail. Rules 1 are frozen, and no refusal can help.
 Let three devices that have not heard of each other enter the task at the gym, close the gym, and enter the task at the hall. Each makes the first use of a key, or deletes an empty shelter.
 To refuse any of those is to refuse every insert of a child, or every delete of a parent. The cure is the raise.
+
+Nothing is left to try under rules 1: each of the three devices holds only what it would hold in a history that ends rightly.

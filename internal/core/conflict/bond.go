@@ -205,7 +205,12 @@ func (l *life) hasLostLeaders() bool {
 
 // leavesBlank reports whether the change is an insert that gives a column outside the key no place in the order of writes.
 func (c *Change) leavesBlank(column *schema.Column) bool {
-	if c.Verb != op.Insert || c.NamesLives() || !c.Own.HasBlanks() {
+	return c.Own.HasBlanks() && c.leavesEmpty(column)
+}
+
+// leavesEmpty is leavesBlank, but also for an insert of rules 2, whose empty columns beat earlier values.
+func (c *Change) leavesEmpty(column *schema.Column) bool {
+	if c.Verb != op.Insert || c.NamesLives() || !c.Own.HasLives() {
 		return false
 	}
 	var filled schema.FilledCells

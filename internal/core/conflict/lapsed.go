@@ -10,6 +10,7 @@ import (
 
 // A write that is in its row can lose a value which no person has replaced. Such a value has lapsed, and the write is listed as stranded.
 // It takes a change of verdicts after a settlement or an adjustment, each of which was right for the verdicts of its time.
+// Under rules 2, so does a second insert of the row that leaves the column out.
 
 // A lapse is the values that one write has lost, by present column, and the writes that stand in their way.
 type lapse struct {
@@ -24,7 +25,10 @@ func (c *Conflict) IsOfValues() bool { return c.Kind == Stranded && c.Write.Fate
 func (f *finder) lapseOf(w *Write) lapse {
 	if f.lapses == nil {
 		f.lapses = map[*Write]lapse{}
-		if len(f.row.Settlements) > 0 || slices.ContainsFunc(f.row.Writes, (*Write).isAdjustment) {
+		mayReplace := func(w *Write) bool {
+			return w.isAdjustment() || w.Verb == op.Insert && !w.NamesLives() && w.Catalog.Rules() == 2
+		}
+		if len(f.row.Settlements) > 0 || slices.ContainsFunc(f.row.Writes[1:], mayReplace) {
 			f.findLapses()
 		}
 	}
@@ -57,13 +61,27 @@ func (f *finder) findLapses() {
 				note(w, value)
 			}
 		}
-		if setters = slices.DeleteFunc(setters, (*Write).isAdjustment); last.isAdjustment() && len(setters) > 0 {
-			if w := setters[len(setters)-1]; f.hasClearedInVain(last, w, column) {
-				value, _ := w.valueOf(column)
-				note(w, value)
-			}
+		if w := f.clearedAmong(setters, column); w != nil {
+			value, _ := w.valueOf(column)
+			note(w, value)
 		}
 	}
+}
+
+// clearedAmong is that one of the writes which set a column whose value the last has cleared by accident, or nil.
+func (f *finder) clearedAmong(setters []*Write, column *schema.Column) *Write {
+	last := setters[len(setters)-1]
+	isEnteredTwice := slices.ContainsFunc(f.row.Writes, func(w *Write) bool { return w != last && w.Verb == op.Insert && w.Fate != InNoRow })
+	for _, w := range slices.Backward(setters) {
+		switch {
+		case last.leavesEmpty(column) && w.leavesEmpty(column), last.isAdjustment() && w.isAdjustment():
+		case last.leavesEmpty(column) && isEnteredTwice && !w.isAdjustment(), last.isAdjustment() && f.hasClearedInVain(last, w, column):
+			return w
+		default:
+			return nil
+		}
+	}
+	return nil
 }
 
 // hasLetLapse reports whether the last settlement of a write is a dismissal that has seen what replaced the write's lapsed values.

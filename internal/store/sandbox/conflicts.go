@@ -50,7 +50,7 @@ func describeUnsettled(c conflict.Conflict) *listedRow {
 	reason := conflictReasons[c.Kind]
 	if c.IsOfValues() {
 		amounts, recounts, written = map[string]op.Value{}, map[string]op.Value{}, recounts
-		reason = "it is back in its row after a revocation, but without these values, which nobody who saw them has replaced"
+		reason = "it is in its row, but without these values, which nobody who saw them has replaced"
 	}
 	others, clashes := []otherWrite{}, c.Others()
 	for _, other := range clashes[max(0, len(clashes)-mostOthers):] {

@@ -9,8 +9,8 @@ import (
 // clearedKeys remembers the suspects whose writes have all been removed on purpose, so that the next list of conflicts need
 // not examine them again. So a list that runs out of time gets further when it is asked for again.
 //
-// A key stays cleared until the fold visits it, or changes the links of a key above it. Whatever else could change
-// the answer touches every key: a change of verdicts or of the schema, and a witness.
+// A key stays cleared until the fold visits it, or changes the links of a key above it. The name of its partition counts as such
+// a key, and a witness touches that. Whatever else could change the answer touches every key: a change of verdicts or of the schema.
 // The fold calls only touch and touchAll, which never wait. The other methods are safe on any goroutine.
 type clearedKeys struct {
 	seed maphash.Seed

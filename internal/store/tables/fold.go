@@ -287,7 +287,7 @@ func (f *fold) append(o *rowsOp) {
 	}
 	f.position = o.pos
 	if len(o.rows) == 0 && f.catalog.Partitioned() && f.log.Entry(o.pos).Kind == op.KindMerge {
-		f.cleared.touchAll(f.view.Len) // It may be a witness.
+		f.cleared.touch(f.log.PartitionOf(f.log.Entry(o.pos).Author), f.view.Len) // It may be a witness.
 	}
 	if f.awaits {
 		f.arrive(o.pos)

@@ -56,11 +56,12 @@ func (s *conflictSource) conflictingKeys(ctx context.Context, t *table, cleared 
 			}
 			row := s.rowWith(t, key)
 			var restsOn []string
-			for table, primary := range s.scan.GroundsOfRemoval(row, mostKeysCleared) {
+			for table, primary := range s.scan.GroundsOfRemoval(row, mostKeysCleared-1) {
 				restsOn = append(restsOn, string(f.layoutFor(table).appendKey(nil, primary)))
 			}
 			if len(restsOn) > 0 && f.db.ok(f.log.Err()) {
-				cleared.add(restsOn, f.position)
+				partition, _ := t.PartitionOf(row.Key)
+				cleared.add(append(restsOn, partition), f.position)
 			} else if len(s.scan.In(row, anyWrite)) > 0 {
 				keys = append(keys, key)
 			}

@@ -49,6 +49,32 @@ func TestListingConflictsAgainExaminesNoRemovedRowAgain(t *testing.T) {
 	}
 }
 
+func TestAMergeInOneGroupHasNoOtherGroupsRemovedRowsExaminedAgain(t *testing.T) {
+	const rows = 5000
+	r := founded(t, `CREATE ROLE member GRANTED BY founder; CREATE TABLE t (org TEXT, id INTEGER, PRIMARY KEY (org, id)) PARTITION BY (org)`)
+	for _, group := range []string{"north", "south"} {
+		r.write(founder, 1, op.Grants{{Key: op.NewSigner([32]byte{9}).Key(), Role: "member", Scope: group}})
+	}
+	for _, verb := range []op.Verb{op.Insert, op.Delete} {
+		var changes op.Rows
+		for i := range int64(rows) {
+			changes = append(changes, op.Change{Verb: verb, Key: []op.Value{op.Text("north"), op.Int(i)}})
+		}
+		r.write(founder, 1, changes)
+	}
+	mergeAndList := func(group string) float64 {
+		return testing.AllocsPerRun(1, func() { // That runs it twice.
+			must(author.New(r.ledger.Desk()).WriteAnswer(founder, 2, op.Merge{}, op.Receipt{}, group))
+			r.commit()
+			s := r.flushed()
+			check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.Table("t").ID, func(conflict.Conflict) bool { return true }))
+		})
+	}
+	if other, own := mergeAndList("south"), mergeAndList("north"); other > 5*rows || own < 5*rows {
+		t.Errorf("for %d rows, a list takes %.0f allocations after a merge in another group, and %.0f after one in their own", rows, other, own)
+	}
+}
+
 // Each use of the keys strands a write to a parent and one to its child, which no later delete can have removed.
 func TestListingConflictsTakesWorkInProportionToTheUsesOfAKey(t *testing.T) {
 	key := []op.Value{op.Int(1)}

@@ -10,20 +10,23 @@ import (
 // lapsedValues has, by column name, the values that a write in its row has lost, though no person has replaced them or let them go.
 func (db *database) lapsedValues(r *row, w write) map[string]op.Value {
 	lapsed, replacers := map[string]op.Value{}, []write{}
-	if !r.isInRow(w) {
+	if !r.isInRow(w) || w.isApplication() {
 		return nil
 	}
 	for number, column := range r.table.Columns {
 		if column.Counter || slices.Contains(r.table.Key, number) {
 			continue
 		}
-		var last, personal write
+		var last, personal, filled write
 		for _, other := range r.writes {
 			own := other.table().ColumnByID(column.ID)
 			isBlank := other.Verb == op.Insert && (own < 0 && other.isModest() || own >= 0 && other.leavesBlank(own))
 			if _, isSet := other.valueOf(column); isSet && !isBlank && r.isInRow(other) {
 				if last = other; !other.isAdjustment() {
 					personal = other
+				}
+				if !other.leavesEmpty(own) {
+					filled = other
 				}
 			}
 		}
@@ -38,7 +41,9 @@ func (db *database) lapsedValues(r *row, w write) map[string]op.Value {
 				lapsed[column.Name], replacers = value, append(replacers, last)
 			}
 		}
-		if value, _ := w.valueOf(column); w == personal && value != shown && db.hasClearedInVain(last, w, column) {
+		isOtherInsert := func(other write) bool { return other != last && other.Verb == op.Insert && r.isInRow(other) }
+		isEmptied := w == filled && !w.isAdjustment() && slices.ContainsFunc(r.writes, isOtherInsert)
+		if value, _ := w.valueOf(column); value != shown && (isEmptied || w == personal && db.hasClearedInVain(last, w, column)) {
 			lapsed[column.Name], replacers = value, append(replacers, last)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func compareConflicts(d *device, view *model.View) {
 	d.replace(must(d.Flush(d.shown)))
 	var got, want []string
-	const query = "SELECT id, kind, table_name, key, iif(reason LIKE 'it is back in its row%', written, recounts) FROM tidewatch_conflicts"
+	const query = "SELECT id, kind, table_name, key, iif(reason LIKE 'it is in its row%', written, recounts) FROM tidewatch_conflicts"
 	for _, row := range d.query(d.shown, query).Rows {
 		var recounts map[string]op.Value
 		check(json.Unmarshal([]byte(row[4].Text()), &recounts))

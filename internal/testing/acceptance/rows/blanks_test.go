@@ -29,6 +29,15 @@ func TestUnderRulesTwoAnInsertGivesEveryColumn(t *testing.T) {
 	noteAndCountApart(t).want(`[["gym" 4 "" NULL "front"]]`, `SELECT * FROM t`)
 }
 
+func TestUnderRulesTwoAValueThatAnEmptyColumnClearsIsListed(t *testing.T) {
+	p := noteAndCountApart(t)
+	p.write(p.founder, `UPDATE t SET contact = NULL`)
+	p.want(`[["stranded" "{}" "GAS"]]`, selectLapsed)
+	must(0, settle(t, p.member, "stranded", applyTo()))
+	p.want(`[["gym" 4 "GAS" NULL "front"]]`, `SELECT * FROM t`)
+	p.want(`[]`, selectLapsed)
+}
+
 func TestARowThatIsEnteredAgainFillsNoBlankFromTheOldRow(t *testing.T) {
 	p := noteAndCountApart(t)
 	p.want(`[["GAS"]]`, `SELECT note FROM t`)
