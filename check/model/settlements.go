@@ -19,7 +19,16 @@ func (marker *write) application() *write {
 func (w *write) isApplication() bool { return w.place > 0 && w.Changes[0].Settles != [8]byte{} }
 
 // isInRow reports whether a live write belongs to a life that shows, and counts there if it writes a counter.
+// If it writes none, it must name that life or follow one of the life's inserts.
 func (m *Model) isInRow(w *write) bool {
+	return slices.ContainsFunc(m.showingLives(w.row), func(l showing) bool {
+		place, isInsert := slices.Index(l.own, w), func(earlier *write) bool { return earlier.Verb == wire.Insert }
+		return place >= 0 && (w.count != nil || slices.Contains(w.lives, l.name) || slices.ContainsFunc(l.own[:place], isInsert))
+	})
+}
+
+// isOverrun is for a write that is not in its row.
+func (m *Model) isOverrun(w *write) bool {
 	return slices.ContainsFunc(m.showingLives(w.row), func(l showing) bool { return slices.Contains(l.own, w) })
 }
 
@@ -84,7 +93,7 @@ func (m *Model) reviewSettlements() {
 		for _, w := range r.liveWrites() {
 			isInRow := m.isInRow(w)
 			switch application := m.chosen(w, isInRow); {
-			case application == nil:
+			case application == nil, !isInRow && application.rulesNumber < 3 && m.isOverrun(w):
 			case !isInRow:
 				extents[application] = whole
 			case application.rulesNumber >= 3 && application.row == r:

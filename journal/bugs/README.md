@@ -1071,6 +1071,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [retired-group-stops-restored-hub](retired-group-stops-restored-hub.md): a group with no member left has a restored hub refuse statements on its other groups
 - [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md): a group's only keeper left with the last copies of former members' photos, and nothing said so
 - [returned-life-overwrites-untold](returned-life-overwrites-untold.md): a writer was not told when a hidden insert of its key returned and won
+- [reused-key-undoes-applied-write](reused-key-undoes-applied-write.md): entering a new row took an applied write out of another row
 - [reused-keys-time-out-conflicts](reused-keys-time-out-conflicts.md): after 1,500 writes to 20 reused keys, the list of conflicts only timed out
 - [revived-delete-misses-copy](revived-delete-misses-copy.md): a delete that a wider cut revived left the handed-over row in place, with no sign
 - [revived-write-shares-fast-clock](revived-write-shares-fast-clock.md): a revived write beat a later one if both followed a fast clock

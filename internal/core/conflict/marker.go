@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"iter"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -37,6 +38,23 @@ func (r *Row) MarkerOf(w *Write) *op.Change {
 // Returned lists the writes that are in their row again, and whose applications would count once more if the row went.
 func (r *Row) Returned(source Source) []*Write {
 	return slices.DeleteFunc(slices.Clone(r.Writes), func(w *Write) bool { return w.Fate == InNoRow || r.applicationOf(source, w) == nil })
+}
+
+// AtRiskOfInsert gives the applications of rules 2 that would stop counting if the key were entered, since that would overrun their writes.
+func (r *Row) AtRiskOfInsert(source Source) iter.Seq2[*Write, *Settlement] {
+	return func(yield func(*Write, *Settlement) bool) {
+		for _, w := range r.Writes {
+			s := r.countingFor(source, w)
+			isCount := func(set op.Set) bool { return r.Table.Columns[set.Column].Counter }
+			beginsItsLife := func(insert *Write) bool {
+				return insert.Verb == op.Insert && (!insert.NamesLives() || insert == w) && insert.Hosts.Meets(w.Hosts)
+			}
+			isAtRisk := s != nil && !s.isOfRules3() && !slices.ContainsFunc(r.SetsOf(w), isCount) && !slices.ContainsFunc(r.Writes, beginsItsLife)
+			if isAtRisk && !yield(w, s) {
+				return
+			}
+		}
+	}
 }
 
 // rivalsFor lists the settlements of a write. The dismissals of rules 3 are apart, since those only take away the applications that they have seen.

@@ -103,6 +103,8 @@ type Write struct {
 	Change
 	OrderMs int64 // its time in the order of writes
 	Fate    Fate
+	// IsOverrun says that the write is an orphan in no row, though its key shows. Rules 2 then let no application of the write count.
+	IsOverrun bool
 	// IsApplication says that the write is the update of a settlement.
 	IsApplication bool
 }
@@ -228,7 +230,7 @@ func (r *Row) countingFor(source Source, w *Write) (s *Settlement) {
 		rivals, _ := r.rivalsFor(source, w)
 		s = chosenAmong(source, rivals)
 	}
-	if s == nil || r.canHide(s) || w.Fate != InNoRow && !(s.isOfRules3() && slices.Equal(s.Application.Key, w.Key)) {
+	if s == nil || r.canHide(s) || w.IsOverrun && !s.isOfRules3() || w.Fate != InNoRow && !(s.isOfRules3() && slices.Equal(s.Application.Key, w.Key)) {
 		return nil
 	}
 	return s

@@ -158,7 +158,10 @@ func (v *view) isInRow(w *Write) bool {
 		return l != nil && (!slices.ContainsFunc(w.Sets, isCount) || l.counts(k.placed(w))) && l.shows()
 	}
 	if k.isOrphan(w) {
-		return k.hasLife(takes)
+		isEarlier := func(insert *Write) bool { return k.placed(w).follows(insert) && v.has(insert) }
+		return k.hasLife(func(l *life) bool {
+			return (slices.ContainsFunc(w.Sets, isCount) || w.Hosts.Has(l.name) || slices.ContainsFunc(l.inserts.writes, isEarlier)) && takes(l)
+		})
 	}
 	return hasAny(w.Hosts, func(name op.Life) bool { return takes(k.life(name)) })
 }

@@ -83,6 +83,7 @@ func (r *Row) Record(write Stamp, anchors []op.Anchor, lives op.Lives, items []I
 	}
 	isDelete := len(items) > 0 && items[len(items)-1].isDelete()
 	spellsLives := !r.isFirstLife(lives) && !isDelete
+	r.reused = r.reused || spellsLives && !lives.Has(r.first) && !slices.ContainsFunc(items, Item.isInsert)
 	base := r.last
 	if len(r.tail) == 0 {
 		base = Stamp{}

@@ -17,17 +17,23 @@ func (r *Row) IsFirstUse() bool { return !r.divided && !r.reused }
 
 // IsInRow reports whether an insert or an update belongs to a life that shows.
 // If it writes a counter, that life must not have started afresh since, or ended the write.
-func (c *Census) IsInRow(w Write, writesCounter bool) bool {
+//
+// An orphan that writes no counter must name the life, or follow one of its inserts. If it fails only in that, it is overrun.
+func (c *Census) IsInRow(w Write, writesCounter bool) (isInRow, isOverrun bool) {
 	if !c.row.Shown {
-		return false
+		return false, false
 	}
 	for life := range c.hostsOf(w.Stamp, w.lives, Item{Effect: Recount}) {
 		isOwn := w.Verb != op.Insert || w.lives.Has(life.Name)
-		if isOwn && c.row.IsMember(life.Name) && (!writesCounter || c.counts(life, w.Stamp, Item{Effect: Recount})) {
-			return true
+		if !isOwn || !c.row.IsMember(life.Name) || writesCounter && !c.counts(life, w.Stamp, Item{Effect: Recount}) {
+			continue
 		}
+		if writesCounter || w.lives.Has(life.Name) || w.After(life.inserts[0].Stamp, c.log) {
+			return true, false
+		}
+		isOverrun = true
 	}
-	return false
+	return false, isOverrun
 }
 
 // Err is the failure to read the history that has made an answer void, or nil.

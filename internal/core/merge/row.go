@@ -146,7 +146,7 @@ type Row struct {
 	authors       *authorIndex
 
 	// These say what has been recorded, live or not. Most rows have had neither, and need no walk.
-	reused   bool // a delete, or an insert of a key that had been used
+	reused   bool // a delete, an insert of a key that had been used, or an update that may be of another row
 	replaced bool // a REPLACE
 	movedIn  bool // an insert that has a source
 	bonded   bool // a tie or a parting

@@ -25,7 +25,7 @@ func (r *Replica) stageBefore(needed tables.Adjustments, step sandbox.Step) erro
 		}
 	}
 	if needed = r.permitted(needed); len(needed.Obstacles) > 0 {
-		return fmt.Errorf("%w: this would split rows that several devices have entered with different values, or apply a settled write again: %s",
+		return fmt.Errorf("%w: this would split rows that several devices have entered with different values, or change what a settlement has applied: %s",
 			schema.ErrConstraint, describeObstacles(needed))
 	}
 	return r.stageAdjustments(needed)

@@ -164,9 +164,10 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 	if shows && s.found.Write.Verb == op.Insert {
 		sets = s.withoutBlanks(sets)
 	}
+	wouldNotCount := s.found.Write.IsOverrun && !s.table.HasBonds()
 	for _, set := range sets {
 		column := s.table.Columns[set.Column]
-		isPlain := !column.Counter && (!shows || isGivenCell[column.Cell] || s.table.IsConstrained(set.Column))
+		isPlain := !column.Counter && (!shows || wouldNotCount || isGivenCell[column.Cell] || s.table.IsConstrained(set.Column))
 		if _, isGiven := plain[set.Column]; isPlain && !isGiven {
 			plain[set.Column] = set.Value
 		} else if !isPlain {

@@ -40,6 +40,38 @@ func (s *stamper) dismissals() (dismissals Adjustments) {
 	return dismissals
 }
 
+// beforeOverrunning is for the applications of rules 2 that the transaction's inserts would end. One whose value
+// shows is an obstacle. The write of any other is dismissed, so that it is not listed again.
+func (s *stamper) beforeOverrunning() (found Adjustments) {
+	f := s.tables.fold
+	for i := 0; i < len(s.tx.Edits) && len(f.settlements.marked) > 0; i++ {
+		e := &s.tx.Edits[i]
+		current := f.catalog.TableByID(s.tx.Catalog.TableByNumber(e.Table).ID)
+		if e.Verb != op.Insert || e.Prior != merge.Absent || current == nil {
+			continue
+		}
+		t := f.tableOf(current)
+		if !f.settlements.marked[string(t.layout.appendKey(nil, e.Key))] {
+			continue
+		}
+		a := s.adjuster()
+		row := a.source.Row(t.ID, e.Key)
+		for w, settlement := range row.AtRiskOfInsert(a.source) {
+			var columns []int
+			for _, set := range row.SetsOf(w) {
+				columns = append(columns, set.Column)
+			}
+			target := settlement.Application.Key
+			if shown := a.columnsFrom(settlement.Marker.Pos, t, target, columns); len(shown) > 0 {
+				found.Add(obstacle(t, target, "first set its "+t.list(shown, "", ", ")+" with UPDATE, in a transaction of its own"))
+			} else if len(a.source.scan.In(row, func(other *conflict.Write) bool { return other == w })) == 0 {
+				found.Settlements = append(found.Settlements, op.Rows{*row.MarkerOf(w)})
+			}
+		}
+	}
+	return found
+}
+
 // onlyReplaces reports whether the transaction replaces a row, and leaves its lives in place.
 func (s *stamper) onlyReplaces(k merge.RowKey) (replaces bool) {
 	for i := range s.tx.Edits {
@@ -117,6 +149,8 @@ func (a *Adjuster) columnsFrom(p Pos, t *table, key []op.Value, columns []int) [
 	row := a.row(t, key)
 	lives := a.familyOf(t, key, row, columns...).lives
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(columns))), func(column int) bool {
-		return !slices.ContainsFunc(lives, func(life judgedLife) bool { return row.IsMember(life.Name) && life.Winner(t.slots[column]).Pos == p })
+		return !slices.ContainsFunc(lives, func(life judgedLife) bool {
+			return row.Shown && row.IsMember(life.Name) && life.Winner(t.slots[column]).Pos == p
+		})
 	})
 }

@@ -249,28 +249,31 @@ func (s *conflictSource) historyAt(t *schema.Table, key string, isWanted func(me
 		if o == nil {
 			return nil
 		}
-		writes = append(writes, &conflict.Write{
-			Change: s.changeAt(o, w.Place), OrderMs: w.Time, Fate: s.fateOf(t, census, w), IsApplication: o.rows[0].Settles != 0,
-		})
+		write := &conflict.Write{Change: s.changeAt(o, w.Place), OrderMs: w.Time, IsApplication: o.rows[0].Settles != 0}
+		write.Fate, write.IsOverrun = s.fateOf(t, census, w)
+		writes = append(writes, write)
 	}
 	f.db.ok(asDamage(census.Err()))
 	return writes
 }
 
-func (s *conflictSource) fateOf(t *schema.Table, census *merge.Census, w merge.Write) conflict.Fate {
+func (s *conflictSource) fateOf(t *schema.Table, census *merge.Census, w merge.Write) (_ conflict.Fate, isOverrun bool) {
 	isCount := func(it merge.Item) bool {
 		column := t.ColumnByID(s.fold.own.layout.Slots[it.Slot-merge.FirstSlot])
 		return column >= 0 && t.Columns[column].Counter
 	}
-	switch {
-	case !s.fold.own.Live(w.Pos):
-		return conflict.Cancelled
-	case w.Verb == op.Delete || !census.IsInRow(w, slices.ContainsFunc(w.Items, isCount)):
-		return conflict.InNoRow
-	case census.IsRepeat(w) || !s.fold.own.Adds(w.Pos):
-		return conflict.Repeated
+	if !s.fold.own.Live(w.Pos) {
+		return conflict.Cancelled, false
+	} else if w.Verb == op.Delete {
+		return conflict.InNoRow, false
 	}
-	return conflict.InRow
+	switch isInRow, isOverrun := census.IsInRow(w, slices.ContainsFunc(w.Items, isCount)); {
+	case !isInRow:
+		return conflict.InNoRow, isOverrun
+	case census.IsRepeat(w) || !s.fold.own.Adds(w.Pos):
+		return conflict.Repeated, false
+	}
+	return conflict.InRow, false
 }
 
 // hiddenAt describes the lives of a key that hide themselves, and lists the writes that have taken their UNIQUE values.

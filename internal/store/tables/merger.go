@@ -94,6 +94,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 		t.null(o.before, row)
 		o.was = t.element(o.before, &m.buf)
 	}
+	wasFirstUse := row.IsFirstUse()
 	for n := o.first; n != 0; n = edits[n-1].next {
 		e := &edits[n-1]
 		links := m.edit(row, e, e.action)
@@ -101,7 +102,8 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 		o.updatesLinks = o.updatesLinks || links && e.verb == op.Update
 		o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
 	}
-	o.links = o.links || row.IsReordered() // Then any of its writes may have come to prevail.
+	o.links = o.links || row.IsReordered()               // Then any of its writes may have come to prevail.
+	o.links = o.links || wasFirstUse != row.IsFirstUse() // Then it becomes a suspect.
 	if o.reconsider {
 		row.Reconsider()
 	}

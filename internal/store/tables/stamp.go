@@ -59,6 +59,7 @@ func (t *Tables) Stamp(tx Transaction) (Stamped, error) {
 	s := newStamper(t, tx)
 	adjustments := s.ties()
 	adjustments.Add(s.dismissals())
+	adjustments.Add(s.beforeOverrunning())
 	rows := s.stampAll()
 	if err := cmp.Or(t.store.Err(), t.fold.db.err); err != nil {
 		return Stamped{}, fmt.Errorf("read the tables: %w", err)

@@ -28,10 +28,17 @@ func validSettlement(n *node, rows op.Rows) error {
 func (w write) isApplication() bool { return w.place > 0 && op.RowsOf(w.by.Body)[0].Settles != 0 }
 
 // isInRow holds if a life that shows has a write, and counts it if it writes a counter.
+// Otherwise the write must name that life, or follow one of its inserts.
 func (r *row) isInRow(w write) bool {
+	isCount := func(set op.Set) bool { return r.columnOf(w, set) >= 0 && r.table.Columns[r.columnOf(w, set)].Counter }
+	isEarlierInsert := func(s share) bool { return s.Verb == op.Insert && compareWrites(s.write, w) <= 0 }
 	return slices.ContainsFunc(r.shownLives(), func(l *life) bool {
-		return slices.ContainsFunc(l.shares, func(s share) bool { return s.write == w }) && !l.uncounted[w]
+		return l.has(w) && (slices.ContainsFunc(w.Sets, isCount) || slices.Contains(w.lives(), l.name) || slices.ContainsFunc(l.shares, isEarlierInsert))
 	})
+}
+
+func (l *life) has(w write) bool {
+	return slices.ContainsFunc(l.shares, func(s share) bool { return s.write == w }) && !l.uncounted[w]
 }
 
 // settles holds if a marker names a write of its row that it has seen, has its verb, and sets each of its columns that the marker's catalog has.
@@ -93,8 +100,11 @@ func (db *database) countingFor(r *row, w write) *node {
 		column := r.columnOf(application, set)
 		return column >= 0 && isConstrained(r.table, column)
 	}
-	outlastsReturn := n.catalog.Rules() >= 3 && slices.Equal(application.Key, w.Key)
-	if slices.ContainsFunc(application.Sets, canHide) || r.isInRow(w) && !outlastsReturn {
+	hasReturned := r.isInRow(w) && !slices.Equal(application.Key, w.Key)
+	if n.catalog.Rules() < 3 {
+		hasReturned = slices.ContainsFunc(r.shownLives(), func(l *life) bool { return l.has(w) })
+	}
+	if slices.ContainsFunc(application.Sets, canHide) || hasReturned {
 		return nil
 	}
 	return n

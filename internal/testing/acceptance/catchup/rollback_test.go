@@ -31,6 +31,12 @@ func TestADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince(t *testing.T)
 	must(0, phone.AddPeer(must(c.Hub.Status()).Addrs[0]))
 	wantAnswer(t, phone)
 	WantRows(t, `[[200]]`, must(phone.Query(t.Context(), `SELECT count(*) FROM notes`)))
+	for lines, err := range phone.Changes(t.Context(), must(phone.Status()).Position) {
+		if len(must(lines, err)) == 0 {
+			t.Error("a bare position from beyond the snapshot is trusted")
+		}
+		break
+	}
 }
 
 // The hub has a backlog that takes minutes on this line.

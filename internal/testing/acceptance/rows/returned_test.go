@@ -1,6 +1,7 @@
 package rows_test
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewatch.example/tidewatch"
@@ -104,4 +105,59 @@ func TestAReferenceThatWasClearedForAThiefIsListed(t *testing.T) {
 
 func TestUnderRulesTwoAReferenceThatWasClearedForAThiefIsListed(t *testing.T) {
 	TestAReferenceThatWasClearedForAThiefIsListed(t)
+}
+
+const (
+	enterNewWater = `INSERT INTO t VALUES ('water', 'new', 0)`
+	selectNotes   = `SELECT note, (SELECT count(*) FROM tidewatch_conflicts) FROM t ORDER BY id`
+)
+
+// strandByRevocation leaves the founder with the cots, and with a stranded note on a row that only a thief had entered.
+func strandByRevocation(t *testing.T) pair {
+	t.Parallel()
+	p := newPair(t, notedStock, `INSERT INTO t VALUES ('cots', 'old', 100)`)
+	thief := p.enrol()
+	p.write(thief, `INSERT INTO t VALUES ('water', 'fake', 7)`)
+	Carry(t, thief, p.founder)
+	p.write(p.founder, `UPDATE t SET note = 'delivered' WHERE id = 'water'`)
+	p.revoke(thief)
+	return p
+}
+
+func TestANewRowUnderItsOldKeyUndoesNoAppliedWrite(t *testing.T) {
+	for _, hasHeard := range []bool{true, false} {
+		t.Run(fmt.Sprint("its writer has heard: ", hasHeard), func(t *testing.T) {
+			p := strandByRevocation(t)
+			must(0, settle(t, p.founder, "stranded", applyTo("cots")))
+			p.write(map[bool]*tidewatch.DB{true: p.founder, false: p.member}[hasHeard], enterNewWater)
+			p.want(`[["delivered" 0] ["new" 0]]`, selectNotes)
+		})
+	}
+}
+
+func TestANewRowUnderItsOldKeyLeavesAStrandedWriteListed(t *testing.T) {
+	p := strandByRevocation(t)
+	p.write(p.founder, enterNewWater)
+	p.want(`[["old" 1] ["new" 1]]`, selectNotes)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	p.want(`[["old" 0] ["delivered" 0]]`, selectNotes)
+}
+
+func TestUnderRulesTwoANewRowUnderItsOldKeyLosesNoWrite(t *testing.T) {
+	t.Run("not applied", TestANewRowUnderItsOldKeyLeavesAStrandedWriteListed)
+	t.Run("refused", func(t *testing.T) {
+		p := strandByRevocation(t)
+		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
+		Play(t, p.founder, enterNewWater+` => !t ["cots"] (first set its`)
+		p.write(p.founder, `UPDATE t SET note = note`, enterNewWater)
+		p.want(`[["delivered" 0] ["new" 0]]`, selectNotes)
+	})
+	t.Run("listed again", func(t *testing.T) {
+		p := strandByRevocation(t)
+		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
+		p.write(p.member, enterNewWater)
+		p.want(`[["old" 1] ["new" 1]]`, selectNotes)
+		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
+		p.want(`[["delivered" 0] ["new" 0]]`, selectNotes)
+	})
 }
