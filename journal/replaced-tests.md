@@ -436,3 +436,8 @@ Two tests expected a founder's own schema change to take an applied write out of
 
 `TestBugABarePositionMissesChanges` gave one replica's position to another, as a stand-in for a restore. Positions mean nothing to another replica, and no folder can know of that.
 The tests in positions_test.go make the same demand after a real restore, cut, empty disk and drop. The first three failed before the fix. They have had no second reader.
+
+## Two documented answers that the tests did not expect
+
+- At a load average of 340, a released folder's `explain` lacked a name, in a subtest that took 12 s. An answer goes without names after a second, which is the likely cause. The test now repeats a read, up to five times, only if it took that long and lacks a name.
+- `tidewatch-check run -rules raised -seed 8104` broke `valid-taken` with four refusals of [rules 1](bugs/many-keys-clock-lasts.md). The judge now excuses that refusal, only if a liar's anchor in the named row claims a time that was ahead at the request. The same record then held.

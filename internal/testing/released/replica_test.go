@@ -14,6 +14,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/api"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 	"tidewatch.example/tidewatch/internal/testing/released"
@@ -45,15 +46,26 @@ func open(t *testing.T, name, dir string, o tidewatch.Options) *replica {
 // differences repeats calls, and says how each answer differs from the recorded one.
 func (r *replica) differences(calls []released.Call) (found []string) {
 	for _, call := range calls {
-		request := httptest.NewRequest(call.Method, "http://localhost"+call.Path, bytes.NewReader(call.Body))
-		request.Header.Set("Authorization", "Bearer "+token)
-		response := httptest.NewRecorder()
-		r.api.ServeHTTP(response, request)
-		if difference := differenceOf(decode(response.Body.Bytes()), decode(call.Answer)); difference != "" {
+		if difference := r.repeat(call); difference != "" {
 			found = append(found, fmt.Sprintf("%s: %s %s %s: answer%.1500s", r.name, call.Method, call.Path, call.Body, difference))
 		}
 	}
 	return found
+}
+
+// repeat makes one call. An answer goes without names if looking them up is slow, so a read that was so slow and lacks a name is made again.
+func (r *replica) repeat(call released.Call) (difference string) {
+	for range 5 {
+		request := httptest.NewRequest(call.Method, "http://localhost"+call.Path, bytes.NewReader(call.Body))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, began := httptest.NewRecorder(), time.Now()
+		r.api.ServeHTTP(response, request)
+		difference = differenceOf(decode(response.Body.Bytes()), decode(call.Answer))
+		if call.Method != http.MethodGet || time.Since(began) < limit.NamesTime || !strings.Contains(difference, "name is <nil>") {
+			break
+		}
+	}
+	return difference
 }
 
 func (r *replica) checkAnswers(calls []released.Call) {
