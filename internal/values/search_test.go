@@ -224,6 +224,9 @@ func (s *story) replace(i int) {
 		}
 	}
 	s.revoked.Store(d.self, true)
+	for _, peer := range s.devices {
+		peer.generation.Add(1)
+	}
 	s.reboot(i, disktest.New(), d.CacheBytes, false).stop()
 	s.devices[i] = s.add()
 }
