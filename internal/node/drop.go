@@ -25,6 +25,8 @@ func (n *Node) StopToDropGroup(ctx context.Context, group string) error {
 	return n.do(ctx, func(ctx context.Context) error {
 		patience, cancel := context.WithTimeout(ctx, limit.CatchUpPatience)
 		defer cancel()
+		n.values.drops.Add(1)
+		defer n.values.drops.Add(-1)
 		drop := groupDrop{
 			group: group, key: n.key, replica: n.replica, history: n.history, acks: n.peers.acks, readiness: &n.readiness,
 			confirmed: map[op.ID]bool{},

@@ -168,7 +168,7 @@ func isVouchedIn(group string, peers []engine.PeerStatus) bool {
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached
-// no peer, a linked follower of that group lacks what is held here, or a repair needs something from there.
+// no peer, a linked follower of that group lacks what is held here, a repair needs something from there, or its own values there may be due for erasure.
 func (n *Node) reviewLingering() {
 	only := n.replica.Ledger.Narrowed()
 	if len(only) == 0 {
@@ -176,7 +176,8 @@ func (n *Node) reviewLingering() {
 	}
 	isKept := func(group string) bool { return group == schema.Root || slices.Contains(only, group) }
 	unsent := slices.Collect(maps.Keys(n.peers.acks.unacknowledgedByPartition()))
-	lingering := slices.DeleteFunc(slices.Concat(n.groups.stranded, unsent, n.engine.Lacked()), isKept)
+	needed := slices.Concat(n.groups.stranded, n.values.groupsToRevisit())
+	lingering := slices.DeleteFunc(slices.Concat(needed, unsent, n.engine.Lacked()), isKept)
 	slices.Sort(lingering)
 	lingering = slices.Compact(lingering)
 	n.history.Linger(lingering)
@@ -185,7 +186,7 @@ func (n *Node) reviewLingering() {
 	// takes a cancelled write, and only reading the group can tell the device that the write is live again.
 	cancelled := n.peers.acks.partitionsWithLeftovers()
 	isNeeded := func(group string) bool {
-		return slices.Contains(n.groups.stranded, group) || cancelled[group] && slices.Contains(unsent, group)
+		return slices.Contains(needed, group) || cancelled[group] && slices.Contains(unsent, group)
 	}
 	n.engine.SetHandedOver(time.Now(), slices.DeleteFunc(slices.Clone(lingering), isNeeded))
 }

@@ -46,7 +46,12 @@ type valueHost struct {
 	listing sync.Mutex
 	groups  []string
 
-	// Only Census and Origin use the rest. The last census was at the snapshot counted. It has since met the handles in unreported.
+	// revisited is the left groups that the replica fetches for the sake of its own values. The step's lock guards it.
+	revisited []string
+	// drops counts the drops of groups that are under way.
+	drops atomic.Int32
+
+	// Only Census, Revisit and Origin use the rest. The last census was at the snapshot counted. It has since met the handles in unreported.
 	mentions   replica.Mentions
 	counted    *replica.Snapshot
 	unreported []value.Handle

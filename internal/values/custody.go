@@ -62,8 +62,8 @@ func (k *Keeper) wouldKeep(h value.Handle, label vault.Label) bool {
 // due has the values whose waits have ended.
 type due struct{ erased, handedOver []value.Handle }
 
-// countDown begins and ends the waits of the held values.
-func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[string]Standing) (d due, hasChanged, isWaiting bool) {
+// countDown begins and ends the waits of the held values. IsSeenUnnamed is from revisit.
+func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[string]Standing, isSeenUnnamed map[value.Handle]bool) (d due, hasChanged, isWaiting bool) {
 	isRevoked := k.host.IsRevoked(k.self)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -79,6 +79,9 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 		switch k.fateOf(h, e, standings[e.Group], isRevoked) {
 		case offered:
 			k.offered[h] = true
+			if isSeenUnnamed[h] { // The unshown rows may be old, so a follower must agree.
+				unnamed[h] = k.disowned[h]
+			}
 		case handedOver:
 			k.offered[h] = true
 			released[h] = k.isSaid(h, keeps) || !e.IsWhole // Nobody can be handed a part.
@@ -95,7 +98,9 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 
 	// With no uptime, only clocks that can be set bound a peer's time. That will not do for a copy on which others count.
 	takesPeersTime := func(h value.Handle) bool { return now.Uptime > 0 || k.CacheBytes > 0 && held[h].Author != k.self }
-	d.erased = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool { return standings[held[h].Group] == Synced && takesPeersTime(h) })
+	d.erased = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool {
+		return (standings[held[h].Group] == Synced || isSeenUnnamed[h]) && takesPeersTime(h)
+	})
 	d.handedOver = slices.Concat(k.handOver.Due(now, k.EraseAfter, released, takesPeersTime), k.disowning.Due(now, k.EraseAfter, disowned, takesPeersTime))
 	return d, hasChanged, len(k.countdown.Cohorts)+len(released) > 0
 }

@@ -71,6 +71,10 @@ type Host interface {
 	Census(ctx context.Context, asked []value.Handle, known func(value.Handle) (Naming, bool)) (Census, error)
 	// Standing says how well the replica knows a group's rows.
 	Standing(group string) Standing
+	// Revisit has the replica fetch these groups that it has left, in place of those of the last call, and looks for some values in their unshown rows.
+	// A value is true in the result if the log has a write of it, and no row names it. Groups that the replica cannot read whole are left out.
+	// No call overlaps a Census.
+	Revisit(ctx context.Context, byGroup map[string][]value.Handle) (isUnnamed map[value.Handle]bool, err error)
 	// Origin describes the first write of a value's handle. If the log has none, it gives only the group, or the root if that is unknown.
 	// No call overlaps another, or a Census.
 	Origin(ctx context.Context, h value.Handle) (Naming, error)
@@ -145,6 +149,8 @@ type Keeper struct {
 	// sweeping is held for the whole of a sweep, and comes before reviewing. It guards savedAt, which is when the countdown was last saved.
 	sweeping sync.Mutex
 	savedAt  time.Time
+	// askedAgainAt is when a sweep last had the peers asked afresh about the device's own values in left groups.
+	askedAgainAt time.Time
 	// hasSweptOnce is set by the first call of SweepOnce.
 	hasSweptOnce atomic.Bool
 	// timesHeard counts the running times that peers have told.
@@ -227,7 +233,7 @@ func Open(folder disk.FS, host Host, self op.Key, s Settings, logger *slog.Logge
 	}
 	k := &Keeper{
 		Settings: s, host: host, self: self, logger: logger, folder: folder, vault: v, started: time.Now(), uptime: machineUptime,
-		siteTime: siteTime, verifying: semaphore.NewWeighted(1),
+		siteTime: siteTime, askedAgainAt: time.Now(), verifying: semaphore.NewWeighted(1),
 		reviewing: semaphore.NewWeighted(1), nudged: make(chan struct{}, 1), rejudged: make(chan struct{}, 1),
 		named: map[value.Handle]Naming{}, written: map[value.Handle]bool{},
 		wants: map[value.Handle]*want{}, used: map[account]int64{}, overQuota: map[value.Handle]bool{},

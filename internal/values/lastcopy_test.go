@@ -20,6 +20,7 @@ func TestAnAuthorThatHasLeftErasesNothingOnAPeersWord(t *testing.T) {
 		author, hub := n.add(), n.add()
 		h := author.addPhoto()
 		author.hasLeft.Store(true)
+		author.isBehind.Store(true) // So only the hub has the deletion.
 		n.deleteRow(h)
 		time.Sleep(5 * time.Second)
 		uplink := n.connect(author, hub, nil)

@@ -71,6 +71,20 @@ func (d *device) Standing(group string) Standing {
 	return Synced
 }
 
+func (d *device) Revisit(_ context.Context, byGroup map[string][]value.Handle) (map[value.Handle]bool, error) {
+	if d.isBehind.Load() {
+		return nil, nil
+	}
+	d.net.mu.Lock()
+	defer d.net.mu.Unlock()
+	isUnnamed := map[value.Handle]bool{}
+	for _, h := range byGroup["north"] {
+		_, isNamed := d.net.named[h]
+		isUnnamed[h] = !isNamed && slices.Contains(d.net.deleted, h)
+	}
+	return isUnnamed, nil
+}
+
 func (d *device) Changed() {}
 
 func (d *device) Follows(group string) bool { return d.Standing(group) != Left }

@@ -399,7 +399,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
 		s.announce(h, e.Label)
 	}
-	if !peer.isMember() || peer.Reads.Has(group) || !h.IsOf(group) {
+	if !peer.isMember() || !h.IsOf(group) {
 		return
 	}
 	unnamed := message{kind: kindUnnamed, handle: h}
@@ -409,10 +409,21 @@ func (s *session) answerOffer(h value.Handle, group string) {
 		unnamed.number = hasWrite
 	}
 	k.mu.Unlock()
+	standing, isUnnamed := k.host.Standing(group), !isNamed && k.sweptAt.Load() > 0
+	isKept := e.IsWhole && e.Group == group && k.wouldKeep(h, e.Label)
 	switch {
-	case e.IsWhole && e.Group == group && k.wouldKeep(h, e.Label):
+	case isUnnamed && unnamed.number == hasWrite && standing >= Whole && s.isFirstWriter(h): // An author will look for itself.
+		s.send(unnamed)
+	case peer.Reads.Has(group):
+	case isKept:
 		s.send(message{kind: kindSpare, handle: h})
-	case !isNamed && k.host.Standing(group) == Synced && k.sweptAt.Load() > 0:
+	case isUnnamed && standing == Synced:
 		s.send(unnamed)
 	}
+}
+
+// isFirstWriter reports whether the log has a write of a value's handle, and the first is the peer's.
+func (s *session) isFirstWriter(h value.Handle) bool {
+	origin, err := s.keeper.origin(s.life, h)
+	return err == nil && origin.Author == s.currentPeer().Key
 }

@@ -51,6 +51,7 @@ func (k *Keeper) SweepOnce(ctx context.Context) {
 	if k.hasSweptOnce.Swap(true) {
 		return
 	}
+	k.awaitRevisit(ctx)
 	isWaiting, err := k.sweep(ctx)
 	if isWaiting {
 		heard := k.timesHeard.Load()
@@ -88,8 +89,12 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	for group, before := range standings {
 		standings[group] = min(before, k.host.Standing(group))
 	}
-	due, hasChanged, isWaiting := k.countDown(held, standings)
-	err = k.giveUp(ctx, due)
+	isSeenUnnamed, err := k.revisit(ctx, held, standings)
+	if ctx.Err() != nil { // Any other failure only ends the waits in left groups.
+		return false, ctx.Err()
+	}
+	due, hasChanged, isWaiting := k.countDown(held, standings, isSeenUnnamed)
+	err = errors.Join(err, k.giveUp(ctx, due))
 	k.remindPeers(isWaiting)
 	if isWaiting && len(*k.sessions.Load()) > 0 {
 		hasChanged = k.askSite() || hasChanged

@@ -92,6 +92,9 @@ func (s *session) hear(h value.Handle, w word) {
 		return
 	}
 	delete(s.words, h)
+	if w == keeps {
+		delete(k.disowned, h)
+	}
 	if isOwn && w != keeps && e.Keeper == peer.Key {
 		k.setKeeper(h, op.Key{})
 	} else if isOwn && w == keeps && e.Keeper == (op.Key{}) {
@@ -316,6 +319,15 @@ func (s *session) hearAudit(m message) {
 		} else {
 			s.hear(h, min(w, awaits))
 		}
+	}
+	if !s.keeper.host.Follows(a.group) { // Only the answer to an offer says whether a row names a value that is kept.
+		s.keeper.mu.Lock()
+		for _, h := range a.asked {
+			if s.words[h] == keeps {
+				delete(s.words, h)
+			}
+		}
+		s.keeper.mu.Unlock()
 	}
 	s.continueAudit()
 }

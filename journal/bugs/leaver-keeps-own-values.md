@@ -1,17 +1,23 @@
 # leaver-keeps-own-values: an author that has left a group keeps its values there, even once their rows are deleted
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a reading of the documents against their earlier promises.
 
-**How it shows.** A volunteer moves to another group, and an evacuee's row is later deleted. The volunteer's device keeps the details that she typed, until it follows the old group again.
+**How it showed.** A volunteer moves to another group, and an evacuee's row is later deleted. The volunteer's device keeps the details that she typed, until it follows the old group again.
 
 **Cause.** Only a device's own rows may condemn its own value, and it no longer gets that group's rows.
 
-**What was tried.** Erasing on a hub's word was built, and [a stolen hub's key then destroyed the only copy of a live photo](../last-copies-of-values.md). A device without the rows hears the same from a liar as from an honest follower, so no rule that goes by a peer's word can be safe.
-Believing only a sole founder, who may delete any row anyway, was considered. It would pass the test and help few networks. Nothing else has been built.
+**Fix.** A follower's word is only a reason to look. The author offers its values in a left group again, ten times in each wait. Once a follower calls one unnamed, the author lingers in the group, which fetches its operations and shows none.
+Each sweep then builds that group's rows on a private copy of the tables, as following the group again would. The wait runs while the author's own log has a write of the handle and no row or listed conflict names it, and ends in an erasure only if a follower agrees.
+So a liar can make the author fetch a group, or put an erasure off. To cause one it needs what it would need against a follower: a valid deletion, and to hide all later work for the whole wait.
 
-**Left to try.** A device that still has its grant could follow the group again now and then, while it holds values there. That fetches a group which its owner has chosen to leave or drop.
-A device with no grant cannot, and needs a command by which its owner erases its values in a group.
+**What it does not cover.** [dropper-keeps-own-values](dropper-keeps-own-values.md).
 
-**Test.** `TestBugAnAuthorThatHasLeftErasesItsValueOnceTheRowIsDeleted`.
+**Test.** `TestAnAuthorThatHasLeftErasesItsValueOnceTheRowIsDeleted`, `TestAnAuthorThatHasLeftGoesByItsOwnLog` and `TestAnAuthorThatHasLeftErasesThoughItOnlySyncs`, in internal/testing/acceptance/values.
+
+**Cost.** For the length of such a wait, a narrowed device downloads and stores the left group's operations, and each sweep reads all stored rows and builds the group's in memory. New values are not looked for meanwhile.
+Its `sync` may take 4 s longer. The wait may begin a tenth of its length late.
+
+**What failed.** Erasing on a hub's word was built first, and [a stolen hub's key then destroyed the only copy of a live photo](../last-copies-of-values.md).
+Three honest followers never gave the word: a group's only follower, which is never synced there; one that still held its own copy; and one that saw the lingering author as a follower. Each now tells the value's author.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
@@ -85,8 +86,21 @@ func (m *Mentions) CatchUp(ctx context.Context, s *Snapshot) (met []value.Handle
 // Namings says which of some values the rows name, be they shown or listed as conflicts. A column of any type counts.
 // S must come from Flush.
 func (m *Mentions) Namings(ctx context.Context, s *Snapshot, handles []value.Handle) (map[value.Handle]Naming, error) {
+	return m.namingsIn(ctx, s, s.view.Following, handles)
+}
+
+// NamingsInLeft is Namings as it would be if the device followed a group again.
+func (m *Mentions) NamingsInLeft(ctx context.Context, s *Snapshot, group string, handles []value.Handle) (map[value.Handle]Naming, error) {
+	following := s.view.Following
+	if !following.Has(group) {
+		following.Groups = slices.Sorted(slices.Values(append([]string{group}, following.Groups...)))
+	}
+	return m.namingsIn(ctx, s, following, handles)
+}
+
+func (m *Mentions) namingsIn(ctx context.Context, s *Snapshot, following ledger.Following, handles []value.Handle) (map[value.Handle]Naming, error) {
 	named, isDone := map[value.Handle]Naming{}, map[value.Handle]bool{}
-	err := tables.WithCells(ctx, s.state, s.log, func(cells tables.Cells) {
+	err := tables.WithCells(ctx, s.state, s.log, following, func(cells tables.Cells) {
 		for _, h := range handles {
 			isPlain := false
 			names := func(column *schema.Column, cell op.Value) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/conflict"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -16,8 +17,18 @@ import (
 type Cells struct{ source *conflictSource }
 
 // WithCells lends work the Cells of a state, which must come from Flush. It is safe on any goroutine.
-func WithCells(ctx context.Context, s *State, log *oplog.Reader, work func(Cells)) error {
-	return onFork(ctx, s, log, func(f *fold, _ *pages.Conn) { work(Cells{newConflictSource(f)}) })
+// If following has groups that the state does not show, it first builds all their rows on a private copy.
+func WithCells(ctx context.Context, s *State, log *oplog.Reader, following ledger.Following, work func(Cells)) error {
+	return onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		if v := s.view; !following.Equal(v.Following) {
+			v.Following = following
+			f.db.begin()
+			f.showGroups(following)
+			f.travel(ctx, v)
+			f.db.commit()
+		}
+		work(Cells{newConflictSource(f)})
+	})
 }
 
 // Find looks for a wanted cell in the row of one change of an operation. The cell counts if it shows, or if settling a

@@ -102,6 +102,11 @@ func (c *Countdown) Update(now Moment, wait time.Duration, unnamed map[value.Han
 	return true
 }
 
+// Has reports whether a value has a wait.
+func (c *Countdown) Has(h value.Handle) bool {
+	return slices.ContainsFunc(c.Cohorts, func(each *cohort) bool { return each.Values[h] })
+}
+
 // End ends the wait of a value that a row has come to name, and reports whether there was one.
 func (c *Countdown) End(h value.Handle) bool {
 	for i, each := range c.Cohorts {
