@@ -17,6 +17,14 @@ func (s *Scan) MayReturn(r *Row, place int, set op.Set) bool {
 	if w.Fate != InNoRow || slices.ContainsFunc(r.Writes[place+1:], replacesValue) {
 		return false
 	}
+	return s.asListed().isInRow(w)
+}
+
+// MayShow reports whether a row could show, if some listed hidden conflicts were applied.
+func (s *Scan) MayShow(r *Row) bool { return slices.ContainsFunc(r.Writes, s.asListed().isInRow) }
+
+// asListed is the view in which every listed hidden conflict has been applied.
+func (s *Scan) asListed() *view {
 	if s.listed == nil {
 		s.listed = &view{scan: s, catalog: s.catalog, held: s.source, restores: func(t *trail) bool {
 			if t.restoration == nil {
@@ -25,5 +33,5 @@ func (s *Scan) MayReturn(r *Row, place int, set op.Set) bool {
 			return t.restoration.isPossible && t.restoration.dismissal == nil
 		}}
 	}
-	return s.listed.isInRow(w)
+	return s.listed
 }

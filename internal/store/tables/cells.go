@@ -95,8 +95,9 @@ func (c Cells) mayBeRestored(t *table, key string, visited map[string]bool) bool
 		parent := s.fold.tableOf(s.fold.catalog.TableByID(fk.Parent))
 		parents[string(parent.layout.appendKey(nil, primary))] = parent
 	}
-	for key, parent := range parents {
-		if c.mayBeRestored(parent, key, visited) {
+	for parentKey, parent := range parents {
+		// The row may be the child of an earlier life of that key.
+		if c.mayBeRestored(parent, parentKey, visited) && s.scan.MayShow(s.rowWith(t, key)) {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -88,4 +89,59 @@ func TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf(t *testing.T) {
 	heir := c.enrol("north", -1)
 	acceptance.Link(heir.DB, keeper.DB)
 	c.eventually("the keeper may go once another has the value", func() bool { return !isWarnedOf(keeper) })
+}
+
+func TestTheChildOfADeletedRowLosesItsValueThoughANewRowOfThatKeyIsHidden(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	hub, away := c.hub, c.enrol("north", 0)
+	must(0, away.Pause())
+	for i := range 9 { // The deeper claim keeps the bed.
+		hub.exec(`UPDATE people SET bed = ? WHERE org = 'north'`, fmt.Sprint(i))
+	}
+	ofDeleted, ofHidden := away.put("north", []byte("the first Ana")), away.put("north", []byte("the second Ana"))
+	away.exec(`INSERT INTO people (org, id) VALUES ('north', 'ana')`)
+	away.exec(`INSERT INTO photos VALUES ('north', 'ana', ?)`, ofDeleted)
+	away.exec(`DELETE FROM people WHERE id = 'ana'`)
+	away.exec(`INSERT INTO people VALUES ('north', 'ana', '8', ?)`, ofHidden)
+	acceptance.Carry(t, hub.DB, away.DB)
+	away.hurry()
+	away.outwait()
+	if away.outwait(); away.has(ofDeleted) || !away.has(ofHidden) {
+		t.Errorf("whether the deleted row's photo is here is %v, and the hidden row's value, %v", away.has(ofDeleted), away.has(ofHidden))
+	}
+}
+
+func TestTheDescendantsOfAHiddenRowKeepTheirValuesUnderAllRules(t *testing.T) {
+	t.Parallel()
+	for rules := uint32(1); rules <= limit.Rules; rules++ {
+		t.Run(fmt.Sprint(rules), func(t *testing.T) {
+			dir := t.TempDir()
+			c := openCamp(t, tidewatch.ValueOptions{}, dir, acceptance.InitUnderRules(dir, schema+`
+				CREATE TABLE crops (
+				  org TEXT NOT NULL, crop TEXT NOT NULL, person TEXT, views COUNTER,
+				  PRIMARY KEY (org, crop), FOREIGN KEY (org, person) REFERENCES photos (org, person) ON DELETE CASCADE
+				) PARTITION BY (org);
+				CREATE POLICY own ON crops USING (has_role('volunteer', org));`, rules))
+			away := c.enrol("north", 0)
+			must(0, away.Pause())
+			for i := range 9 { // The deeper claim keeps the bed.
+				c.hub.exec(`UPDATE people SET bed = ? WHERE org = 'north'`, fmt.Sprint(i))
+			}
+			photo, crop := away.put("north", []byte("Ana")), away.put("north", []byte("her face"))
+			away.exec(`INSERT INTO people (org, id) VALUES ('north', 'ana')`)
+			away.exec(`DELETE FROM people WHERE id = 'ana'`)
+			away.exec(`INSERT INTO people (org, id, bed) VALUES ('north', 'ana', '8')`)
+			away.exec(`INSERT INTO photos VALUES ('north', 'ana', ?)`, photo)
+			away.exec(`INSERT INTO crops VALUES ('north', ?, 'ana', 1)`, crop)
+			acceptance.Carry(t, c.Hub, away.DB)
+			if rows := must(away.Query(t.Context(), `SELECT crop FROM crops`)).Rows; len(rows) > 0 {
+				t.Fatal("the row is not hidden")
+			}
+			away.hurry()
+			away.outwait()
+			if away.outwait(); !away.has(photo) || !away.has(crop) {
+				t.Errorf("whether the child's value is here is %v, and the grandchild's, %v", away.has(photo), away.has(crop))
+			}
+		})
+	}
 }

@@ -51,9 +51,13 @@ type device struct {
 func newCamp(t *testing.T, options tidewatch.ValueOptions) *camp { return newCampWith(t, options, "") }
 
 func newCampWith(t *testing.T, options tidewatch.ValueOptions, moreSchema string) *camp {
-	t.Parallel()
 	dir := t.TempDir()
-	c := &camp{County: &acceptance.County{T: t, Id: must(tidewatch.Init(dir, schema+moreSchema))}, options: options}
+	return openCamp(t, options, dir, must(tidewatch.Init(dir, schema+moreSchema)))
+}
+
+func openCamp(t *testing.T, options tidewatch.ValueOptions, dir string, id tidewatch.ID) *camp {
+	t.Parallel()
+	c := &camp{County: &acceptance.County{T: t, Id: id}, options: options}
 	c.Hub = c.Open(dir, tidewatch.Options{Values: options})
 	c.hub = &device{c.Hub, c, dir}
 	for _, group := range []string{"north", "south"} {
