@@ -43,6 +43,9 @@ func Replace(folder disk.FS, o Options, fill func(old, fresh *Log) error) error 
 	if err == nil { // The journal then fits either log, and the next Open brings it level.
 		err = old.journal.Rewind(local.Rewind{})
 	}
+	if err == nil { // What the new log leaves out is to be gone from the folder.
+		err = old.journal.Scrub()
+	}
 	err = errors.Join(err, old.Close())
 	var sizes []string
 	for _, log := range []disk.FS{folder, draftFolder{folder}} {

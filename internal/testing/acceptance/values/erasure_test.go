@@ -2,10 +2,13 @@ package values_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -199,5 +202,20 @@ func TestAHandleInAPlainColumnKeepsItsValue(t *testing.T) {
 	hub.hurry()
 	if hub.outwait(); !hub.has(handle) {
 		t.Error("the value is erased")
+	}
+}
+
+func TestADroppedGroupsRowIsInNoFile(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	d := c.enrol("*", 0)
+	for i := range 30 {
+		acceptance.Await(t, d.DB, c.hub.exec(`INSERT INTO people (org, id) VALUES ('south', ?)`, fmt.Sprint("Ana Silva ", i)))
+	}
+	d.leaveSouth()
+	c.eventually("the device is synced", func() bool { return must(d.Status()).Synced })
+	c.eventually("the group is dropped", func() bool { return d.DropGroup(t.Context(), "south") == nil })
+	isSetAside := func(name string) bool { return strings.HasPrefix(filepath.Base(name), "dropped.") } // The hub may have been slow to hear.
+	if names := slices.DeleteFunc(d.filesWith("Ana Silva"), isSetAside); len(names) > 0 {
+		t.Errorf("the rows are in %v", names)
 	}
 }
