@@ -133,6 +133,9 @@ func (n *Node) DryRun(ctx context.Context, a replica.Action) (apitype.Effect, er
 		if err == nil && effect.Cut != nil {
 			err = n.values.previewRevocation(ctx, a.Revoke, &effect)
 		}
+		if err == nil && a.Founders != nil {
+			err = n.values.warnOfLastCopies(ctx, &effect, a.Founders.Retire...)
+		}
 		return effect, err
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/values"
@@ -32,7 +33,7 @@ func (v *valueHost) vetRevocation(ctx context.Context, r *apitype.Revocation) er
 		return nil
 	}
 	return v.use(func(keeper *values.Keeper) error {
-		last, err := v.listLastCopies(ctx, keeper, r, refusalPatience)
+		last, err := v.listLastCopies(ctx, keeper, r.Key, refusalPatience)
 		if err != nil || len(last) == 0 {
 			return err
 		}
@@ -56,21 +57,33 @@ func (v *valueHost) previewRevocation(ctx context.Context, r *apitype.Revocation
 		if err != nil || guardsValues(r) {
 			return err
 		}
-		last, err := v.listLastCopies(ctx, keeper, r, warningPatience)
-		if len(last) > 0 {
-			addWarning(&effect.Warning, fmt.Sprintf("the device may have the last copies of %d photos or other values; "+
-				"before it is wiped, import its export on a device with no --value-cache", len(last)))
-		}
-		return err
+		return v.warnOfLastCopies(ctx, effect, r.Key)
 	})
 }
 
-func (v *valueHost) listLastCopies(ctx context.Context, keeper *values.Keeper, r *apitype.Revocation, patience time.Duration) ([]value.Handle, error) {
+// warnOfLastCopies is for the dry run of an action that shuts out some keys, and that is never refused because they may be stolen.
+func (v *valueHost) warnOfLastCopies(ctx context.Context, effect *apitype.Effect, keys ...op.Key) error {
+	return v.use(func(keeper *values.Keeper) error {
+		for _, key := range keys {
+			last, err := v.listLastCopies(ctx, keeper, key, warningPatience)
+			if err != nil {
+				return err
+			}
+			if len(last) > 0 {
+				addWarning(&effect.Warning, fmt.Sprintf("the device %s may have the last copies of %d photos or other values; "+
+					"before it is wiped, import its export on a device with no --value-cache", key.Short(), len(last)))
+			}
+		}
+		return nil
+	})
+}
+
+func (v *valueHost) listLastCopies(ctx context.Context, keeper *values.Keeper, key op.Key, patience time.Duration) ([]value.Handle, error) {
 	v.node.mu.Lock()
-	access := v.node.history.Access(r.Key, limit.Rules, nil)
+	access := v.node.history.Access(key, limit.Rules, nil)
 	v.node.mu.Unlock()
 	mayRead := func(group string) bool {
 		return access.Member && (access.All || group == schema.Root || slices.Contains(access.Groups, group))
 	}
-	return keeper.LastCopiesOf(ctx, r.Key, mayRead, patience)
+	return keeper.LastCopiesOf(ctx, key, mayRead, patience)
 }
