@@ -86,17 +86,32 @@ func (f ageFlags) decrypted(file io.Reader) (io.Reader, error) {
 // readExport is decrypted, but also reads the export files that a repair or a drop leaves in an encrypted folder.
 // It returns the size of the contents, given that of the file. Either is 0 if it is unknown.
 func (g *globals) readExport(file *os.File, size int64) (io.Reader, int64, error) {
-	name := filepath.Base(file.Name())
-	given, _ := file.Stat()
-	own, _ := os.Stat(filepath.Join(g.dir, name))
-	if folder, err := g.folder(); err == nil && g.secret != nil && os.SameFile(given, own) && crypt.IsOwnFile(name) {
-		if contents, err := disk.ReadFile(folder, name); err == nil && opfile.IsExport(contents) {
-			return bytes.NewReader(contents), int64(len(contents)), nil
-		}
+	if contents := g.readOwnExport(file.Name(), size); contents != nil {
+		return bytes.NewReader(contents), int64(len(contents)), nil
 	}
 	contents, err := g.age.decrypted(file)
 	if _, isPlain := contents.(*bufio.Reader); !isPlain {
 		size = 0
 	}
 	return contents, size, err
+}
+
+// readOwnExport returns nil unless a file is an export under the folder's encryption. The file may have been moved or renamed.
+func (g *globals) readOwnExport(path string, size int64) []byte {
+	if g.secret == nil || size == 0 {
+		return nil
+	}
+	if head, err := readHead(path, 64); err != nil || opfile.IsExport(head) || isEncrypted(head) {
+		return nil
+	}
+	own, ownErr := g.folder()
+	plain, err := disk.Dir(filepath.Dir(path))
+	if ownErr != nil || err != nil {
+		return nil
+	}
+	contents, err := disk.ReadFile(crypt.Like(own, plain), filepath.Base(path))
+	if err != nil || !opfile.IsExport(contents) {
+		return nil
+	}
+	return contents
 }

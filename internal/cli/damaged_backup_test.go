@@ -41,3 +41,19 @@ func (s *backupStory) expectNoOutputReplaces(damaged []byte) {
 		}
 	}
 }
+
+func TestNoOutputReplacesABackupThatHasLostAllButItsValues(t *testing.T) {
+	s := &backupStory{t: t, dir: t.TempDir(), photos: map[string]string{}}
+	s.save("schema.sql", []byte(`CREATE ROLE member GRANTED BY founder; CREATE TABLE damage (id TEXT PRIMARY KEY, photo ERASABLE TEXT);`))
+	s.run("hq", "init", "--schema", "schema.sql")
+	s.save("roof.jpg", bytes.Repeat([]byte("roof"), 2000))
+	s.run("hq", "value", "put", "roof.jpg")
+	s.run("hq", "export", "one.ops")
+	s.run("hq", "value", "put", "roof.jpg")
+	s.run("hq", "export", "two.ops")
+	s.photograph("hq")
+	zeroed := s.read("one.ops")
+	clear(zeroed[:4096])
+	s.expectNoOutputReplaces(zeroed)
+	s.expectNoOutputReplaces(s.read("two.ops")[4096:])
+}

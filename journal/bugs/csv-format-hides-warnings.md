@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Test.** cli/testdata/csv_warnings.txtar. The import's note has no test.
+**Test.** cli/testdata/csv_warnings.txtar. `TestADeviceThatItsLogCannotConvinceIsToldByTheRefusal` has the import's note.
 
 **An independent try at breaking it.** A counter was saved back in a transaction, with RETURNING; the warning went to standard error, and the records were clean.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"tidewatch.example/tidewatch"
@@ -35,6 +36,8 @@ func Attach(ctx context.Context, dir string, o tidewatch.Options, patience time.
 			return c, nil
 		}
 		switch {
+		case errors.Is(err, syscall.EROFS):
+			return nil, fmt.Errorf("%w; copy the folder to a disk that takes writes, and use the copy, from which export gets all its writes and values", err)
 		case !errors.Is(err, disk.ErrLocked):
 			return nil, err
 		case ctx.Err() != nil:

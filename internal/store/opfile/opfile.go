@@ -105,11 +105,11 @@ func (w *Writer) Close() error {
 // IsExport reports whether a file that begins with these bytes is an export, of any format version.
 func IsExport(head []byte) bool { return bytes.HasPrefix(head, []byte("tidewatch ops ")) }
 
-// MayBeExport is IsExport for a file whose first bytes may be damaged. It also goes by the first frame, and by the end mark.
+// MayBeExport is IsExport for a file whose first bytes may be damaged. It also goes by the first frame, the end mark and the values.
 func MayBeExport(contents []byte) bool {
 	const endMark = "\x01\x00\x00\x00\x51\x53\x7d\x52\x00"
 	firstFrame, _, _ := NewSalvageReader(bytes.NewReader(contents)).peekFrame()
-	return IsExport(contents) || len(firstFrame) > 0 || bytes.Contains(contents, []byte(endMark))
+	return IsExport(contents) || len(firstFrame) > 0 || bytes.Contains(contents, []byte(endMark)) || mayEndInValues(contents)
 }
 
 // A Reader reads an export file, in bounded memory.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,14 @@ import (
 // either a line with its handle and perhaps its author, and then its body, or a line with its handle and its Absence, and then an empty line.
 // A backup also has a line with its Custody.
 const valuesMagic = "tidewatch values 1\n"
+
+// entryLine matches the line before a value's body.
+var entryLine = regexp.MustCompile(regexp.QuoteMeta(value.Prefix) + `[0-9a-f]{64}\.[0-9a-f]{16}\.\d+ [0-9a-f]{64}\n`)
+
+// mayEndInValues reports whether a file has an entry of the section, or has lost its first sector and ends as the section does.
+func mayEndInValues(contents []byte) bool {
+	return entryLine.Match(contents) || bytes.HasPrefix(contents, make([]byte, 512)) && bytes.HasSuffix(contents, []byte("\n"))
+}
 
 // An Absence says why a file that mentions a value does not have it.
 type Absence string

@@ -93,6 +93,11 @@ func TestADeviceThatItsLogCannotConvinceIsToldByTheRefusal(t *testing.T) {
 	if warning := must(AddTask(t, phone, "north", "after")).Warning; !strings.Contains(warning, "revoked") {
 		t.Errorf("a write warns %q", warning)
 	}
+	const rows = "org,id,title,shelter_org,shelter\nnorth,imported,Sandbags,north,gym\n"
+	notes := must(phone.ImportCSV(ctx, strings.NewReader(rows), tidewatch.CSVOptions{Table: "tasks"})).Notes
+	if len(notes) != 1 || !strings.Contains(notes[0].Message, "revoked") {
+		t.Errorf("an import notes %v", notes)
+	}
 	WantCode(t, tidewatch.ErrNotFound, second(phone.Op(ctx, *secret.Op)))
 
 	Await(t, phone, must(c.Hub.Do(ctx, tidewatch.Action{Withdraw: again.Op})))
