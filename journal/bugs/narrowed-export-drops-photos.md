@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **An independent try at breaking it.** An export after the left group's photo was handed over; the old file was kept.
+
+**The script that first showed it** now fails in its set-up, and no right product could pass it unchanged. It reads the restored folder with no peer in reach, and a restored folder must then wait, since it may lack later writes. With `--accept-old-disk` added at that step, the script and its control both get the photo.

@@ -15,3 +15,5 @@
 **Cost.** 48 bytes in the folder, and about 100 in each backup, for each erased value. After a lost disk, an old backup brings erased values back for one more wait.
 
 **An independent try at breaking it.** Restored during the wait, then cancelled the delete; the value was there.
+
+**The script that first showed it** now fails in its set-up, and no right product could pass it unchanged. It expects the restored founder to answer while the thief, who was one of its peers, is away, and a restored folder must then wait, since it may lack later writes. With `--accept-old-disk` added at that step, the script and its control both get the photo.
