@@ -443,5 +443,6 @@ The tests in positions_test.go make the same demand after a real restore, cut, e
 - `tidewatch-check run -rules raised -seed 8104` broke `valid-taken` with four refusals of [rules 1](bugs/many-keys-clock-lasts.md). The judge now excuses that refusal, only if a liar's anchor in the named row claims a time that was ahead at the request. The same record then held.
 
 ## An author that has left
+
 `TestAnAuthorThatHasLeftErasesNothingOnAPeersWord` had a row that was truly deleted, which the author [now sees for itself](bugs/leaver-keeps-own-values.md). Its author now lacks the deletion, and the assertions are the same.
 The expected failure for that bug allowed three waits. Its successor waits until the value is erased, since a hub's sweeps may be a minute apart, and also demands that two live values stay.

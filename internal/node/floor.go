@@ -60,6 +60,7 @@ func newFloorKeeper(n *Node, r *repair) *floorKeeper {
 	n.floor, k.wasEmpty = k, n.replica.Log.Len() == 0 && r == nil
 	k.saysKeyIsNew = replica.IsNewKey(n.folder, n.key)
 	k.recall(r)
+	k.recallOpenings()
 	n.noteGroups(n.replica.Ledger, nil)
 	k.refresh()
 	k.noteLackedGroups()
@@ -207,27 +208,15 @@ func describe(o coverage.Obstacle) string {
 // afterSave takes in a batch that has been saved, or the empty one of a save that has failed.
 func (k *floorKeeper) afterSave(batch ledger.Batch) {
 	n := k.node
-	if was := n.following.Load(); n.noteGroups(n.replica.Ledger, batch.Ops) && was.All && !k.mayHaveLostGroup() || len(k.unopened) > 0 {
-		k.noteOpened(batch, was)
+	was := n.following.Load()
+	n.noteGroups(n.replica.Ledger, batch.Ops)
+	for group := range k.openingsIn(batch, was) {
+		if n.following.Load().has(group) {
+			k.NoteOpened(group)
+		}
 	}
 	if len(batch.Ops) > 0 {
 		k.refresh()
-	}
-}
-
-// noteOpened takes in the groups that this device has just opened.
-func (k *floorKeeper) noteOpened(batch ledger.Batch, before *following) {
-	for i, a := range batch.Ops {
-		grants, isGrant := a.Op.Body.(op.Grants)
-		if !isGrant || a.Op.Partition != schema.Root || !k.node.replica.Ledger.IsLocal(batch.From+replica.Pos(i)+1) {
-			continue
-		}
-		for _, g := range grants {
-			isNew := before.All && !before.has(g.Scope) || slices.Contains(k.unopened, g.Scope)
-			if isNew && k.node.following.Load().has(g.Scope) {
-				k.NoteOpened(g.Scope)
-			}
-		}
 	}
 }
 

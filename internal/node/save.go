@@ -164,6 +164,9 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 		n.load.beginSave(start)
 		n.loans.save(n.waitAside)
 		if err = n.catchUp.beforeCommit(); err == nil {
+			err = n.floor.planOpenings()
+		}
+		if err == nil {
 			saved, err = n.replica.Commit(start)
 		} else {
 			n.replica.Abort()
