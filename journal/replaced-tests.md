@@ -446,3 +446,8 @@ The tests in positions_test.go make the same demand after a real restore, cut, e
 
 `TestAnAuthorThatHasLeftErasesNothingOnAPeersWord` had a row that was truly deleted, which the author [now sees for itself](bugs/leaver-keeps-own-values.md). Its author now lacks the deletion, and the assertions are the same.
 The expected failure for that bug allowed three waits. Its successor waits until the value is erased, since a hub's sweeps may be a minute apart, and also demands that two live values stay.
+
+## A restore amid erasures
+
+The checker's story `a restore undoes no erasure` restored a phone from an export, gave it no address, and expected it to answer while two members had never come online. The manual has such a folder wait for every member.
+The story now gives the phone its hub's address once the hub is back. Its faults and its demands are the same.

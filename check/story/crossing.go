@@ -91,6 +91,9 @@ func restoreAmidErasures(s *stage) {
 		phone.launch(soon...)
 		outwait()
 		hub.start("--peer", phone.Listen)
+		if n == 1 { // A folder that began empty waits for every member, unless it is given an address.
+			phone.link(hub)
+		}
 		phone.await("SELECT id FROM evacuees", "[[wanted]]")
 		if n == 1 { // The first import has skipped the value, as documented, since no row named it then.
 			phone.run("import", backup)

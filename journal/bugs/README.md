@@ -15,6 +15,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
+- [dropper-keeps-own-values](dropper-keeps-own-values.md): an author that has dropped a group, or lost its grant there, keeps its values once their rows are deleted
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
@@ -25,7 +26,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
-- [leaver-keeps-own-values](leaver-keeps-own-values.md): an author that has left a group keeps its values there, even once their rows are deleted
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
@@ -909,6 +909,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [drop-keeps-write-without-past](drop-keeps-write-without-past.md): a drop set the device's own write aside without its parents
 - [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md): a restored device waits though every peer is up, if one of them has dropped its group
 - [dropped-key-erases-offline-edits](dropped-key-erases-offline-edits.md): dropping a foreign key erased an offline phone's edits of a row that showed
+- [dropped-rows-stay-in-journal](dropped-rows-stay-in-journal.md): a dropped group's latest rows stayed in the file `journal`
 - [dump-drops-content-table](dump-drops-content-table.md): loading a dump leaves out a user's table called like a full-text index's `_content`
 - [dump-mixes-bracketed-names](dump-mixes-bracketed-names.md): a dump with the tables `t` and `"[t]"` loads the first with its columns swapped
 - [dump-shuffles-rowids](dump-shuffles-rowids.md): loading a dump gives random rowids to a table with no primary key
@@ -921,6 +922,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [except-never-brings-photos](except-never-brings-photos.md): once a row had come by file without its photo, no `export --except` brought the photo
 - [expired-replacement-strands-rows](expired-replacement-strands-rows.md): a device that was revoked already could not be replaced
 - [explain-answers-from-old-copy](explain-answers-from-old-copy.md): a restored folder that waits calls an operation live that it has cancelled
+- [export-fails-on-earlier-serve](export-fails-on-earlier-serve.md): `export` failed while a `serve` of d1b82ab3 was still running
 - [export-takes-replicas-name](export-takes-replicas-name.md): `export` could take a name in the folder that the replica had yet to use
 - [extra-live-query-restarts-all](extra-live-query-restarts-all.md): a 4,097th live query made the client restart all the others without end
 - [failed-passphrase-is-changed](failed-passphrase-is-changed.md): `passphrase` reports failure, and the old passphrase no longer works
@@ -958,6 +960,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [handover-undoes-delete](handover-undoes-delete.md): a handover brought back a row whose delete was on its way, with no sign
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-cycle-cannot-be-restored](hidden-cycle-cannot-be-restored.md): a hidden row that pointed at its own child could not be restored
+- [hidden-namesake-keeps-deleted-photo](hidden-namesake-keeps-deleted-photo.md): a deleted row's child kept its photo while a new row of that key was hidden
 - [hidden-tab-leaves-worker-stuck](hidden-tab-leaves-worker-stuck.md): a tab that had long been hidden did not stop its stuck Worker
 - [idle-accept-covers-later-rollback](idle-accept-covers-later-rollback.md): `accept-old-disk` on a healthy replica switched off its later checks
 - [idle-reader-never-times-out](idle-reader-never-times-out.md): a transaction that had not written was never rolled back
@@ -971,6 +974,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [keeper-that-dropped-counts-as-asked](keeper-that-dropped-counts-as-asked.md): a restored phone went by a peer that had dropped its group
 - [key-after-import-is-no-restore](key-after-import-is-no-restore.md): a key that was copied in after the import answered without its writes
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
+- [killed-opener-never-whole](killed-opener-never-whole.md): a kill just after the grant that opened a group left nobody synced there
 - [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
@@ -980,6 +984,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
 - [late-submit-cancels-leaver](late-submit-cancels-leaver.md): submitting a thief's revocation cancelled a leaver's work that no signer had seen
 - [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
+- [leaver-keeps-own-values](leaver-keeps-own-values.md): an author that has left a group keeps its values there, even once their rows are deleted
 - [leaver-never-syncs-again](leaver-never-syncs-again.md): once a value was erased in a group that its author had left, the author's `sync` always failed
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [left-group-counts-as-seen](left-group-counts-as-seen.md): a device that had left a group removed that group's rows, unlisted
@@ -1000,6 +1005,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [migrate-ignores-rename](migrate-ignores-rename.md): `migrate` takes a `RENAME` in a whole schema for a new column
 - [migrate-shifts-columns](migrate-shifts-columns.md): `migrate` puts a new column last, wherever the file has it
 - [move-undoes-tighter-cut](move-undoes-tighter-cut.md): a revoker who moved its own cut undid another revoker's tighter one
+- [moved-encrypted-drop-is-refused](moved-encrypted-drop-is-refused.md): an encrypted folder refused its own `dropped.*.ops` once the file had been moved
 - [moved-first-count-wipes-note](moved-first-count-wipes-note.md): moving a stranded count cleared the other shelter's note
 - [moved-key-misleads-statement](moved-key-misleads-statement.md): a `DELETE` removes the wrong row if a trigger changes keys in its table
 - [moved-values-spend-movers-quota](moved-values-spend-movers-quota.md): values counted against whoever had moved their rows
@@ -1024,6 +1030,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [one-call-transaction-is-locked](one-call-transaction-is-locked.md): a libSQL transaction in one call could still fail because of a peer's write
 - [one-word-deletes-leavers-copy](one-word-deletes-leavers-copy.md): a device that had left a group deleted a value at once on one member's word
 - [output-replaces-damaged-backup](output-replaces-damaged-backup.md): `value get` and `propose` replace a backup whose first bytes are damaged
+- [output-replaces-zeroed-backup](output-replaces-zeroed-backup.md): `value get` replaced a small backup whose first 4 KiB were zero
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
 - [partly-whole-folder-lists-no-keepers](partly-whole-folder-lists-no-keepers.md): a folder that answered for some groups left no list of keepers
@@ -1034,11 +1041,13 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [plain-column-value-stays-home](plain-column-value-stays-home.md): once the last erasable column was dropped, a new device fetched no value that a plain column named
 - [planted-grant-chosen](planted-grant-chosen.md): a device uses a grant from a thief who has its own granter's key
 - [pool-hides-abandoned-transaction](pool-hides-abandoned-transaction.md): half of a transaction that SQL left open on a pool was saved alone
+- [proposal-strands-photos-unwarned](proposal-strands-photos-unwarned.md): a proposal, `revoke --json` and a founder's retirement said nothing of a leaver's only photos
 - [proposed-regrant-is-born-dead](proposed-regrant-is-born-dead.md): a grant that was proposed with its key's revocation was submitted, and granted nothing
 - [prudent-tie-hides-moved-row](prudent-tie-hides-moved-row.md): deleting an empty parent let another device's cascade take a count that it never had
 - [quick-taps-dropped](quick-taps-dropped.md): quick taps on "10 arrived" were dropped in silence
 - [race-detector-crashes-in-bubble](race-detector-crashes-in-bubble.md): the tests of values sometimes crashed in Go's runtime under the race detector
 - [race-detector-slows-sqlite](race-detector-slows-sqlite.md): under the race detector, a statement of 7,000 rows passed the product's ten seconds
+- [read-only-disk-names-no-way-out](read-only-disk-names-no-way-out.md): on a read-only disk, `export` failed without saying how to rescue the unsent writes
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
 - [recut-lets-thief-back-in](recut-lets-thief-back-in.md): a tighter cut made a revoked thief a member again
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
