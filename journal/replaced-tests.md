@@ -429,7 +429,7 @@ which is [now refused](bugs/retired-keeper-takes-last-copies.md). They give `Aba
 
 Two tests expected a founder's own schema change to take an applied write out of its row, which was [a bug](bugs/new-unique-takes-applied-amount.md). Neither change has had a second reader.
 
-- `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote` applied the write a second time. It now demands the same row without that, and no conflict.
+- `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote` applied the write a second time. It now makes the recount that the refusal asks for, and demands the same row without a second settlement.
 - `TestASettlementIsListedAgainOnceItsColumnCanHideARow` has the same assertions, for a settlement that the founder has not seen. `TestARewordedCheckTakesNoAppliedValueOut` has the case that it left.
 
 ## A bare position

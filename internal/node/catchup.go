@@ -33,8 +33,6 @@ type catchUp struct {
 	isRestored bool
 	// wasOld is set once the folder has waited as an old one in this run.
 	wasOld bool
-	// openedAt is the length of the log when this run began.
-	openedAt uint64
 	// acceptance is how far the owner's word for an old disk has been acted on.
 	acceptance acceptance
 	// words is those of the start's options that count, and staleWords those that an earlier event has spent.
@@ -55,7 +53,7 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 	now, k, config := time.Now(), n.floor, &n.config
 	last, knowsPeers := n.recallPeers()
 	c := &catchUp{node: n, floor: k, seeker: newSeeker(n, r), isRestored: !k.wasEmpty || config.Copied}
-	n.catchUp, c.openedAt = c, uint64(n.replica.Log.Len())
+	n.catchUp = c
 	// An intact folder has lost nothing so far, and gives nothing more to a peer that its log does not show as a member.
 	isOut := func(peer op.Key) bool { return k.IsOpen() && !config.Copied && !k.IsMember(peer) }
 	k.InheritKeepers(slices.DeleteFunc(slices.Clone(last.Keepers), isOut))
@@ -147,14 +145,14 @@ func (c *catchUp) noteOwnWrite(partition string) {
 func (c *catchUp) noteRestored() { c.isRestored = true }
 
 // voidTicketsIfOld has a folder that proves old in this run honour none of the tickets that it began with. Their uses may be with no linked peer.
-// Its later positions may have been used before, too.
+// Its positions may have been used before, too.
 func (c *catchUp) voidTicketsIfOld() {
 	n := c.node
 	if c.wasOld || c.floor.IsOpen() || !c.floor.IsOld() {
 		return
 	}
 	c.wasOld = true
-	n.replica.Log.Journal().NoteRestored(c.openedAt)
+	n.replica.Log.Journal().NoteRestored()
 	n.Inviter.NoteRollback()
 	n.busy.Go(func() {
 		for n.Inviter.NoteRestore() != nil && sleep(n.life, time.Second) {

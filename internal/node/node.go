@@ -223,7 +223,7 @@ func Start(c Config) (*Node, error) {
 	}
 	hasLostItsDisk := r.Log.Len() == 0 && !replica.IsNewKey(c.Folder, c.Signer.Key())
 	if c.Copied || hasLostItsDisk || r.Log.Journal().IsIncomplete() {
-		r.Log.Journal().NoteRestored(uint64(r.Log.Len()))
+		r.Log.Journal().NoteRestored()
 	}
 	n := newNode(c, r, snapshot)
 	if c.Copied && !c.HasLatestTickets {

@@ -1014,6 +1014,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [narrowed-hub-revokes-namesake](narrowed-hub-revokes-namesake.md): on a hub that left a group out, a name meant the wrong device
 - [narrowed-inviter-skips-handover](narrowed-inviter-skips-handover.md): an inviter that leaves out a group lets a replacement join without its rows
 - [narrowed-keeper-counts-as-asked](narrowed-keeper-counts-as-asked.md): an emptied hub answered before a keeper had handed over a group that it leaves out
+- [new-constraint-drops-covered-value](new-constraint-drops-covered-value.md): a new constraint lost an applied value that a thief had covered
+- [new-constraint-launders-thiefs-settlement](new-constraint-launders-thiefs-settlement.md): a new constraint made a thief's settlement the founder's
 - [new-founders-refuse-each-other](new-founders-refuse-each-other.md): two founders who were added concurrently never synced with each other
 - [new-unique-takes-applied-amount](new-unique-takes-applied-amount.md): a new UNIQUE or a reworded CHECK took an applied write out of its row
 - [newcomer-vouches-for-empty-group](newcomer-vouches-for-empty-group.md): a hub took a group for complete on the word of a phone that had fetched it from that hub
@@ -1098,6 +1100,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [safety-is-opt-in](safety-is-opt-in.md): a stream that is resumed by a bare position can miss changes
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign
+- [second-restore-skips-stream-lines](second-restore-skips-stream-lines.md): a bare position missed operations if a backup replaced a folder that had been refilled
 - [second-revocation-revives-top-up](second-revocation-revives-top-up.md): a second revocation brought back a thief's work under a top-up
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up

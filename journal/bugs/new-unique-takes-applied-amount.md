@@ -8,13 +8,13 @@
 
 **Cause.** An application that sets a constrained cell counts not at all. The founder refused only if the row would then be hidden.
 
-**Fix.** The founder first settles the write again, with the other cells and at the same time. It refuses while the row shows the application's value in that cell, and names the `UPDATE` to make.
+**Fix.** The founder refuses while a row shows any value or count of such an application, and names the `UPDATE` to make. So the change alters no row. The write is then listed again, and the refusal says to dismiss it.
 
-**What was weighed.** The fold could leave out just the constrained cell, but only under rules 3. The write would have to be listed for that cell, and a dismissal would then take the amount out.
-To refuse until the counter had been recounted would list a write whose amount is in the count, and invite applying it twice.
+**What failed.** The founder first settled the write again by itself, with the other cells and at the same time. That [kept a thief's settlement](new-constraint-launders-thiefs-settlement.md) and [lost a value that a thief had covered](new-constraint-drops-covered-value.md), so it was deleted.
+The fold could leave out just the constrained cell, but only under rules 3. The write would have to be listed for that cell, and a dismissal would then take the amount out.
 
-**What stays.** The write is listed again, as documented, if the founder had not seen the settlement. So it is if the application shares its time with other writes, behind a fast clock or within one millisecond, since a deeper copy would pass those.
+**What stays.** If the founder had not seen the settlement, the write leaves its row and is listed again, as documented.
 
-**Test.** `TestANewUniqueTakesNoAppliedAmountOut`, `TestANewUniqueMovesNoAppliedAmountBehindARecount` and `TestARewordedCheckTakesNoAppliedValueOut`, under both rules.
+**Test.** `TestANewUniqueTakesNoAppliedAmountOut` and `TestARewordedCheckTakesNoAppliedValueOut`, under both rules.
 
-**Cost.** One operation for each such settlement. A change that used to go through can now be refused.
+**Cost.** A change that used to go through can now be refused, and its way out is a recount.

@@ -10,7 +10,7 @@
 
 **Fix.** A program reads the schema with a comment that names its versions, and a text with that comment may change only that very schema. The command line prints none, since people keep that file, and `migrate` shows them the difference.
 
-The folder remembers which positions an earlier log may have used: those between a cut and the old end, those up to the old end of a log that lost a group, and all beyond a backup or an empty disk.
+The folder remembers which positions an earlier log may have used: those between a cut and the old end, those up to the old end of a log that lost a group, and [all of them](second-restore-skips-stream-lines.md) after a restore or on an empty disk.
 A stream that is asked for such a position begins where the two logs surely agree. So it repeats lines, and misses none.
 
 **What failed.** The TypeScript client first remembered what `schema()` had given. An independent check showed that two tasks which share a client defeat that.
@@ -20,7 +20,7 @@ Two other cures for positions were weighed. To refuse such a position would stop
 To number each log from a new offset would end the promise that `position` counts the operations, on which progress and metrics rest.
 A rollback that the device does not notice is [another bug](rollback-unnoticed.md), and a restore under an earlier build has left no record.
 
-**Cost.** The schema's text has one more line. In a restored folder, each stream that is resumed by a bare position replays all since the backup. The journal has one more fact, which earlier builds ignore.
+**Cost.** The schema's text has one more line. In a restored folder, each stream that is resumed by a bare position replays the whole log. The journal has one more fact, which earlier builds ignore.
 
 **Test.** `TestAnEditedSchemaUndoesNoLaterChange` and positions_test.go, in acceptance/calls.
 

@@ -26,10 +26,8 @@ func (j *Journal) renumbered() (after, upTo uint64) {
 	return 0, 0
 }
 
-// NoteRestored says that the folder has gone back to a log of some length, from one that may have had any. The next write makes that durable.
-func (j *Journal) NoteRestored(length uint64) {
-	j.assume(j.appendRenumbered(nil, length, math.MaxUint32))
-}
+// NoteRestored says that the folder has replaced another, whose log may have been anything. The next write makes that durable.
+func (j *Journal) NoteRestored() { j.assume(j.appendRenumbered(nil, 0, math.MaxUint32)) }
 
 func (j *Journal) appendRenumbered(b []byte, after, upTo uint64) []byte {
 	if after >= upTo {

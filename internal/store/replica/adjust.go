@@ -16,7 +16,7 @@ import (
 
 // stageBefore stages the adjustments that a step needs, or refuses the step.
 func (r *Replica) stageBefore(needed tables.Adjustments, step sandbox.Step) error {
-	if len(needed.Changes)+len(needed.Settlements)+len(needed.Obstacles) == 0 {
+	if len(needed.Changes)+len(needed.Obstacles) == 0 {
 		return nil
 	}
 	for i := range step.Edits {
@@ -28,7 +28,7 @@ func (r *Replica) stageBefore(needed tables.Adjustments, step sandbox.Step) erro
 		return fmt.Errorf("%w: this would split rows that several devices have entered with different values, or change what a settlement has applied: %s",
 			schema.ErrConstraint, describeObstacles(needed))
 	}
-	return r.stageAdjustments(needed)
+	return r.stageAdjustments(needed.Changes)
 }
 
 func (r *Replica) permits(c *op.Change) bool {
@@ -38,16 +38,14 @@ func (r *Replica) permits(c *op.Change) bool {
 // permitted makes an obstacle of each change that this device may not make.
 func (r *Replica) permitted(all tables.Adjustments) tables.Adjustments {
 	permitted := tables.Adjustments{Obstacles: all.Obstacles}
-	isRefused := func(change op.Change) bool {
+	for _, change := range all.Changes {
 		if r.permits(&change) {
-			return false
+			permitted.Changes = append(permitted.Changes, change)
+		} else {
+			named := fmt.Sprintf("%s %v (use a device that may %v it)", r.Ledger.Catalog().TableByNumber(change.Table).Name, change.Key, change.Verb)
+			permitted.Obstacles = append(permitted.Obstacles, named)
 		}
-		named := fmt.Sprintf("%s %v (use a device that may %v it)", r.Ledger.Catalog().TableByNumber(change.Table).Name, change.Key, change.Verb)
-		permitted.Obstacles = append(permitted.Obstacles, named)
-		return true
 	}
-	permitted.Changes = slices.DeleteFunc(slices.Clone(all.Changes), isRefused)
-	permitted.Settlements = slices.DeleteFunc(slices.Clone(all.Settlements), func(rows op.Rows) bool { return slices.ContainsFunc(rows, isRefused) })
 	return permitted
 }
 
@@ -60,9 +58,9 @@ func describeObstacles(a tables.Adjustments) string {
 	return strings.Join(obstacles, ", ")
 }
 
-// stageAdjustments stages as few operations as hold some adjustments. If it fails, the earlier ones are still staged.
-func (r *Replica) stageAdjustments(a tables.Adjustments) error {
-	for _, rows := range append(intoOperations(r.Ledger.Catalog(), a.Changes), a.Settlements...) {
+// stageAdjustments stages as few operations as hold some changes. If it fails, the earlier ones are still staged.
+func (r *Replica) stageAdjustments(changes []op.Change) error {
+	for _, rows := range intoOperations(r.Ledger.Catalog(), changes) {
 		if _, err := r.Author.Write(r.Signer, op.AdjustmentTime, rows); err != nil {
 			return err
 		}
@@ -76,6 +74,10 @@ func intoOperations(c *schema.Catalog, changes []op.Change) (lists []op.Rows) {
 	const changeBytes, anchorBytes = 8 * limit.KeyBytes, 64
 	open, used := map[string]int{}, map[string]int{} // by partition: the last list, and the room that is taken in it
 	for _, change := range changes {
+		if change.Settles != 0 { // A marker is an operation by itself.
+			lists = append(lists, op.Rows{change})
+			continue
+		}
 		partition, _ := c.TableByNumber(change.Table).PartitionOf(change.Key)
 		size := changeBytes + len(change.Anchors)*anchorBytes
 		for _, set := range change.Sets {

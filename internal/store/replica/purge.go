@@ -24,7 +24,7 @@ func (r *Replica) stagePurge(next *schema.Catalog) error {
 	if len(planned.Obstacles) > 0 {
 		return fmt.Errorf("%w: %s: %s", schema.ErrConstraint, changesRows, describeObstacles(planned))
 	}
-	return r.stageAllAdjustments(planned)
+	return r.stageAllAdjustments(planned.Changes)
 }
 
 // stageProposedPurge prepares for a schema change that the founders have signed. This device makes the adjustments with its
@@ -42,7 +42,7 @@ func (r *Replica) stageProposedPurge(next *schema.Catalog, force bool) (warning 
 	if warning != "" && !force {
 		return "", fmt.Errorf("%w: nothing was submitted, since %s; do that, or force it", schema.ErrConstraint, warning)
 	}
-	return warning, r.stageAllAdjustments(planned)
+	return warning, r.stageAllAdjustments(planned.Changes)
 }
 
 // planPurge lists the adjustments that must come before a schema change. The tables must show the whole log.
@@ -84,8 +84,8 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adju
 }
 
 // stageAllAdjustments leaves nothing staged if it fails.
-func (r *Replica) stageAllAdjustments(a tables.Adjustments) error {
-	err := r.stageAdjustments(a)
+func (r *Replica) stageAllAdjustments(changes []op.Change) error {
+	err := r.stageAdjustments(changes)
 	if err != nil {
 		r.Ledger.Abort()
 	}

@@ -44,8 +44,6 @@ func (a *Adjuster) Err() error {
 // Adjustments are changes for operations of op.AdjustmentTime.
 type Adjustments struct {
 	Changes []op.Change
-	// Settlements are each an operation by itself.
-	Settlements []op.Rows
 	// Obstacles names each row that needs an adjustment and can have none, and says what a person can do.
 	Obstacles []string
 }
@@ -53,7 +51,6 @@ type Adjustments struct {
 // Add appends further adjustments.
 func (a *Adjustments) Add(more Adjustments) {
 	a.Changes, a.Obstacles = append(a.Changes, more.Changes...), append(a.Obstacles, more.Obstacles...)
-	a.Settlements = append(a.Settlements, more.Settlements...)
 }
 
 func obstacle(t *table, key []op.Value, remedy string) Adjustments {
@@ -172,11 +169,7 @@ func (a *Adjuster) Clear(own *schema.Table, key []op.Value, sets []op.Set) (clea
 // It reports false if there is no such place.
 func (a *Adjuster) RecountAt(c conflict.Conflict) (recount op.Change, signedMs int64, hasPlace bool) {
 	t, w := a.fold.tableOf(c.Row.Table), c.Write
-	write := stampOf(w)
+	write := merge.Stamp{Time: w.OrderMs, Depth: w.Depth, Pos: w.Pos, Place: w.ID.Place}
 	recount = a.update(t, c.Row.Key, a.row(t, c.Row.Key), c.RecountsAtWrite(), a.behind(write)...)
 	return recount, w.TimeMs + w.Lift, !a.sharesItsTime(write)
-}
-
-func stampOf(w *conflict.Write) merge.Stamp {
-	return merge.Stamp{Time: w.OrderMs, Depth: w.Depth, Pos: w.Pos, Place: w.ID.Place}
 }

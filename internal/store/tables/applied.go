@@ -34,7 +34,7 @@ func (s *stamper) dismissals() (dismissals Adjustments) {
 		source := s.adjuster().source
 		row := source.rowWith(t, key)
 		for _, w := range row.Returned(source) {
-			dismissals.Settlements = append(dismissals.Settlements, op.Rows{*row.MarkerOf(w)})
+			dismissals.Changes = append(dismissals.Changes, *row.MarkerOf(w))
 		}
 	}
 	return dismissals
@@ -65,7 +65,7 @@ func (s *stamper) beforeOverrunning() (found Adjustments) {
 			if shown := a.columnsFrom(settlement.Marker.Pos, t, target, columns); len(shown) > 0 {
 				found.Add(obstacle(t, target, "first set its "+t.list(shown, "", ", ")+" with UPDATE, in a transaction of its own"))
 			} else if len(a.source.scan.In(row, func(other *conflict.Write) bool { return other == w })) == 0 {
-				found.Settlements = append(found.Settlements, op.Rows{*row.MarkerOf(w)})
+				found.Changes = append(found.Changes, *row.MarkerOf(w))
 			}
 		}
 	}
@@ -86,62 +86,53 @@ func (s *stamper) onlyReplaces(k merge.RowKey) (replaces bool) {
 	return replaces
 }
 
-// appliedIn keeps what settlements have applied to a table's rows, since an application stops counting once one of its cells is constrained.
+// appliedIn makes an obstacle of each row that shows something of an application, if that sets a cell which a table's gained
+// constraints read. The whole application would stop counting.
 func (a *Adjuster) appliedIn(t *table, tests []gainedTest) (found Adjustments) {
-	var constrained []int
-	for _, test := range tests {
-		for _, column := range test.columns {
-			constrained = append(constrained, t.Cells[t.Columns[column].Cell].Columns...)
-		}
+	isConstrained := func(set op.Set) bool {
+		return slices.ContainsFunc(tests, func(test gainedTest) bool {
+			return slices.ContainsFunc(test.columns, func(column int) bool { return t.Columns[column].Cell == t.Columns[set.Column].Cell })
+		})
 	}
 	var positions []Pos
 	a.fold.db.each(getSettlements, func(s *sqlite3.Stmt) { positions = append(positions, Pos(s.ColumnInt64(0))) })
 	for _, p := range positions {
-		if o := a.source.read(p); o != nil && len(o.rows) > 1 && a.fold.own.Live(p) && o.catalog.TableByNumber(o.rows[0].Table).ID == t.ID {
-			found.Add(a.applyAgain(t, a.source.changeAt(o, 0), a.source.changeAt(o, 1).Key, constrained))
-			a.source.trim()
+		o := a.source.read(p)
+		if o == nil || len(o.rows) < 2 || !a.fold.own.Live(p) || o.catalog.TableByNumber(o.rows[1].Table).ID != t.ID {
+			continue
+		}
+		row := a.source.Row(t.ID, a.source.changeAt(o, 1).Key)
+		place := slices.IndexFunc(row.Writes, func(w *conflict.Write) bool { return w.Pos == p && w.Fate != conflict.InNoRow })
+		if place >= 0 && !a.fold.hides(t, row.Key) && slices.ContainsFunc(row.SetsOf(row.Writes[place]), isConstrained) {
+			found.Add(a.shownOf(t, row, place))
 		}
 	}
 	return found
 }
 
-// applyAgain replaces a settlement with one that leaves out some columns, and has the same time. No such column's value may still show.
-//
-// The new one is deeper, so it would pass the writes that share that time. If there can be any, the write is left to be listed again.
-func (a *Adjuster) applyAgain(t *table, marker conflict.Change, key []op.Value, leftOut []int) Adjustments {
-	target := a.source.Row(t.ID, key)
-	place := slices.IndexFunc(target.Writes, func(w *conflict.Write) bool { return w.Pos == marker.Pos })
-	if place < 0 || target.Writes[place].Fate == conflict.InNoRow || a.fold.hides(t, key) {
-		return Adjustments{}
+// shownOf makes obstacles of the values and the counts that a row has from the application at a place.
+func (a *Adjuster) shownOf(t *table, row *conflict.Row, place int) (found Adjustments) {
+	applied := row.Writes[place]
+	var values, counts []int
+	for _, set := range row.SetsOf(applied) {
+		recounts := func(later *conflict.Write) bool {
+			return later.Fate != conflict.InNoRow && slices.ContainsFunc(row.SetsOf(later), func(s op.Set) bool { return s.Column == set.Column && !s.Add })
+		}
+		addsNothing := set.Add && (set.Value.Int() == 0 || applied.Fate == conflict.Repeated)
+		if !t.Columns[set.Column].Counter {
+			values = append(values, set.Column)
+		} else if !addsNothing && !slices.ContainsFunc(row.Writes[place+1:], recounts) {
+			counts = append(counts, set.Column)
+		}
 	}
-	applied, sets := target.Writes[place], target.SetsOf(target.Writes[place])
-	kept := slices.DeleteFunc(slices.Clone(sets), func(set op.Set) bool { return slices.Contains(leftOut, set.Column) })
-	if len(kept) == len(sets) {
-		return Adjustments{}
+	const afterwards = ", and dismiss the write once it is listed again"
+	if values = a.columnsFrom(applied.Pos, t, row.Key, values); len(values) > 0 {
+		found.Add(obstacle(t, row.Key, "first set its "+t.list(values, "", ", ")+" with UPDATE"+afterwards))
 	}
-	if shown := a.columnsFrom(marker.Pos, t, key, leftOut); len(shown) > 0 {
-		return obstacle(t, key, "first set its "+t.list(shown, "", ", ")+" with UPDATE")
+	if len(counts) > 0 {
+		found.Add(obstacle(t, row.Key, "first recount its "+t.list(counts, "", ", ")+" with an UPDATE of no other column"+afterwards))
 	}
-	wouldBePassed := func(later *conflict.Write) bool {
-		return later.OrderMs == applied.OrderMs && slices.ContainsFunc(target.SetsOf(later), func(set op.Set) bool {
-			return slices.ContainsFunc(kept, func(own op.Set) bool { return own.Column == set.Column && !(own.Add && set.Add) })
-		})
-	}
-	if len(kept) > 0 && (a.sharesItsTime(stampOf(applied)) || slices.ContainsFunc(target.Writes[place+1:], wouldBePassed)) {
-		return Adjustments{}
-	}
-	origin := a.source.Row(t.ID, marker.Key)
-	settled := slices.IndexFunc(origin.Writes, func(w *conflict.Write) bool { return w.ID.Name() == marker.Settles })
-	if settled < 0 { // A read has failed.
-		return Adjustments{}
-	}
-	settlement := op.Rows{*origin.MarkerOf(origin.Writes[settled])}
-	if len(kept) > 0 {
-		settlement = append(settlement, op.Change{
-			Table: t.Number, Verb: op.Update, Key: key, Sets: kept, Lives: applied.Lives, Lift: applied.TimeMs + applied.Lift, Anchors: applied.Anchors,
-		})
-	}
-	return Adjustments{Settlements: []op.Rows{settlement}}
+	return found
 }
 
 // columnsFrom lists those of some columns in which a life that shows has the value of one operation.

@@ -89,3 +89,14 @@ func TestABarePositionMissesNothingAfterADrop(t *testing.T) {
 		t.Errorf("a position that only the new log has had resumes at %d, want %d", lines[0].Position, seen+2)
 	}
 }
+
+// The reader has followed a log that was not the backup's, and no longer.
+func TestARestoredFolderTrustsNoBarePosition(t *testing.T) {
+	db, dir := FoundPantry(t)
+	unseen := must(db.Exec(t.Context(), `INSERT INTO items VALUES ('east', 'rice', 1)`))
+	seen := must(db.Status()).Position
+	must(0, db.Close())
+	db = must(tidewatch.Open(dir, tidewatch.Options{Offline: true, Copied: true, AcceptOldDisk: true}))
+	defer db.Close()
+	wantResumedWith(t, db, seen, unseen)
+}

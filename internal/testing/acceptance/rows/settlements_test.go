@@ -124,21 +124,27 @@ func TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote(t *testing.T) {
 	must(0, settle(t, p.founder, "stranded", applyTo("new")))
 	Play(t, p.founder, tighten+` => !t ["new"] (first set its
 		SELECT size, n FROM t => [[7 405]]`)
-	p.write(p.founder, `UPDATE t SET size = 7`, tighten)
-	p.want(`[[7 405 0]]`, `SELECT size, n, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
+	p.write(p.founder, `UPDATE t SET size = 7`, `UPDATE t SET n = 405`, tighten)
+	p.want(`[[7 405]]`, `SELECT size, n FROM t`)
 }
 
-func TestARewordedCheckTakesNoAppliedValueOut(t *testing.T) {
+const loosenSizes = `ALTER TABLE t ALTER CHECK (size < 100) TO (size < 200)`
+
+func appliedSize(t *testing.T) pair {
 	t.Parallel()
-	const loosen = `ALTER TABLE t ALTER CHECK (size < 100) TO (size < 200)`
 	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, size INTEGER CHECK (size < 100));`, `INSERT INTO t VALUES ('old', 1)`)
 	p.write(p.founder, `UPDATE t SET id = 'new'`)
 	p.write(p.member, `UPDATE t SET size = 7`)
 	Carry(t, p.member, p.founder)
 	must(0, settle(t, p.founder, "stranded", applyTo("new")))
-	Play(t, p.founder, loosen+` => !t ["new"] (first set its`)
-	p.write(p.founder, `UPDATE t SET size = size`, loosen)
-	p.want(`[[7 0]]`, `SELECT size, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
+	return p
+}
+
+func TestARewordedCheckTakesNoAppliedValueOut(t *testing.T) {
+	p := appliedSize(t)
+	Play(t, p.founder, loosenSizes+` => !t ["new"] (first set its`)
+	p.write(p.founder, `UPDATE t SET size = size`, loosenSizes)
+	p.want(`[[7]]`, `SELECT size FROM t`)
 }
 
 func TestUnderRulesTwoNoRequestChangesAnApplicationByAccident(t *testing.T) {
@@ -146,23 +152,41 @@ func TestUnderRulesTwoNoRequestChangesAnApplicationByAccident(t *testing.T) {
 	t.Run("a CHECK", TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote)
 	t.Run("a looser CHECK", TestARewordedCheckTakesNoAppliedValueOut)
 	t.Run("a UNIQUE", TestANewUniqueTakesNoAppliedAmountOut)
-	t.Run("a UNIQUE and a recount", TestANewUniqueMovesNoAppliedAmountBehindARecount)
+	t.Run("a thief's settlement", TestANewUniqueKeepsNoThiefsSettlement)
+	t.Run("a thief's value", TestARewordedCheckLosesNoAppliedValueThatAThiefHasCovered)
 }
+
+const makeNotesUnique = `CREATE UNIQUE INDEX notes ON t (note)`
 
 func TestANewUniqueTakesNoAppliedAmountOut(t *testing.T) {
 	p := strandFive(t)
 	must(0, settle(t, p.founder, "stranded", applyTo()))
-	p.write(p.founder, `UPDATE t SET note = NULL`, `CREATE UNIQUE INDEX notes ON t (note)`)
+	Play(t, p.founder, "UPDATE t SET note = NULL\n"+makeNotesUnique+` => !t ["water"] (first recount its`)
 	p.want(`[[NULL 5 0]]`, selectWater)
-	p.revoke(p.member)
-	Play(t, p.founder, selectWater+` => [[NULL 0 0]]`)
+	p.write(p.founder, `UPDATE t SET n = 5 WHERE id = 'water'`, makeNotesUnique)
+	must(0, settle(t, p.founder, "stranded", dismissal))
+	p.want(`[[NULL 5 0]]`, selectWater)
 }
 
-func TestANewUniqueMovesNoAppliedAmountBehindARecount(t *testing.T) {
+func TestANewUniqueKeepsNoThiefsSettlement(t *testing.T) {
 	p := strandFive(t)
-	must(0, settle(t, p.founder, "stranded", applyTo()))
-	Carry(t, p.founder, p.member)
-	p.write(p.member, `UPDATE t SET n = 7 WHERE id = 'water'`)
-	p.write(p.founder, `UPDATE t SET note = NULL`, `CREATE UNIQUE INDEX notes ON t (note)`)
-	p.want(`[[NULL 7 0]]`, selectWater)
+	thief := p.enrol()
+	must(0, settle(t, thief, "stranded", applyTo()))
+	Carry(t, thief, p.founder)
+	p.write(p.founder, `UPDATE t SET note = NULL`)
+	WantCode(t, tidewatch.ErrConstraint, second(p.founder.Exec(t.Context(), makeNotesUnique)))
+	p.revoke(thief)
+	p.write(p.founder, makeNotesUnique)
+	p.want(`[[NULL 0 1]]`, selectWater)
+}
+
+func TestARewordedCheckLosesNoAppliedValueThatAThiefHasCovered(t *testing.T) {
+	p := appliedSize(t)
+	thief := p.enrol()
+	p.write(thief, `UPDATE t SET size = 0`)
+	Carry(t, thief, p.founder)
+	p.write(p.founder, loosenSizes)
+	p.revoke(thief)
+	must(0, settle(t, p.founder, "stranded", applyTo("new")))
+	p.want(`[[7]]`, `SELECT size FROM t`)
 }
