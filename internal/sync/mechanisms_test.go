@@ -31,7 +31,7 @@ var mechanisms = []mechanism{
 	{"a relay pushes what came few hops", "push", "TestARelayPushesOnlyWhatItsReaderWants",
 		"push/push.go", "case wish.Young &&", "case false &&"},
 	{"and what is in a reader's stripe", "engine", "TestAWriteCrossesEachLinkInOneTrip",
-		"push/push.go", "if wish.InStripe ||", "if"},
+		"push/push.go", " || wish.InStripe {", " {"},
 	{"a reader waits for its stripes before it pulls", "engine", "TestStripesCoverEveryOperationThoughSomeLinksNeverPush",
 		"fetch/stripes.go", "if !l.awaitsPushes() {", "if true {"},
 	{"and counts only those of links that push", "engine", "TestStripesCoverEveryOperationThoughSomeLinksNeverPush",
