@@ -853,6 +853,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [command-reads-old-copy](command-reads-old-copy.md): a command answered from a restored folder without its own saved write
 - [comment-hides-commit](comment-hides-commit.md): `tidewatch sql` refuses a `BEGIN` or a `COMMIT` that has a comment
 - [commit-clears-arrived-reference](commit-clears-arrived-reference.md): a COMMIT that deleted a parent cleared a reference which had arrived meanwhile
+- [commit-removes-revived-child](commit-removes-revived-child.md): a COMMIT that deleted a parent removed a child which a revocation had just brought back
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [console-delete-hides-other-rows](console-delete-hides-other-rows.md): the console says that no other row goes with a deletion, and other rows go

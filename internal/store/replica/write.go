@@ -359,9 +359,11 @@ func (d *Draft) Stage(ctx context.Context, r *Replica, now time.Time, requestID 
 	}
 	var parts []tables.Transaction
 	for _, step := range steps {
-		parts = append(parts, tables.Transaction{Catalog: step.Catalog, Edits: step.Edits, Basis: d.Position()})
+		parts = append(parts, tables.Transaction{Catalog: step.Catalog, Edits: step.Edits, Removed: step.Removed(), Basis: d.Position()})
 	}
-	if err := r.tables.CheckOvertaken(parts, d.base.view.Cancelled, d.Following()); err != nil {
+	probe := rowProbe{ctx: ctx, snapshot: d.base}
+	err = r.tables.CheckOvertaken(parts, d.base.view.Cancelled, d.Following(), probe.shows)
+	if err := cmp.Or(probe.close(), err); err != nil {
 		return Result{}, err
 	}
 	r.tables.Forget()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -19,15 +20,15 @@ import (
 var ErrOvertaken = errors.New("database is locked")
 
 // CheckOvertaken fails if the operations of a transaction's steps would not mean what its SQL did.
-// Those have one Basis, and cancelled and following are what was cancelled and what showed at that.
+// Those have one Basis, and cancelled and following are what was cancelled and what showed at that. Showed asks about one row then.
 //
 // The operation descends from all that has arrived since, as if its author had seen that.
 // Mostly it merges with that just as a concurrent write would. It does not if it would
 // replace a value, for then neither writer would be told, or if it would name another
 // row under a parent's key than the one that it read, or rest on a row that no longer shows.
-// Nor does it if it removes a row with a write below that has arrived, which would not be listed as stranded,
+// Nor does it if it removes a row with a write below that has arrived or come back, which would not be listed as stranded,
 // or if a group that it read as empty has been regained since, for a statement that matched nothing has left no edit to check.
-func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, following ledger.Following) error {
+func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, following ledger.Following, showed func(*schema.Table, []op.Value) bool) error {
 	if len(steps) > 0 && hasGained(following, t.fold.following) {
 		return fmt.Errorf("%w: this device has come to follow another group during the transaction; run it again", ErrOvertaken)
 	}
@@ -36,6 +37,8 @@ func (t *Tables) CheckOvertaken(steps []Transaction, cancelled bitmap.Set, follo
 	}
 	basis := steps[0].Basis
 	m := meanwhile{fold: t.fold, basis: basis, cancelled: cancelled, from: basis, own: insertedOrDeletedBy(steps), below: map[string]bool{}}
+	removed := sync.OnceValue(func() map[merge.RowKey]bool { return removedBy(steps) })
+	m.showed = func(t *table, key []op.Value) bool { return removed()[merge.KeyOf(t.ID, key)] || showed(t.Table, key) }
 	if !bitmap.Same(cancelled, t.fold.cancelled) {
 		added, removed := bitmap.Diff(cancelled, t.fold.cancelled)
 		for _, p := range slices.Concat(added, removed) {
@@ -71,12 +74,23 @@ func insertedOrDeletedBy(steps []Transaction) map[merge.RowKey]bool {
 	return rows
 }
 
+func removedBy(steps []Transaction) map[merge.RowKey]bool {
+	rows := map[merge.RowKey]bool{}
+	for _, tx := range steps {
+		for table, key := range tx.Removed {
+			rows[merge.KeyOf(table.ID, key)] = true
+		}
+	}
+	return rows
+}
+
 // A meanwhile is what has happened to the rows since a transaction began.
 type meanwhile struct {
 	fold      *fold
 	basis     Pos
-	cancelled bitmap.Set // as of basis
-	from      Pos        // no operation up to here has another verdict now
+	cancelled bitmap.Set                    // as of basis
+	from      Pos                           // no operation up to here has another verdict now
+	showed    func(*table, []op.Value) bool // as of basis
 
 	own   map[merge.RowKey]bool // the rows that the transaction inserts or deletes, and so may not have read
 	below map[string]bool       // the rows that checkBelow has met
@@ -119,7 +133,7 @@ func (m *meanwhile) check(c *schema.Catalog, e *merge.Edit) error {
 }
 
 // checkBelow fails if a write has arrived to a row that would go with the row which an edit deletes or replaces,
-// or has set a reference that would then read NULL.
+// or has set a reference that would then read NULL. It also fails if any such row did not show at the basis.
 func (m *meanwhile) checkBelow(t *table, e *merge.Edit) error {
 	type row struct {
 		table *table
@@ -139,7 +153,7 @@ func (m *meanwhile) checkBelow(t *table, e *merge.Edit) error {
 			m.fold.db.each(selectChildren{fk}, func(s *sqlite3.Stmt) { children = append(children, row{fk.child, readColumns(nil, s)}) }, r.key...)
 			for _, child := range children {
 				key := string(child.table.layout.appendKey(nil, child.key))
-				if fk.Nulls() && m.touched(key, func(it merge.Item) bool { return it.Slot == fk.slot }) {
+				if fk.Nulls() && m.touched(key, func(it merge.Item) bool { return it.Slot == fk.slot }) || !m.showed(child.table, child.key) {
 					return errOvertaken("%s %.100v", child.table.Name, child.key)
 				}
 				if !fk.Nulls() && !m.below[key] {

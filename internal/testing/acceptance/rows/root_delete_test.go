@@ -142,3 +142,25 @@ func TestARemovalIsOvertakenByAWriteBelowItsRow(t *testing.T) {
 		})
 	}
 }
+
+func TestARemovalIsOvertakenByAChildThatHasComeBack(t *testing.T) {
+	for _, action := range []string{"CASCADE", "SET NULL", "RESTRICT"} {
+		for _, stolen := range []string{"ana", "family"} {
+			t.Run(action+"/"+stolen, func(t *testing.T) {
+				t.Parallel()
+				p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, shelter TEXT REFERENCES t ON DELETE `+action+`, kin TEXT REFERENCES t ON DELETE CASCADE)`,
+					`INSERT INTO t VALUES ('gym', NULL, NULL), ('family', NULL, NULL), ('ana', 'gym', 'family')`)
+				p.write(p.member, `DELETE FROM t WHERE id = '`+stolen+`'`)
+				Carry(t, p.member, p.founder)
+				tx := must(p.founder.Begin(t.Context()))
+				defer tx.Rollback()
+				must(tx.Exec(t.Context(), `DELETE FROM t WHERE id = 'gym'`))
+				p.revoke(p.member)
+				if _, err := tx.Commit(); err == nil || !strings.Contains(err.Error(), "database is locked") {
+					t.Errorf("the commit gives %v", err)
+				}
+				Play(t, p.founder, `SELECT shelter FROM t WHERE id = 'ana' => [["gym"]]`)
+			})
+		}
+	}
+}
