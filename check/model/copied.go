@@ -10,7 +10,7 @@ import (
 )
 
 // This file follows "copied", under "Conflicts" in docs/protocol/tables.md. The app's only owner is the
-// volunteer of an assignment, which is the last column of that key. An assignment's only other column is its status.
+// volunteer of an assignment, which is the last column of that key. An assignment's only other column is its status, so no update rewrites a cell.
 
 const mostHandovers = 8
 
@@ -83,8 +83,8 @@ func (a *assignment) take(w *write) {
 type handover struct {
 	insert *write
 	known  []*write // the old key's writes that its operation knows
-	// revived has the live deletes of the old row that its operation's barriers cancel.
-	revived      []*write
+	// deletes has the live deletes of the old row that its operation does not know.
+	deletes      []*write
 	seen, honest assignment
 }
 
@@ -111,11 +111,12 @@ func (h hindsight) handoverBy(insert *write, handovers int) handover {
 	}
 	for _, w := range writes {
 		deletesIt := w.Verb == wire.Delete && w.live && earlier.insert != nil && h.hasSeen(w.entry, earlier.insert.entry)
-		if deletesIt && w.entry != insert.entry && !h.takesForLive(insert.entry, w.entry) {
-			found.revived, found.honest.exists = append(found.revived, w), false
+		handsOverAlike := slices.ContainsFunc(w.writes, func(other *write) bool { return other.Verb == wire.Insert && other.row == insert.row })
+		if deletesIt && !handsOverAlike && !h.knows(insert, w) {
+			found.deletes, found.honest.exists = append(found.deletes, w), false
 		}
 	}
-	found.known, found.revived = append(found.known, earlier.known...), append(found.revived, earlier.revived...)
+	found.known, found.deletes = append(found.known, earlier.known...), append(found.deletes, earlier.deletes...)
 	return found
 }
 
@@ -159,11 +160,11 @@ func (h hindsight) isListed(insert *write) bool {
 	if o.original().exists && (isReplaced || copied == o.original()) {
 		return false
 	}
-	markers := h.markersOf(insert)
+	markers := slices.DeleteFunc(h.markersOf(insert), func(marker *write) bool { return marker.Lift != 0 && marker.application() == nil })
 	if len(markers) == 0 || markers[len(markers)-1].application() != nil {
 		return true
 	}
-	return slices.ContainsFunc(slices.Concat(o.known, o.revived, corrections), func(w *write) bool {
+	return slices.ContainsFunc(slices.Concat(o.known, o.deletes, corrections), func(w *write) bool {
 		return h.knows(markers[len(markers)-1], w) != w.live
 	})
 }

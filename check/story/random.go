@@ -15,10 +15,14 @@ import (
 )
 
 // In these stories, devices that are mostly apart clash on a few of the app's keys, settle conflicts and are revoked, at random. The model judges them.
-var randomStories = []Story{
-	{"random settlements leave the model's rows", []int{3, 84, 149}, atRandom(countingWork, false)},
-	{"constraints that are dropped at random leave the model's rows", []int{3, 69, 84}, atRandom(reusingWork, true)},
-	{"random handovers leave the model's conflicts", []int{84, 148}, atRandom(handingWork, false)},
+var randomStories = slices.Concat(gambles(0), gambles(1), gambles(2))
+
+func gambles(round uint64) []Story {
+	return []Story{
+		{fmt.Sprint("random settlements leave the model's rows, round ", round), []int{3, 84, 149}, atRandom(round, countingWork, false)},
+		{fmt.Sprint("constraints that are dropped at random leave the model's rows, round ", round), []int{3, 69, 84}, atRandom(round, reusingWork, true)},
+		{fmt.Sprint("random handovers leave the model's conflicts, round ", round), []int{84, 148}, atRandom(round, handingWork, false)},
+	}
 }
 
 // These are transactions. In one, {id} and {to} each stand for one key, {n} for a new number, and {status} for a status.
@@ -59,10 +63,10 @@ type gamble struct {
 
 func oneOf[T any](g *gamble, choices ...T) T { return choices[g.IntN(len(choices))] }
 
-func atRandom(work []string, drops bool) func(*stage) {
+func atRandom(round uint64, work []string, drops bool) func(*stage) {
 	return func(s *stage) {
 		const turns = 240
-		g := &gamble{Rand: rand.New(rand.NewPCG(s.Seed, 0)), world: &app.World{Schema: app.NewWorld(s.Seed, 0, false).Schema}, written: map[*device][]string{}}
+		g := &gamble{Rand: rand.New(rand.NewPCG(s.Seed, round)), world: &app.World{Schema: app.NewWorld(s.Seed, 0, false).Schema}, written: map[*device][]string{}}
 		founder := s.found(g.world.Schema)
 		g.world.DB, _ = wire.ParseID(s.db)
 		g.all = []*device{founder, founder.enrol("ann", "lead", "north"), founder.enrol("bob", "lead", "north")}

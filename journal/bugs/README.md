@@ -848,6 +848,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [check-outlives-its-column](check-outlives-its-column.md): `DROP COLUMN` keeps a `CHECK` that SQLite drops
 - [chmod-stops-intact-folder](chmod-stops-intact-folder.md): after `chmod -R` or a backup by hard links, an intact folder refused everything
 - [chown-after-init-waits](chown-after-init-waits.md): a folder that is given to a service right after `init` is taken for a restored one
+- [cleared-note-masks-doubled-count](cleared-note-masks-doubled-count.md): dismissing a cleared note also settled its write's doubled count
 - [close-shuts-other-tabs-replica](close-shuts-other-tabs-replica.md): one tab's `close()` could shut another tab's replica for good
 - [collected-handle-hangs-browser](collected-handle-hangs-browser.md): a browser's replica could stop for good while it opened a file
 - [command-reads-old-copy](command-reads-old-copy.md): a command answered from a restored folder without its own saved write
@@ -1035,6 +1036,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [output-replaces-damaged-backup](output-replaces-damaged-backup.md): `value get` and `propose` replace a backup whose first bytes are damaged
 - [output-replaces-zeroed-backup](output-replaces-zeroed-backup.md): `value get` replaced a small backup whose first 4 KiB were zero
 - [outsiders-delete-skips-triggers](outsiders-delete-skips-triggers.md): a phone's delete in the root removes another group's rows without their triggers
+- [overrun-application-outlasts-its-author](overrun-application-outlasts-its-author.md): under rules 2, an applied write could outlast its author's revocation
 - [partial-export-replaces-backup](partial-export-replaces-backup.md): `export --except` replaced a whole backup of that name
 - [partly-whole-folder-lists-no-keepers](partly-whole-folder-lists-no-keepers.md): a folder that answered for some groups left no list of keepers
 - [past-row-has-anothers-rowid](past-row-has-anothers-rowid.md): in one past view, a look-up by key gives a row another row's `rowid`

@@ -10,7 +10,7 @@ A note that had not been applied left the list too.
 **Cause.** An orphan belongs to every life of its key. So it counted as in its row, though the new insert came later and had replaced all of it. Only a write to a counter had to follow the insert.
 
 **Fix.** An orphan with no counter is in its row only if it names the life, or follows one of its inserts. So it stays listed, and under rules 3 its application goes on counting.
-Rules 2 are frozen. There the inserter refuses while the applied value shows. If the inserter had not heard, the write is listed again, and is then applied as an ordinary update.
+Rules 2 are frozen. There the inserter refuses while the applied value shows. If the inserter had not heard, the write is listed again, and can be applied only [with the settler's own values](overrun-application-outlasts-its-author.md).
 
 **What was weighed.** To demand a later time of every update would list those that a `REPLACE` has knowingly replaced.
 

@@ -138,8 +138,11 @@ func (f *finder) isSettled(w *Write) bool {
 		}
 		return s != nil || !slices.ContainsFunc(f.row.Settlements, isUnseen)
 	}
+	if s == nil || w.Fate != InNoRow {
+		return false
+	}
 	target := finder{Scan: f.Scan, row: f.wholeRow(f.trail(f.catalog, f.row.Table.ID, s.Application.Key))}
-	return w.Fate == InNoRow && slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
+	return slices.ContainsFunc(target.row.Writes, func(applied *Write) bool {
 		return applied.Pos == s.Marker.Pos && !target.isStranded(applied)
 	})
 }

@@ -84,11 +84,23 @@ func (f *finder) clearedAmong(setters []*Write, column *schema.Column) *Write {
 	return nil
 }
 
-// hasLetLapse reports whether the last settlement of a write is a dismissal that has seen what replaced the write's lapsed values.
+// Dismissal is the marker that dismisses the conflict. That of lapsed values has a lift, so that it settles nothing else of their write.
+func (c *Conflict) Dismissal() *op.Change {
+	marker := c.Row.MarkerOf(c.Write)
+	if c.IsOfValues() {
+		marker.Lift = 1
+	}
+	return marker
+}
+
+func (s *Settlement) letsLapse() bool { return s.Application == nil && s.Marker.Lift != 0 }
+
+// hasLetLapse reports whether such a dismissal of a write has seen what replaced the write's lapsed values.
 func (f *finder) hasLetLapse(w *Write) bool {
-	last := f.row.settlementOf(f.source, w)
-	isUnseen := func(replacer *Write) bool { return !f.source.HasSeen(last.Marker.Pos, replacer.Pos) }
-	return last != nil && last.Application == nil && !slices.ContainsFunc(f.lapseOf(w).replacers, isUnseen)
+	return slices.ContainsFunc(f.row.Settlements, func(s *Settlement) bool {
+		isUnseen := func(replacer *Write) bool { return !f.source.HasSeen(s.Marker.Pos, replacer.Pos) }
+		return s.letsLapse() && s.settles(f.source, w) && !slices.ContainsFunc(f.lapseOf(w).replacers, isUnseen)
+	})
 }
 
 // undoneApplications finds the writes that are back in their row, and whose applications to that row have ceased to count.

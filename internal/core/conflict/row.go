@@ -145,11 +145,11 @@ func (s *Settlement) settles(source Source, w *Write) bool {
 	return isCopy && !w.IsApplication && source.HasSeen(marker.Pos, w.Pos)
 }
 
-// settlementOf is the last that settles a write, by depth and id, or nil.
+// settlementOf is the last that settles a write, by depth and id, or nil. It leaves out those that only let values lapse.
 func (r *Row) settlementOf(source Source, w *Write) (last *Settlement) {
 	for _, s := range r.Settlements {
 		isLater := last == nil || s.Marker.compareDepths(&last.Marker) > 0
-		if isLater && s.settles(source, w) {
+		if isLater && !s.letsLapse() && s.settles(source, w) {
 			last = s
 		}
 	}

@@ -84,7 +84,7 @@ func (s *settler) stage(ctx context.Context) error {
 	case err != nil:
 		return err
 	case s.Dismisses:
-		return s.stageEdits(s.found.Row.MarkerOf(s.found.Write), nil)
+		return s.stageEdits(s.found.Dismissal(), nil)
 	case s.found.IsOfValues():
 		return s.writeAgain(ctx, given)
 	case isStranded:
@@ -164,15 +164,18 @@ func (s *settler) apply(ctx context.Context, plain map[int]op.Value) error {
 	if shows && s.found.Write.Verb == op.Insert {
 		sets = s.withoutBlanks(sets)
 	}
-	wouldNotCount := s.found.Write.IsOverrun && !s.table.HasBonds()
 	for _, set := range sets {
 		column := s.table.Columns[set.Column]
-		isPlain := !column.Counter && (!shows || wouldNotCount || isGivenCell[column.Cell] || s.table.IsConstrained(set.Column))
+		isPlain := !column.Counter && (!shows || isGivenCell[column.Cell] || s.table.IsConstrained(set.Column))
 		if _, isGiven := plain[set.Column]; isPlain && !isGiven {
 			plain[set.Column] = set.Value
 		} else if !isPlain {
 			application.Sets = append(application.Sets, set)
 		}
+	}
+	if len(application.Sets) > 0 && s.found.Write.IsOverrun && !s.table.HasBonds() {
+		return fmt.Errorf("%w: under rules 2 the write cannot stay its author's, since its key has a new row; "+
+			"give all its values as your own, or have the founders raise the database to rules 3", schema.ErrConstraint)
 	}
 	if application.Key, err = s.writePlainly(ctx, key, shows, plain); err != nil {
 		return err

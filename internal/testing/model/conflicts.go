@@ -63,7 +63,9 @@ func (db *database) isSettled(w write) bool {
 			return marker.settles(w) && len(op.RowsOf(marker.by.Body)) > 1 && !closure(settlement.parents)[marker.by.ID]
 		})
 	}
-	settlement = db.applicationOf(w)
+	if settlement = db.applicationOf(w); settlement == nil {
+		return false
+	}
 	rows := op.RowsOf(settlement.Body)
 	target := db.rows[w.table().ID][spell(rows[1].Key)]
 	return target != nil && !db.isInRow(w) && slices.ContainsFunc(target.writes, func(applied write) bool {

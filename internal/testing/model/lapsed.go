@@ -47,10 +47,11 @@ func (db *database) lapsedValues(r *row, w write) map[string]op.Value {
 			lapsed[column.Name], replacers = value, append(replacers, last)
 		}
 	}
-	n := db.settlementOf(w)
-	isUnseen := func(replacer write) bool { return !closure(n.parents)[replacer.by.ID] }
-	if n != nil && len(op.RowsOf(n.Body)) == 1 && !slices.ContainsFunc(replacers, isUnseen) {
-		return nil
+	for _, marker := range db.markers {
+		isUnseen := func(replacer write) bool { return !marker.hasSeen(replacer) }
+		if len(lapsed) > 0 && marker.letsLapse() && marker.settles(w) && !slices.ContainsFunc(replacers, isUnseen) {
+			return nil
+		}
 	}
 	return lapsed
 }
@@ -79,3 +80,5 @@ func (db *database) hasClearedInVain(adjustment, w write, column *schema.Column)
 		return l.exists && l.winners[number].name() == w.name() && !past.readsNull(l, number)
 	})
 }
+
+func (marker write) letsLapse() bool { return marker.Lift != 0 && len(op.RowsOf(marker.by.Body)) == 1 }

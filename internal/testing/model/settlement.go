@@ -54,7 +54,7 @@ func (marker write) settles(w write) bool {
 
 // settlementOf is the operation of the last live marker that settles a write, or nil.
 func (db *database) settlementOf(w write) *node {
-	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool { return !marker.settles(w) })
+	markers := slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool { return !marker.settles(w) || marker.letsLapse() })
 	if len(markers) == 0 {
 		return nil
 	}

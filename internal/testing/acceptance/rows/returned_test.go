@@ -144,7 +144,11 @@ func TestANewRowUnderItsOldKeyLeavesAStrandedWriteListed(t *testing.T) {
 }
 
 func TestUnderRulesTwoANewRowUnderItsOldKeyLosesNoWrite(t *testing.T) {
-	t.Run("not applied", TestANewRowUnderItsOldKeyLeavesAStrandedWriteListed)
+	t.Run("not applied", func(t *testing.T) {
+		p := strandByRevocation(t)
+		p.write(p.founder, enterNewWater)
+		p.want(`[["old" 1] ["new" 1]]`, selectNotes)
+	})
 	t.Run("refused", func(t *testing.T) {
 		p := strandByRevocation(t)
 		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
@@ -157,7 +161,10 @@ func TestUnderRulesTwoANewRowUnderItsOldKeyLosesNoWrite(t *testing.T) {
 		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
 		p.write(p.member, enterNewWater)
 		p.want(`[["old" 1] ["new" 1]]`, selectNotes)
-		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
+		request := applyTo("cots")
+		WantCode(t, tidewatch.ErrConstraint, settle(t, p.founder, "stranded", request))
+		request.Set = map[string]any{"note": "delivered"}
+		must(0, settle(t, p.founder, "stranded", request))
 		p.want(`[["delivered" 0] ["new" 0]]`, selectNotes)
 	})
 }
