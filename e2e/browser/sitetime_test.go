@@ -2,11 +2,31 @@
 
 package browser_test
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
 
-// No call reports a wait, so the test looks for it in the browser's files.
-func TestABrowserNotesItsSitesTimeWhileAValueWaits(t *testing.T) {
+func TestABrowserNotesItsSitesTimeWhileAValueWaits(t *testing.T) { newLaptop(t).expectSitesTime() }
+
+func TestABrowserNotesTheTimeOfASiteThatIsSlow(t *testing.T) {
 	l := newLaptop(t)
+	files := http.FileServer(http.Dir(must(project())))
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead {
+			time.Sleep(2500 * time.Millisecond)
+		}
+		files.ServeHTTP(w, r)
+	}))
+	t.Cleanup(slow.Close)
+	l.site = slow.URL
+	l.expectSitesTime()
+}
+
+// expectSitesTime looks in a browser's files, since no call reports a wait.
+func (l *laptop) expectSitesTime() {
 	l.exec("ALTER TABLE reports ADD COLUMN photo ERASABLE TEXT")
 	p := l.enrol("websocket")
 	p.Eval(`db.putValue("named by no row", { group: "north" })`)

@@ -228,3 +228,20 @@ func TestAPageThatIsMostlyClosedErasesOthersValuesByItsHubsAndItsSitesTime(t *te
 		}
 	})
 }
+
+func TestASlowFirstSweepDoesNotPutOffTheNextForLong(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		phone := n.add()
+		must(0, phone.reviewing.Acquire(t.Context(), 1))
+		time.Sleep(5 * time.Second)
+		phone.reviewing.Release(1)
+		time.Sleep(time.Second)
+		h := must(phone.Put("north", photo))
+		time.Sleep(20 * time.Second)
+		phone.mu.Lock()
+		defer phone.mu.Unlock()
+		if !phone.countdown.Has(h) {
+			t.Error("the value's wait has not begun")
+		}
+	})
+}

@@ -20,7 +20,7 @@ func siteTime() time.Time {
 		url += path
 	}
 	request, err := jsval.Try(func() js.Value {
-		patience := js.Global().Get("AbortSignal").Call("timeout", timePatience.Milliseconds())
+		patience := js.Global().Get("AbortSignal").Call("timeout", answerTime.Milliseconds())
 		// The query keeps any cache on the way from giving an old answer.
 		return js.Global().Call("fetch", url+"?"+rand.Text(), map[string]any{"method": "HEAD", "cache": "no-store", "redirect": "error", "signal": patience})
 	})

@@ -38,8 +38,8 @@ func (k *Keeper) keepSweeping(ctx context.Context) {
 		if _, err := k.sweep(ctx); err != nil && ctx.Err() == nil {
 			k.logger.Warn("cannot review the values; will try again", "error", err)
 		}
-		rest := min(restFactor*time.Since(began), k.wait()/sweepsInWait)
 		// Sweeps come sooner after a start, since a phone may run for only a few seconds.
+		rest := min(restFactor*time.Since(began), k.wait()/sweepsInWait, began.Sub(k.started))
 		due.Reset(min(k.wait()/sweepsInWait, max(sweepGap, restFactor*rest), time.Since(k.started)+rest+time.Second))
 		sleep(ctx, rest)
 	}

@@ -1107,6 +1107,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [second-revocation-revives-top-up](second-revocation-revives-top-up.md): a second revocation brought back a thief's work under a top-up
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
 - [shared-outlasts-the-copy](shared-outlasts-the-copy.md): a photo still counted as shared after its hub had evicted it or given it up
+- [slow-browser-never-erases](slow-browser-never-erases.md): a slow browser, or one with a slow site, did not count the time for which it was closed
 - [small-values-fill-browser-quota](small-values-fill-browser-quota.md): each erasable value took 1 MiB of a site's quota
 - [snapshot-reopens-tickets](snapshot-reopens-tickets.md): a disk that had proved old honoured a used ticket again
 - [spent-ignores-snapshot](spent-ignores-snapshot.md): `tidewatch_grants.spent` counted writes that the rest of the answer lacked

@@ -34,3 +34,17 @@ Under `gc()` with nothing kept, `getDirectory`, `getDirectoryHandle`, an iterato
 **Unexplained.** With the fix, `TestBrowsersThatAreKilledUnderLoadAmongLiarsLoseNothing` once met its deadline while it added a peer. The page ran no script at all afterwards, so its renderer had died or stopped, which is not this hang. About 400 further runs of that step, with Chromium's log kept, all passed.
 Eight runs of the whole test, at a load of about 200 on 32 cores, passed too. The cause is still unknown.
 A script that meets its deadline now prints whether the page answers, who holds its locks, whether the renderer has died, and how long each of the renderer's threads has run and queued.
+
+A later search at 957e019d did not bring it back either:
+
+| tried | result |
+| --- | --- |
+| the unchanged test, 96 times, at loads of 20 to 330 | all passed |
+| 3,480 additions of lying peers over 58 kills and starts, by both tunnels, with pauses, and with V8's collector stressed in two thirds | no hang and no crash |
+| killing only the renderer during a script | the same deadline, with a page that runs no script. The diagnostics name the death |
+| reading the start, the lock's hand-over, the calls and the tunnels | every loop on the page's thread awaits, and a Worker that is silent for 13 pings is stopped. A wait in the Worker would leave the page running scripts |
+
+So the symptom is that of a renderer that died. What killed it is not known, and the product is not ruled out.
+
+**Another failure of that test was slowness.** At a load of 340, the browser did not save its 20 to 120 writes within the minute, while the page went on answering. Stopping the renderer for most of the time does the same.
+With about 17%, 8% and 3% of the time, it saved 116, 50 and 19 writes in 56 s beside the laptop's 200 a second. No write failed, the count rose in every 7 s, and all agreed afterwards. The test's limits are unchanged.

@@ -19,3 +19,5 @@ Of several backups it takes the greatest, so their order does not matter. The qu
 Taking the backup's wait whenever it is longer would let an old backup undo an owner's later choice.
 
 **What it caused.** [old-backup-shortens-erase-after](old-backup-shortens-erase-after.md).
+
+**An independent try at breaking it** noted that a backup has no `--value-cache`. That breaks no promise: a restored folder fetches all, within its quotas, until it is given the flag, and a phone's library gives its cache at each start.
