@@ -57,7 +57,7 @@ func conflictsCommand(g *globals) *cobra.Command {
 that another device has deleted. Every device lists the same conflicts. Decide each one
 with settle.`,
 		Args: takes(0, 0),
-		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+		RunE: g.listing(func(ctx context.Context, c *client.Client, _ []string) error {
 			conflicts, err := readConflicts(ctx, c, "?1 = '' OR table_name = ?1 COLLATE NOCASE", table)
 			if err != nil {
 				return err

@@ -39,7 +39,7 @@ func logCommand(g *globals) *cobra.Command {
   tidewatch log --status cancelled --limit 500
   tidewatch log --table shelters --row north,gym`,
 		Args: takes(0, 0),
-		RunE: g.attached(func(ctx context.Context, c *client.Client, _ []string) error {
+		RunE: g.listing(func(ctx context.Context, c *client.Client, _ []string) error {
 			query := url.Values{"table": {table}, "status": {status}}
 			if author != "" {
 				key, _, err := findDevice(ctx, c, author)

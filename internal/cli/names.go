@@ -200,7 +200,7 @@ func devicesCommand(g *globals) *cobra.Command {
 		Long:    "List the live grants, or those whose name, key, role or scope contains some text.",
 		Example: "  tidewatch devices\n  tidewatch devices vera --all",
 		Args:    takes(0, 1),
-		RunE: g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+		RunE: g.listing(func(ctx context.Context, c *client.Client, args []string) error {
 			const sql = `SELECT key, name, role, scope, granted_by, status, sum(allowance - spent) AS allowance_left FROM tidewatch_grants
 				WHERE (?1 OR status = 'live') AND instr(lower(concat_ws(' ', name, key, role, scope)), lower(?2))
 				GROUP BY key, role, scope, status ORDER BY scope, name IS NULL, name, key`

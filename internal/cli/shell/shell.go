@@ -220,6 +220,11 @@ func (s *Shell) noteCoverage(rows tidewatch.Rows) {
 	if s.Version.Stale && !rows.Synced {
 		fmt.Fprintln(s.Notes, "note: this device is not in sync with a peer, so it may lack their latest changes")
 	}
+	s.NoteGroups(rows)
+}
+
+// NoteGroups says which groups an answer leaves out, or may not have in full.
+func (s *Shell) NoteGroups(rows tidewatch.Rows) {
 	switch {
 	case rows.Groups == nil || slices.Contains(rows.Groups, "*"):
 	case len(s.Version.At) > 0:
