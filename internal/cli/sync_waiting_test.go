@@ -52,3 +52,24 @@ func TestSyncNamesWhatTheDeviceIsKnownToLack(t *testing.T) {
 		t.Errorf("a hub's sync says %q (%v)", &notes, err)
 	}
 }
+
+func TestADeviceThatHasBeenSyncedIsNotWhileALaterBacklogArrives(t *testing.T) {
+	f := newField(t)
+	f.check(f.sync(time.Minute, f.addr(f.neighbour)))
+	const notes = 100
+	f.write(f.office, notes, 10_000)
+	f.check(f.phone.AddPeer(f.slowLine(f.office, 50_000)))
+	hasSaidSo := false
+	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(pollGap) {
+		rows, err := f.phone.Query(t.Context(), `SELECT id FROM notes`)
+		f.check(err)
+		hasSaidSo = hasSaidSo || !rows.Synced && len(rows.Rows) > notes/2
+		if rows.Synced && len(rows.Rows) == notes {
+			if !hasSaidSo {
+				t.Error("it has said that it is synced throughout the second half")
+			}
+			return
+		}
+	}
+	t.Error("it is not synced again")
+}

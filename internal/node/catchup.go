@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,7 @@ type catchUp struct {
 	floor      *floorKeeper
 	roll       *rollCall
 	deliveries deliveries
+	arrears    arrears
 	seeker     *seeker
 
 	// isAlone is set if the replica knew of no peer, and had no reason to think that it has any.
@@ -258,6 +260,9 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	}
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
+	if deliverer := c.arrears.review(now, peers); deliverer != (op.Key{}) && was.caughtUp && next.waited {
+		next.hasBacklog, next.awaited = true, cmp.Or(next.awaited, deliverer.Short()+" is still delivering a backlog")
+	}
 	next.answersInPart = c.moveFence(next)
 	if c.tellPeers(isLagging) || isPending {
 		again = now

@@ -165,7 +165,7 @@ func (w *peerWatch) toSave() savedPeers {
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w, was := &n.peers, n.readiness.get()
 	w.changed = n.engine.TakeNews() || w.changed || n.catchUp.hasNews()
-	if due := w.reviewed.Add(time.Second); n.synced() && !w.changed && !w.join.isFetching && now.Before(due) {
+	if due := w.reviewed.Add(time.Second); n.synced() && !was.hasBacklog && !w.changed && !w.join.isFetching && now.Before(due) {
 		return due
 	}
 	peers := n.linkedPeers()
@@ -228,17 +228,17 @@ func isCaughtUp(p engine.PeerStatus) bool {
 // it has what a peer had only once the tables show all that was admitted by then.
 func (n *Node) changeReadiness(now time.Time, was, next readyState, shown history.Pos) bool {
 	w := &n.peers
-	if n.synced() {
+	if n.synced() && !was.hasBacklog {
 		w.lastSyncMs = now.UnixMilli()
 	}
-	improves := next.waited && !was.waited || next.inTouch && !was.inTouch
+	improves := next.waited && !was.waited || next.inTouch && (!was.inTouch || was.hasBacklog && !next.hasBacklog)
 	done := !improves || w.showing.reached(n, next, shown)
 	if done {
 		w.showing = milestone{}
 	} else {
 		// A replica that has given up on its peers need not show what they have brought. With a disk that fails, it cannot.
 		next.waited = next.waited && (was.waited || n.catchUp.hasGivenUp() || n.saves.failing)
-		next.inTouch = next.inTouch && was.inTouch
+		next.inTouch, next.hasBacklog = next.inTouch && was.inTouch, next.hasBacklog || was.hasBacklog
 	}
 	next.caughtUp = was.caughtUp || next.inTouch
 	if next != was {
@@ -359,7 +359,7 @@ func (n *Node) savePeers(again bool) error {
 	n.noteAdded()
 	now := time.Now()
 	n.noteAcks(now, n.engine.Peers())
-	synced := n.synced()
+	synced := n.synced() && !n.readiness.get().hasBacklog
 	if synced {
 		w.lastSyncMs = now.UnixMilli()
 	}

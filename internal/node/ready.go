@@ -41,6 +41,8 @@ type readyState struct {
 	sureLack string
 	// doubt is a member's unproved word that a replica which answers lacks something, or zero.
 	doubt coverage.Obstacle
+	// hasBacklog is set while a member delivers a backlog to a replica that has been in touch: see arrears.
+	hasBacklog bool
 
 	ownChain bool // The replica holds all that its peers have of its own key, so a write will not fork that.
 	inTouch  bool // It is level with a linked member, and neither of the two waits.
@@ -59,9 +61,9 @@ func (s readyState) waitsForWhatItHad() bool {
 // isCut reports whether the log lacks something that it had, and that a backup may be the only one to have.
 func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
 
-// doubtsRoot reports whether a member has told of operations in the root that have not come.
+// doubtsRoot reports whether a member has told of operations that have not come, and that may be in the root.
 func (s readyState) doubtsRoot() bool {
-	return s.doubt.Cause != coverage.None && s.doubt.Partition == coverage.Root
+	return s.hasBacklog || s.doubt.Cause != coverage.None && s.doubt.Partition == coverage.Root
 }
 
 // addTo returns a report that also has the alerts for a sure lack and for a doubt, if there are any. It does not change the report that it is given.

@@ -28,6 +28,7 @@ type PeerStatus struct {
 	Refusal  string // why the peer will not let us read, or only so far
 	CaughtUp bool   // we have held all that the peer had at some time on this link
 	Behind   int    // about how many of the peer's operations we lack, by its own word
+	Settled  uint64 // how many entries of the peer's list come before those
 	Fetched  uint64 // operations admitted from the peer
 	HasOwn   bool   // the peer had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
@@ -94,7 +95,7 @@ func (l *link) status() PeerStatus {
 	status := PeerStatus{
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member, IsAwaited: l.permit.isAwaited,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
-		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
+		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Settled: l.list.Head(), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
 		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
