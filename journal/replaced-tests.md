@@ -409,8 +409,36 @@ These are weaker:
 | `TestATicketIsNotHonouredUntilItsGroupHasBeenSynced` | That the hub alone makes the inviter synced, since the first device now returns too. Both refusals are still demanded |
 
 **Seed 35643 of the floor's `TestRandomStories`,** beyond the usual range, fails by the judge's fault. A founder gives up a write that no device has, and then imports a file whose writer only says that it lacks that write.
-The floor rightly ignores that. The judge keeps no record of what was given up, so `noteSource` takes it for news. The judge is unchanged, and the seed still fails.
-With a restart before the import the floor forgets too, which is [a bug](bugs/given-up-loss-returns.md) that this judge cannot see.
+The floor rightly ignores that. The judge keeps no record of what was given up, so `noteSource` takes it for news. [It has been mended since](#the-judges-of-old-disks).
+
+## The judges of old disks
+
+No second reader has checked these yet. Where an excuse still reads a refusal's text, the harness's own record must also allow it, so the text can only take the excuse away.
+
+These judges were wrong, and now excuse more:
+
+| judge | seed | what it had missed |
+| --- | --- | --- |
+| check's `waitsForAnAbsentPeer` | 7101 | A paused peer is as absent as a stopped one. The emptied replica answered 1.6 s after the pause ended |
+| The floor's search | 35643, 265110 | Word of a loss that the owner has given up is no news |
+| The same | 28594 | A narrowed run whose disk gets room records the groups that it leaves out |
+| The same | 37454, 141519 | A folder that is shown an own write of which it has no account counts as restored. Such a story must still recover once the absent reader is revoked |
+| testing/stories | 651 | An owner who gives the flags at two starts running has to give the word anew |
+| The same | 822, 1325, 1613, 2026 | A wiped device rightly waits for absent peers of its earlier disk, for every member if it has no address, and for the readers of a group that nobody has kept on one disk. Its peers may doubt meanwhile. None of that holds in the second play, with everyone back |
+
+These are stricter:
+
+| test | what it now demands |
+| --- | --- |
+| check's owner | A replica whose own disk was left alone gets no `accept-old-disk`, and gives up only while it answers. A backup that was made during a loss excuses only that loss, and only once that replica loses its disk |
+| `missesDestroyedWork` | A loss excuses no export once it has been given up, or the disk has been emptied |
+| testing/stories | Every story in which a member waits and nothing is lost is played again. All must then answer, whatever lies were told, unless the east's key, which has no device, may be awaited. A refusal must name the way out. A peer's drop excuses nothing. That found [two](bugs/damaged-peer-claims-drop.md) [bugs](bugs/empty-folders-wait-names-no-way-out.md) |
+| The floor's `neverAnswers` | A loss excuses nothing if it was accepted, or lies outside the device's partitions |
+| `TestRandomStarts` | Before the north's absent member is back, every device has every row, and doubts only the north |
+| `TestDamageToACancelledOperationIsRepaired`, and the stranded operation | The refusal is demanded before the import or the word, and no text decides either |
+| The random runs with groups | A paused peer comes back only for a device that the run has restored |
+
+Seed 821 of testing/stories, beyond the usual range, still fails. A hub's one word gives up a doubt, and [by design](bugs/give-up-waives-other-groups.md) does not also fill a group. That judge allows no second word.
 
 ## A cascade that fails halfway
 

@@ -78,8 +78,10 @@ type Agent struct {
 	unfinished []app.Request // of the previous boot
 	diskHeads  []wire.ID     // of the folder, when it was last inspected
 	endangered sync.Map      // has the heads of the disks that were lost or damaged, as keys
-	suspect    atomic.Bool   // as NewEpoch was last told
-	saved      atomic.Pointer[[]string]
+	// backupMayMiss is the heads that were endangered when the folder was last copied.
+	backupMayMiss []wire.ID
+	suspect       atomic.Bool // as NewEpoch was last told
+	saved         atomic.Pointer[[]string]
 }
 
 // A session lasts while neither the process nor the epoch changes.
@@ -349,6 +351,9 @@ func (a *Agent) LoseDisk() {
 	a.Crash()
 	a.NewEpoch(false)
 	a.filling.Store(true)
+	for _, head := range a.backupMayMiss {
+		a.endangered.Store(head, true)
+	}
 }
 
 // Verify has the replica check its own files, and repair them.

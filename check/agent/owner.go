@@ -30,6 +30,14 @@ func (a *Agent) Endangered() (heads []wire.ID) {
 	return heads
 }
 
+// NoteBackup takes in that the folder is being copied. If the replicas have yet to get over a loss, the copy may miss what was lost then.
+func (a *Agent) NoteBackup(all []*Agent) {
+	a.backupMayMiss = nil
+	for _, other := range all {
+		a.backupMayMiss = append(a.backupMayMiss, other.Endangered()...)
+	}
+}
+
 // ForgetEndangered notes that no replica misses anything of those disks any more.
 func (a *Agent) ForgetEndangered(heads []wire.ID) {
 	for _, head := range heads {
@@ -67,7 +75,7 @@ func (s *session) lookUp(ctx context.Context, op wire.ID) (replica.Op, error) {
 }
 
 // GoOn gives the running replica its owner's word that what it waits for is gone for good.
-func (a *Agent) GoOn(ctx context.Context, reason string, givesUpWork bool) {
+func (a *Agent) GoOn(ctx context.Context, reason string, acceptsDisk, givesUpWork bool) {
 	s := a.current.Load()
 	if s == nil {
 		return
@@ -76,8 +84,13 @@ func (a *Agent) GoOn(ctx context.Context, reason string, givesUpWork bool) {
 	defer done()
 	a.Record.Add(record.Event{Kind: record.Word, Epoch: s.epoch, Detail: reason})
 	// If a call fails, the replica goes on waiting, and is told again.
-	s.API.Fetch(ctx, "POST /v1/accept-old-disk", nil)
-	if givesUpWork {
-		s.API.Fetch(ctx, "POST /v1/give-up-lost-work", nil)
+	if acceptsDisk {
+		s.API.Fetch(ctx, "POST /v1/accept-old-disk", nil)
+	}
+	if !givesUpWork {
+		return
+	}
+	if _, err := s.API.Fetch(ctx, "POST /v1/give-up-lost-work", nil); err == nil {
+		a.Record.Add(record.Event{Kind: record.Word, Epoch: s.epoch, Name: record.GivenUp})
 	}
 }

@@ -347,7 +347,7 @@ func (e *epoch) judgeDisk(disk *record.Event) {
 	e.hold(record.NothingBad, disk.Detail == "", disk, "%s", disk.Detail)
 	if disk.Refused {
 		e.j.count("disks that miss something which damage had destroyed", 1)
-		e.hold(record.Recovers, e.missesDestroyedWork(held), disk, "the folder refuses an export, though it has all that it had before the damage")
+		e.hold(record.Recovers, e.missesDestroyedWork(disk, held), disk, "the folder refuses an export, though it has all that it had before the damage")
 	}
 	shown := e.shown.before(disk.End)
 	lost := slices.IndexFunc(e.log[:min(shown, len(e.log))], func(id string) bool { return !held[id] })

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -98,10 +99,10 @@ func (e *epoch) headsBeforeDamage() (heads []string) {
 	return heads
 }
 
-// missesDestroyedWork reports whether a disk lacks an operation which it had just before its log was damaged.
-func (e *epoch) missesDestroyedWork(held set) bool {
+// missesDestroyedWork reports whether a disk lacks an operation which it had just before its log was damaged, and still knows that.
+func (e *epoch) missesDestroyedWork(disk *record.Event, held set) bool {
 	for _, damaged := range e.j.epochs[e.replica][:e.number] {
-		if !damaged.suspect {
+		if !damaged.suspect || hasForgottenLoss(e.j.records[e.replica], damaged.begin, disk.Begin) {
 			continue
 		}
 		for id := range e.j.past(damaged.headsBeforeDamage()...) {
@@ -111,4 +112,19 @@ func (e *epoch) missesDestroyedWork(held set) bool {
 		}
 	}
 	return false
+}
+
+// hasForgottenLoss reports whether, between two moments, a replica has given up its lost work or been emptied, and has had no backup put back since.
+func hasForgottenLoss(events []record.Event, from, to int64) bool {
+	forgot, restored := from, from
+	for _, ev := range events {
+		switch at := cmp.Or(ev.Begin, ev.End); {
+		case at >= to:
+		case ev.Kind == record.Word && ev.Name == record.GivenUp, ev.Kind == record.Fault && ev.Name == record.EmptyDisk:
+			forgot = max(forgot, at)
+		case isRestore(ev):
+			restored = max(restored, at)
+		}
+	}
+	return forgot > restored
 }

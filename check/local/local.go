@@ -61,8 +61,6 @@ type run struct {
 	began  time.Time
 
 	destroyed sync.Map // see noteDestroyed
-	// hasUneasyBackup is set once a folder has been copied before the replicas had got over a loss. Its restore may miss what was lost then.
-	hasUneasyBackup atomic.Bool
 }
 
 // Run runs a check and judges it.

@@ -42,7 +42,7 @@ func (r *run) attend(ctx context.Context) {
 			isCalm = isCalm && statuses[i].Synced && statuses[i].Reason == ""
 		}
 		for i, a := range r.agents {
-			if isCalm && !r.hasUneasyBackup.Load() {
+			if isCalm {
 				a.ForgetEndangered(endangered[i])
 			}
 			reason := statuses[i].Reason
@@ -53,9 +53,11 @@ func (r *run) attend(ctx context.Context) {
 				continue
 			}
 			vigils[i] = vigil{}
-			if isLost := r.awaitsLostWork(ctx, reason); isLost || r.awaitsDestroyedDevices(reason) {
+			// A replica whose own disk the check has left alone must answer by itself. Its owner only gives up what others have lost.
+			isLost, isStruck := r.awaitsLostWork(ctx, reason), a.IsFilling() || len(endangered[i]) > 0
+			if isStruck && (isLost || r.awaitsDestroyedDevices(reason)) || isLost && statuses[i].Ready {
 				r.logf("the owner of replica %d ends its wait: %s", i, reason)
-				a.GoOn(ctx, reason, isLost)
+				a.GoOn(ctx, reason, isStruck, isLost)
 			}
 		}
 	}

@@ -99,9 +99,7 @@ func (r *run) backUpOne(ctx context.Context, a *agent.Agent) error {
 	a.Crash()
 	a.Record.Add(record.Event{Kind: record.Fault, Name: "kill"})
 	backup := r.disks[a.Index].backup
-	if slices.ContainsFunc(r.agents, func(other *agent.Agent) bool { return len(other.Endangered()) > 0 }) {
-		r.hasUneasyBackup.Store(true)
-	}
+	a.NoteBackup(r.agents)
 	return errors.Join(os.RemoveAll(backup), a.Folder.CopyTo(backup), a.Start(ctx))
 }
 

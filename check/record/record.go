@@ -73,6 +73,9 @@ const (
 // Unasked is the Name of a Word that is given to a stopped replica, so that it forks its key.
 const Unasked = "unasked"
 
+// GivenUp is the Name of a Word that follows another, once the replica has confirmed that it has given up its lost work.
+const GivenUp = "given up"
+
 // Present is the From of a read that gives "at" alone.
 const Present = "now"
 

@@ -181,7 +181,7 @@ func (w *world) heal(revokesLiar bool) {
 				w.find(limitReaderAway, d, p)
 			case known&^held == 0 && (isServed || !w.hasLied && !w.hasLostItsRecord):
 				w.find(neverRecovers, d, p)
-			case isServed && !w.rules.answers(w, d) && d.truth.once&^held == 0: // An answer would otherwise lack what the folder has had.
+			case isServed && !w.rules.answers(w, d) && w.owedAndLost(d, held) == 0: // An answer would otherwise lack what the folder has had.
 				w.find(neverAnswers, d, p)
 			case !w.rules.answers(w, d) && !w.hasLied && !w.hasLostItsRecord:
 				w.find(limitOwner, d, p)
@@ -191,6 +191,14 @@ func (w *world) heal(revokesLiar bool) {
 	if held != 0 {
 		w.giveUpWhereStuck(members)
 	}
+}
+
+// owedAndLost is what a folder has had of its partitions, and no member holds, unless its owner has accepted that loss.
+func (w *world) owedAndLost(d *device, held set) (lost set) {
+	for p := range w.follows(d).all() {
+		lost |= d.truth.once & w.in[p] &^ held &^ d.truth.excused
+	}
+	return lost
 }
 
 // hangsOnLiar reports whether the liar, who is away and may read everything, could have more of a device's partition than any member knows of.

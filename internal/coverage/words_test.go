@@ -32,7 +32,7 @@ func TestAcceptingOneRestoreExcusesNoKeeperFromTheNext(t *testing.T) {
 	}
 }
 
-func TestACopyThatHasHadTooManyKeepersWaitsForItsOwner(t *testing.T) {
+func TestACopyThatHasHadTooManyKeepersAsksEveryMember(t *testing.T) {
 	f := coverage.New(aLog{})
 	keys := manyIDs(1, limit.AwaitedPeers+1)
 	for _, id := range keys {
@@ -44,6 +44,11 @@ func TestACopyThatHasHadTooManyKeepersWaitsForItsOwner(t *testing.T) {
 	}
 	if f.Settle(equal, coverage.Part{Follows: true, IsWhole: true}); f.MayOpen() {
 		t.Error("it answers, though it cannot know that it has asked all")
+	}
+	f.NoteAsked(superior)
+	f.NoteAsked(equal)
+	if f.Settle(equal, coverage.Part{Follows: true, IsWhole: true}); !f.MayOpen() {
+		t.Error("it needs its owner, though it has asked every member")
 	}
 }
 

@@ -371,6 +371,8 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 		s.refusal = errRepairing
 	case !k.IsOpen() && k.IsOld() && c.isRestored:
 		s.refusal = errCopied
+	case s.awaited != "" && !strings.Contains(s.awaited, "--accept-old-disk"): // Those two refusals name the way out themselves.
+		s.awaited += "; if what it waits for is gone for good, give --accept-old-disk once"
 	}
 	s.ownChain = n.history.Logged() > 0 && s.refusal == errBehind && c.roll.knowsOwnChain(peers, unreached)
 	return s

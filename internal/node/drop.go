@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -114,6 +115,13 @@ func (n *Node) reviewDropped(now time.Time) {
 		w.dropped, w.unsaid = slices.DeleteFunc(w.dropped, following.isSynced), true
 		n.engine.SetDropped(now, n.floor.drops(n.peers.dropped))
 	}
+}
+
+// droppedGroups is those of the groups with losses that were dropped, and not only damaged.
+func (k *floorKeeper) droppedGroups() []string {
+	return slices.DeleteFunc(k.GroupsWithLosses(), func(group string) bool {
+		return k.ToSyncing(group).Cause != coverage.Dropped && replica.DroppedWrites(k.node.replica.Log, group) == nil
+	})
 }
 
 // drops describes some dropped groups for the engine, with what each author had last written there.

@@ -107,7 +107,7 @@ func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	}
 	n.peers.writing, n.peers.dropped, n.peers.lastWrite = new(sync.Mutex), saved.Dropped, saved.LastWrite
 	if err != nil {
-		n.peers.dropped = n.floor.GroupsWithLosses()
+		n.peers.dropped = n.floor.droppedGroups()
 	}
 	n.engine.SetDropped(now, n.floor.drops(n.peers.dropped))
 	n.replica.Author.RecallLastWrite(saved.LastWrite)

@@ -75,7 +75,7 @@ func (d *device) isUp() bool    { return d.run != nil && d.wreck.Load() == nil }
 // start begins a run with the switches of a configuration. The judge sees the folder before any peer does.
 func (w *world) start(d *device, c node.Config) {
 	r, port := &run{started: time.Now()}, w.network.newPort(d.id)
-	r.facts.isAccepted = c.AcceptOldDisk
+	r.facts.isAccepted, r.facts.knowsNoPeer = c.AcceptOldDisk, d.truth.hasLostPeers && d.given == 0
 	isStanding := c.AcceptOldDisk && d.truth.wasAccepted
 	w.watchDisk(d, r)
 	c.Folder, c.Signer, c.DB, c.Carrier, c.Logger = d.disk, signers[d.id], w.beginning.db, port, slog.New(slog.DiscardHandler)

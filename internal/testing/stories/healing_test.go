@@ -93,7 +93,7 @@ func (w *world) awaitRecovery(patience time.Duration) bool {
 }
 
 // checkWaits judges the members that have not recovered in time. Only an owner can end a wait for what is lost, or for a peer that has left.
-// A story in which a wait is put down to such a peer is played again with everyone back, and then has no such excuse.
+// A story in which nothing is lost, and yet a member waits, is played again with everyone back. Every member must then answer, whatever lies were told.
 func (w *world) checkWaits(isEveryoneBack bool) {
 	members := w.members()
 	var held, whole set
@@ -109,15 +109,17 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 	// Only a whole follower can fill a partition, or end a loss that has no name. A lie keeps a device from being synced until the liar is revoked.
 	isUnserved := func(d *device) bool { return d.view.followed&^whole != 0 }
 	isMisled := (w.hasLied || w.hasLostName) && slices.ContainsFunc(members, isUnserved) || w.hasLied && slices.Contains(members, &w.devices[ben])
-	var rooted set
+	var rooted, kept set // The second has the partitions that some member has had on one disk throughout.
 	for _, d := range members {
-		rooted |= d.view.followed &^ d.truth.unrooted
+		if rooted |= d.view.followed &^ d.truth.unrooted; w.epochs[d.id] == 0 {
+			kept |= d.view.followed &^ d.truth.unrooted
+		}
 	}
 	// The other excuses each hold for one device. A device cannot be synced through one that rightly waits.
 	isAnyWaiting := slices.ContainsFunc(members, func(d *device) bool { return w.awaitsAbsentPeer(d, members) })
 	mayWait := func(d *device) bool {
 		hasLostDisk := w.epochs[d.id] > 0
-		return !d.view.answers && (w.awaitsAbsentPeer(d, members) || hasLostDisk && isAnyWaiting || w.shared(d)&^rooted != 0)
+		return !d.view.answers && (w.awaitsAbsentPeer(d, members) || hasLostDisk && (isAnyWaiting || w.shared(d)&^kept != 0) || w.shared(d)&^rooted != 0)
 	}
 	isExcused := func(d *device) bool {
 		var served set
@@ -126,14 +128,15 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 				served |= other.view.followed & whole
 			}
 		}
-		return mayWait(d) || w.doubtsLiar(d) || d.view.answers && d.view.followed&served&^d.view.synced == 0
+		doubtsWaitingMember := d.view.answers && w.hasLostName && isAnyWaiting
+		return mayWait(d) || w.doubtsLiar(d) || doubtsWaitingMember || d.view.answers && d.view.followed&served&^d.view.synced == 0
 	}
 	mustRecover := func(d *device) bool {
 		return w.isStuck(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
 	}
 	late := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !mustRecover(d) })
-	if !isEveryoneBack && slices.ContainsFunc(late, isExcused) {
-		w.hasExcusedWait = w.tally("waits for a peer that has left", true)
+	if !isEveryoneBack {
+		w.hasExcusedWait = w.tally("waits, though nothing is lost", !isAnythingLost)
 		late = slices.DeleteFunc(late, isExcused)
 	}
 	if len(late) > 0 {
@@ -147,14 +150,29 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 			w.find(waitsLong, d, root)
 		}
 	}
+	// The key for which the east is opened has no device, and a folder that has lost its list of keepers may ask every member.
+	mayAwaitEast := w.tallies["opens the east"] > 0 && w.epochs != [devices]int{}
+	for _, d := range members {
+		switch {
+		case d.view.answers:
+		case isEveryoneBack && !isAnythingLost && !mayAwaitEast:
+			w.find(neverAnswers, d, root)
+		case d.view.held != 0 && !strings.Contains(d.view.reason, "--accept-old-disk"):
+			w.find(namesNoWayOut, d, root)
+		}
+	}
 }
 
-// awaitsAbsentPeer reports whether a device that has had another disk refuses to answer, and names a peer that it has met and that has left.
+// awaitsAbsentPeer reports whether a device that has had another disk refuses to answer, and names a peer that it may have met and that has left.
+// The story alone says who those peers are. The reason can only take the excuse away, as in doubtsLiar.
 func (w *world) awaitsAbsentPeer(d *device, members []*device) bool {
-	return w.epochs[d.id] > 0 && !d.view.answers && slices.ContainsFunc(slices.Collect((d.truth.met|d.given).all()), func(peer int) bool {
+	needed := w.met[d.id] | d.given
+	if d.facts.knowsNoPeer {
+		needed = 1<<devices - 1
+	}
+	return w.epochs[d.id] > 0 && !d.view.answers && slices.ContainsFunc(slices.Collect(needed.all()), func(peer int) bool {
 		isNamed := strings.Contains(d.view.reason, signers[peer].Key().Short()) || d.given.has(peer) && strings.Contains(d.view.reason, "an address")
-		hasDropped := w.devices[peer].truth.dropped != 0 && strings.Contains(d.view.reason, "has dropped")
-		return isNamed && (hasDropped || !slices.Contains(members, &w.devices[peer])) && !w.isRevoked(d.view.held, peer)
+		return isNamed && !slices.Contains(members, &w.devices[peer]) && !w.isRevoked(d.view.held, peer)
 	})
 }
 

@@ -25,6 +25,8 @@ const (
 	dropsLastCopy  = "drops what no other device has"
 	failsToStart   = "fails to start"
 	neverRecovers  = "never recovers, though nothing is lost"
+	neverAnswers   = "does not answer, though nothing is lost and everyone is back"
+	namesNoWayOut  = "refuses, and does not tell its owner how to go on"
 	waitsLong      = "waits for minutes beside two working members"
 	noWayOut       = "stays stuck after its owner has given up"
 	diverges       = "does not come to show what the others do"
@@ -54,11 +56,11 @@ type truth struct {
 	unconsulted set // it is old, and has since been level with no follower of them
 	nameless    set // it has lost its record of what it had shown there
 
-	isDamaged   bool // Its log has decayed, and has not had all that it had shown since.
-	met         set  // the devices that it has ever been linked to
-	wasHub      bool // It has answered as a hub, since it was last old or damaged.
-	wasAccepted bool
-	epoch       int // how often its device had been given another disk when the folder was last in use
+	isDamaged    bool // Its log has decayed, and has not had all that it had shown since.
+	wasHub       bool // It has answered as a hub, since it was last old or damaged.
+	wasAccepted  bool
+	hasLostPeers bool // It was emptied or has lost its journal, and has not answered since.
+	epoch        int  // how often its device had been given another disk when the folder was last in use
 }
 
 func emptyTruth() truth {
@@ -75,7 +77,9 @@ func (t *truth) heardOf() (heard set) {
 // runFacts is what has really happened in one run.
 type runFacts struct {
 	isAccepted bool
-	isDoomed   bool // It will crash at some call of the disk.
+	// knowsNoPeer is set if the folder had lost its list of peers, and was given no address.
+	knowsNoPeer bool
+	isDoomed    bool // It will crash at some call of the disk.
 	// isWorking is set once the device answers, has saved that, and has nothing in its past for which a peer could stop it.
 	// wasWorking says the same of the run before an ordinary restart.
 	isWorking, wasWorking      bool
@@ -147,6 +151,7 @@ type judge struct {
 	hasLied     bool
 	hasLostName bool // Some device has lost its journal.
 	epochs      [devices]int
+	met         [devices]set           // the devices that each has ever been linked to, on any disk
 	notes       [devices][devices]note // the latest that each device has surely left with each other
 }
 
@@ -300,7 +305,7 @@ func (w *world) noteContacts() {
 			w.tally("links", i == 0)
 			w.tally("hears the liar", s.id == liar)
 			f, t := &d.facts, &d.truth
-			if t.met |= 1 << s.id; f.met == 0 {
+			if w.met[d.id] |= 1 << s.id; f.met == 0 {
 				f.told = c.said
 			}
 			f.met, f.told.has, f.told.lacks = f.met|1<<s.id, f.told.has&c.said.has, f.told.lacks&c.said.lacks
@@ -464,7 +469,7 @@ func (w *world) noteDamage(d *device) { d.truth.isDamaged, d.truth.wasHub = true
 func (w *world) noteLostJournal(d *device) {
 	t := &d.truth
 	t.shown, t.sources, t.rumours = t.shown|t.heardOf(), [devices]set{}, 0
-	t.nameless, w.hasLostName = everything, true
+	t.nameless, t.hasLostPeers, w.hasLostName = everything, true, true
 	w.epochs[d.id]++
 	t.epoch = w.epochs[d.id]
 }
@@ -483,7 +488,7 @@ func (w *world) noteOpened(d *device) {
 }
 
 func (w *world) noteGivenUp(d *device) {
-	d.truth = truth{met: d.truth.met, nameless: d.truth.nameless, epoch: d.truth.epoch}
+	d.truth = truth{nameless: d.truth.nameless, wasAccepted: d.truth.wasAccepted, epoch: d.truth.epoch}
 }
 
 // noteDrop judges a drop that the node has allowed.
@@ -526,6 +531,7 @@ func (w *world) checkAnswers(d *device) {
 		}
 	}
 	t.unanswered, t.wasHub = t.unanswered&^d.narrowing, t.wasHub || d.isHub()
+	t.hasLostPeers = false
 }
 
 func (w *world) checkSynced(d *device) {

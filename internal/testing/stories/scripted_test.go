@@ -29,6 +29,8 @@ func TestScriptedStories(t *testing.T) {
 			},
 		},
 		"a folder is rolled back, forks, and meets a peer who has the other branch": draw(248754),
+		"an empty folder is given the address of a peer that has left":              draw(119),
+		"a damaged peer with no list of peers has dropped nothing":                  draw(1673),
 	} {
 		for _, f := range playIn(t, b, s, *narrates).findings {
 			t.Errorf("%s: %v", name, f)

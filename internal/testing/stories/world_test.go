@@ -284,6 +284,7 @@ func (w *world) reviveCrashed() {
 func (w *world) putBack(d *device, f folder, verb string) {
 	w.stop(d)
 	d.folder = f
+	d.truth.hasLostPeers = d.truth.hasLostPeers || verb == "is wiped"
 	d.setRoom(roomForAll)
 	holders := w.notePutBack(d, verb != "is rolled back unawares")
 	w.start(d, node.Config{Copied: verb == "is restored"})

@@ -90,17 +90,27 @@ func TestDamageToACancelledOperationIsRepaired(t *testing.T) {
 			if first == "explain" {
 				founder.Op(t.Context(), stolen)
 			}
-			Within(t, 40*time.Second, "the replica takes the write", func() bool {
-				_, err := founder.Exec(t.Context(), `INSERT OR REPLACE INTO notes VALUES (1, 'typed in again')`)
-				if err != nil && strings.Contains(err.Error(), "--accept-old-disk") { // The revocation went with its parent.
-					grants := tidewatch.Query{SQL: `SELECT status FROM tidewatch_grants WHERE key = ?`, Args: []any{thief.Key()}, Stale: true}
-					if held, err := founder.Read(t.Context(), grants); err != nil || len(held.Rows) == 0 || held.Rows[0][0].Text() != "live" {
-						return false // The import comes only if an answer would show the thief as a member.
-					}
-					founder.Import(t.Context(), bytes.NewReader(exportOf(t, thief)), 0, nil)
-				}
-				return err == nil
+			write := func() error {
+				return second(founder.Exec(t.Context(), `INSERT OR REPLACE INTO notes VALUES (1, 'typed in again')`))
+			}
+			thiefIs := func(status string) bool {
+				held, err := founder.Read(t.Context(), tidewatch.Query{SQL: `SELECT status FROM tidewatch_grants WHERE key = ?`, Args: []any{thief.Key()}, Stale: true})
+				return err == nil && len(held.Rows) == 1 && held.Rows[0][0].Text() == status
+			}
+			isCut := false
+			Within(t, 40*time.Second, "the write is taken, or the revocation has gone with its damaged parent", func() bool {
+				isCut = thiefIs("live")
+				return isCut || write() == nil
 			})
+			if !isCut {
+				return
+			}
+			WantCode(t, tidewatch.ErrCatchingUp, write()) // Only the thief has that parent.
+			must(founder.Import(t.Context(), bytes.NewReader(exportOf(t, thief)), 0, nil))
+			Eventually(t, "the replica takes the write", func() bool { return write() == nil })
+			if !thiefIs("revoked") {
+				t.Error("the revocation is not back")
+			}
 		})
 	}
 }
@@ -255,6 +265,7 @@ func TestAnothersStrandedOperationIsKeptWhenItIsGivenUp(t *testing.T) {
 	phone = OpenOffline(t, dir)
 	Link(phone, founder)
 	awaitLevel(t, phone)
+	wantNoAnswer(t, phone, 2*time.Second)
 	must(0, phone.GiveUpLostWork(t.Context()))
 	awaitRepair(t, phone)
 	must(0, phone.Close())

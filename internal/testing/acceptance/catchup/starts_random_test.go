@@ -143,6 +143,13 @@ func startAtRandom(t *testing.T, random *rand.Rand, p past) {
 		s.wantNoWrongAnswer(t, !s.isHalf())
 	}
 	if p.founderIsRestored {
+		for _, s := range devices {
+			Eventually(t, "it has everything, and doubts only the north", func() bool {
+				bulk, own, unsynced, answers := s.count(t)
+				isSure := len(unsynced) == 0 || slices.Equal(unsynced, []string{"north"})
+				return answers && isSure && (bulk == bulkNotes) == s.follows("north") && (own == 1) == s.isRestored()
+			})
+		}
 		bringBackTheNorth(c, devices, absent)
 	}
 	for _, s := range devices {

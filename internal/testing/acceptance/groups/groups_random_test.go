@@ -183,7 +183,7 @@ func (r *randomRun) togglePause(d *randomDevice) {
 	r.claims.watch(d)
 }
 
-// awaitStart waits until a device answers. One that knows itself to be restored needs the devices to which it has been linked, since
+// awaitStart waits until a device answers. One that the run has restored, and that knows it, needs the devices to which it has been linked, since
 // any of those may alone have its later write. The paused ones among them come back for just that long.
 func (r *randomRun) awaitStart(d *randomDevice) {
 	dials := func(from, to *randomDevice) bool { return slices.Contains(from.options.Peers, to.options.Listen[0]) }
@@ -193,7 +193,7 @@ func (r *randomRun) awaitStart(d *randomDevice) {
 			r.t.Fatalf("%s does not answer, though its peers are back: %v", d.Key().Short(), d.CatchingUp())
 		}
 		for _, peer := range r.devices {
-			if peer.paused && (dials(d, peer) || dials(peer, d)) && time.Since(began) > limit.CatchUpPatience && d.IsPartlyRestored() {
+			if d.restored && peer.paused && (dials(d, peer) || dials(peer, d)) && time.Since(began) > limit.CatchUpPatience && d.IsPartlyRestored() {
 				r.togglePause(peer)
 				resumed = append(resumed, peer)
 			}
