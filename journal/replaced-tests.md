@@ -420,6 +420,7 @@ These judges were wrong, and now excuse more:
 | judge | seed | what it had missed |
 | --- | --- | --- |
 | check's `waitsForAnAbsentPeer` | 7101 | A paused peer is as absent as a stopped one. The emptied replica answered 1.6 s after the pause ended |
+| check's `judgeEarlyRead` | 41021, with groups | The group's only other follower was emptied just after an ordinary restart, and then answered. Operations whose every disk the check has replaced cannot be demanded |
 | The floor's search | 35643, 265110 | Word of a loss that the owner has given up is no news |
 | The same | 28594 | A narrowed run whose disk gets room records the groups that it leaves out |
 | The same | 37454, 141519 | A folder that is shown an own write of which it has no account counts as restored. Such a story must still recover once the absent reader is revoked |
@@ -431,7 +432,7 @@ These are stricter:
 | test | what it now demands |
 | --- | --- |
 | check's owner | A replica whose own disk was left alone gets no `accept-old-disk`, and gives up only while it answers. A backup that was made during a loss excuses only that loss, and only once that replica loses its disk |
-| `missesDestroyedWork` | A loss excuses no export once it has been given up, or the disk has been emptied |
+| `missesDestroyedWork` | A loss excuses no export once it has been given up, or the disk has been emptied. That found [more of a bug](bugs/given-up-loss-returns.md) |
 | testing/stories | Every story in which a member waits and nothing is lost is played again. All must then answer, whatever lies were told, unless the east's key, which has no device, may be awaited. A refusal must name the way out. A peer's drop excuses nothing. That found [two](bugs/damaged-peer-claims-drop.md) [bugs](bugs/empty-folders-wait-names-no-way-out.md) |
 | The floor's `neverAnswers` | A loss excuses nothing if it was accepted, or lies outside the device's partitions |
 | `TestRandomStarts` | Before the north's absent member is back, every device has every row, and doubts only the north |

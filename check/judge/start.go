@@ -57,13 +57,28 @@ func (e *epoch) judgeCatchUp(start, read *record.Event) {
 }
 
 // judgeEarlyRead demands as much of an unsynced read that comes before the replica may give up on its peers. It may be
-// unsynced because a peer is still delivering, or has gone. Nothing is excused, even if a peer has lied or lost its log.
+// unsynced because a peer is still delivering, or has gone. A lie or a damaged log excuses nothing.
+// Only what the check has destroyed with every disk that had it is excused, since the emptied peer may have answered.
 func (e *epoch) judgeEarlyRead(start, read *record.Event) {
 	e.j.count("unsynced reads before a replica may give up", 1)
 	known, _ := e.knownToPeers(start, read)
+	known = slices.DeleteFunc(known, func(id string) bool { return e.wasDestroyed(id, start, read) })
 	lacks := e.lackedHistory(known, read.Position)
 	e.hold(record.CatchesUp, len(lacks) == 0, read, "it answered unsynced %d ms after its start, without %d operations that all its peers had", (read.End-start.End)/1000, len(lacks))
 	e.hold(record.CatchesUp, e.j.mayHaveHeardPeers(e.replica, start, read.End), read, "it answered unsynced %d ms after its start, before its peers can have answered", (read.End-start.End)/1000)
+}
+
+// wasDestroyed reports whether every disk of a peer's that had an operation between a start and a read was replaced before the read.
+func (e *epoch) wasDestroyed(id string, start, read *record.Event) bool {
+	for replica, epochs := range e.j.epochs {
+		for i, o := range epochs {
+			isHolder := replica != e.replica && o.position[id] != 0 && o.end > start.End-skew && o.begin < read.End
+			if isHolder && (o.end >= read.End || !epochs[i+1].beganWithARestore()) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // mayHaveHeardPeers reports whether a replica's peers can all have answered it between its start and a later moment.

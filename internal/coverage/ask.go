@@ -204,7 +204,7 @@ func (f *Floor) HasLostOwn() bool {
 	return f.anyClaim(func(o origin) bool { return o.isOwn && o.kind&(cut|accepted) != 0 })
 }
 
-// HasGivenUp reports whether the owner has given up what the latest restore or damage took.
+// HasGivenUp reports whether the owner has given up what the latest damage took.
 func (f *Floor) HasGivenUp() bool { return f.hasGivenUp }
 
 // GroupsWithLosses lists the groups in which the log lacks something that it had, ascending. The log may no longer know of such a group.

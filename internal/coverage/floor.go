@@ -63,7 +63,7 @@ type Floor struct {
 	// Only a restore or a cut takes a partition out.
 	open      map[string]bool
 	isAllOpen bool
-	// hasGivenUp is set from when the owner gives up lost work, until the folder is next found to be old or damaged.
+	// hasGivenUp is set from when the owner gives up lost work, until the folder is next found to be damaged.
 	hasGivenUp bool
 	// generation is that of the folder's Progress.
 	generation uint64
@@ -216,13 +216,14 @@ func (f *Floor) markOld() {
 
 func (f *Floor) close() {
 	clear(f.open)
-	f.isAllOpen, f.hasGivenUp = false, false
+	f.isAllOpen = false
 	f.setInquiries(unasked)
 	f.Retire()
 }
 
 // MarkLost takes in that the folder has lost its record of what the log had. That also counts as a restore.
 func (f *Floor) MarkLost() {
+	f.hasGivenUp = false
 	f.editRow(Root)
 	for r := range f.everyRow() {
 		r.add(origin{kind: hearsay}, Unnamed)
@@ -240,6 +241,7 @@ type Had struct {
 // NoteCut takes in that the log was damaged, and what it had before.
 func (f *Floor) NoteCut(entries []Had) {
 	f.addHad(cut, slices.DeleteFunc(slices.Clone(entries), func(e Had) bool { return f.log.Has(e.ID) }))
+	f.hasGivenUp = false
 	f.close()
 }
 

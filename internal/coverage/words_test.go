@@ -121,3 +121,14 @@ func TestAFollowerThatLacksWhatItDroppedDoesNotSayThatItWasFilled(t *testing.T) 
 		t.Error("it would fill another follower")
 	}
 }
+
+func TestWhatWasGivenUpStaysSoInACopyUntilItIsDamaged(t *testing.T) {
+	f := coverage.New(aLog{})
+	f.GiveUp()
+	if f = restore(t, f); !f.HasGivenUp() {
+		t.Error("the copy waits again for what is in its salvage file")
+	}
+	if f.NoteCut([]coverage.Had{{ID: manyIDs(1, 1)[0]}}); f.HasGivenUp() {
+		t.Error("the word covers later damage")
+	}
+}

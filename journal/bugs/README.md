@@ -892,6 +892,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [damaged-keeper-frees-last-copy](damaged-keeper-frees-last-copy.md): a follower whose file was damaged said that it kept the value, so a leaver deleted the last sound copy
 - [damaged-label-erases-own-value](damaged-label-erases-own-value.md): one bad bit in a label had a device erase its own photo, in a group that it had left
 - [damaged-line-keeps-out-all-values](damaged-line-keeps-out-all-values.md): one bad bit in a backup's list of erased values kept every value out
+- [damaged-peer-claims-drop](damaged-peer-claims-drop.md): a damaged peer said that it had dropped a group, and so held up a restore
 - [date-reads-back-shifted](date-reads-back-shifted.md): a `Date` that was saved as SQLite spells times read back hours off
 - [dead-link-says-all-here](dead-link-says-all-here.md): a dry run said that all of a silent device's work was here
 - [declining-keeper-takes-last-copies](declining-keeper-takes-last-copies.md): the last holder of a former member's photo went unmentioned once it had a cache, or had left the group
@@ -918,6 +919,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [early-erasure](early-erasure.md): a wrong clock and a lying peer together shortened the wait
 - [early-year-reads-as-modern](early-year-reads-as-modern.md): `fromSQLTime` reads the year 1 as 2001 if the time has a zone
 - [editor-overwrites-newer-value](editor-overwrites-newer-value.md): the console's editor replaced a value that had changed since it opened
+- [empty-folders-wait-names-no-way-out](empty-folders-wait-names-no-way-out.md): an empty folder waited for an absent peer, and did not say how to go on
 - [encrypt-leaves-linked-files-plain](encrypt-leaves-linked-files-plain.md): `encrypt` leaves a linked key or log readable
 - [encrypt-passes-over-subfolders](encrypt-passes-over-subfolders.md): `encrypt` reports success, and leaves a subfolder with a readable backup and key
 - [encrypt-scrambles-users-files](encrypt-scrambles-users-files.md): `encrypt` turns the owner's `key.txt` or `ops.backup` into ciphertext
@@ -978,6 +980,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [killed-encrypt-leaves-plain-files](killed-encrypt-leaves-plain-files.md): after a kill in `encrypt`, a folder asks for its passphrase while its key is still readable
 - [killed-opener-never-whole](killed-opener-never-whole.md): a kill just after the grant that opened a group left nobody synced there
 - [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
+- [late-backlog-says-synced](late-backlog-says-synced.md): a replica that had been synced said so throughout any later backlog
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory
 - [late-key-forgets-erase-after](late-key-forgets-erase-after.md): a backup's wait for erasure was dropped if the key was put in after the import
@@ -990,6 +993,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [leaver-never-syncs-again](leaver-never-syncs-again.md): once a value was erased in a group that its author had left, the author's `sync` always failed
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
 - [left-group-counts-as-seen](left-group-counts-as-seen.md): a device that had left a group removed that group's rows, unlisted
+- [lists-hide-missing-groups](lists-hide-missing-groups.md): `devices`, `log` and `conflicts` did not say which groups they may lack
 - [live-query-keeps-synced](live-query-keeps-synced.md): a live query went on saying `synced` after the replica had lost its peers
 - [live-query-outlives-silent-link](live-query-outlives-silent-link.md): a live query showed old rows, with no sign, after its connection had died unclosed
 - [live-query-runs-on-old-disk](live-query-runs-on-old-disk.md): a live query went on answering after its replica had found its disk to be old

@@ -14,3 +14,6 @@ docs/api.md says that `--give-up-lost-work` forgets "for good". In the floor's s
 **Cost.** The floor's encoding is version 4, and up to 128 KB longer. Versions 1 to 3 are read.
 
 **Test.** `TestAfterARestartAFileRevivesNoLossThatWasGivenUp` in internal/testing/acceptance/catchup.
+
+**The same mistake elsewhere.** A copy of such a folder forgot the word, and refused every export for the own writes that were stranded in its salvage file. The outside check showed that with seed 27102, once its judge was stricter.
+Only new damage now ends the word: `TestWhatWasGivenUpStaysSoInACopyUntilItIsDamaged` in internal/coverage.
