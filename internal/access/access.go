@@ -41,6 +41,9 @@ type Access struct {
 	// Until is the last position that a former member may read, and otherwise zero.
 	Until  Pos
 	Reason string // why the key is no member
+	// IsVouchedFor says that the key has shown an act which is not in the log, and which a member or a founder has signed.
+	// The key may then be a member, though this replica cannot tell.
+	IsVouchedFor bool
 	// Lost has each group in which a grant of the key's was ended, and the last position that it may read there.
 	Lost map[string]Pos
 
@@ -165,6 +168,7 @@ func (h *hearing) weigh(o *op.Op) {
 		}
 		return
 	}
+	h.access.IsVouchedFor = h.access.IsVouchedFor || h.isMembersAct(o)
 	change, _ := o.Body.(op.Schema)
 	if s, isSuccession := schema.ParseSuccession(change.Text); isSuccession {
 		h.weighSuccession(o, s)
@@ -182,6 +186,19 @@ func (h *hearing) weigh(o *op.Op) {
 		// A revocation's cut must be held, as checkShown has found, since nothing else shows what it keeps.
 		h.lifters = append(h.lifters, barrier{withdraws: act.Withdraws, revokes: act.Revokes, marks: act.Marks})
 	}
+}
+
+// isMembersAct reports whether an operation is an act that a member has signed, or a founder, even a retired one.
+// A proof counts as signed by the key that it suspends.
+func (h *hearing) isMembersAct(o *op.Op) bool {
+	wasFounder := func(k op.Key) bool { return h.founders.Has(k) || slices.Contains(h.founders.Retired, k) }
+	isCosigned := slices.ContainsFunc(o.Cosigs, func(c op.Cosignature) bool { return wasFounder(c.Key) && c.Key != h.key })
+	signer := o.Author
+	if len(o.Evidence) > 0 {
+		signer = o.Evidence[0].Author
+	}
+	isSigned := signer != h.key && (wasFounder(signer) || h.roster.IsMember(signer))
+	return o.DB == h.roster.Log().DB() && authority.IsAct(o.Body.Kind()) && (isSigned || isCosigned)
 }
 
 // weighHeld takes in a grant that the key has shown, and that is in the log.

@@ -96,3 +96,15 @@ func (j *Judge) GroupsGranted(k op.Key, credentials []op.Verified) (groups []str
 	}
 	return groups
 }
+
+// WasEverOut reports whether some peer may take a key for a former member: the key has been retired,
+// or one of its grants, or a grant above, has been revoked, even if that no longer stands.
+func (j *Judge) WasEverOut(k op.Key) bool {
+	grants := slices.Concat(j.grantsToShow(k), j.roster.EndedGrants(k))
+	for _, id := range slices.Clone(grants) {
+		for _, maker := range j.roster.Makers(id) {
+			grants = append(grants, j.roster.Op(maker).Uses...)
+		}
+	}
+	return j.roster.RetiredAt(k) != 0 || slices.ContainsFunc(grants, func(id authority.GrantID) bool { return len(j.revocationsOf(id)) > 0 })
+}

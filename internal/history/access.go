@@ -93,6 +93,10 @@ type Access struct {
 	Member bool
 	// IsAwaited says that the key has shown a grant which will count once it has arrived.
 	IsAwaited bool
+	// IsVouchedFor says that the key has shown a member's act that is not here, and so may be a member too.
+	IsVouchedFor bool
+	// WasEverOut says that some peer may take the key for a former member. It is set only for this device's own key.
+	WasEverOut bool
 	// It may read the root, and these groups or else all of them.
 	Groups []string
 	All    bool
@@ -153,7 +157,8 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	for group, cause := range a.Lost {
 		access.noteLost(group, h.IndexOf(cause))
 	}
-	access.IsAwaited = len(a.Unheld) > 0
+	access.IsAwaited, access.IsVouchedFor = len(a.Unheld) > 0, a.IsVouchedFor
+	access.WasEverOut = peer == h.own && h.readers.WasEverOut(peer)
 	if a.Introduction != 0 {
 		access.introduce(a.Unheld, h.IndexOf(a.Introduction))
 	}

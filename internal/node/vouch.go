@@ -28,7 +28,7 @@ func (v *voucher) credentialsFor(peer op.Key) []byte {
 	if v.life.Err() != nil {
 		return nil
 	}
-	return v.engine.EncodeCredentials()
+	return v.engine.CredentialsFor(peer)
 }
 
 // vouch reports whether a caller's credentials show it to be a member.

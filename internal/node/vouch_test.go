@@ -22,6 +22,9 @@ func TestOnlyAMembersOwnCredentialsVouchForIt(t *testing.T) {
 	if !judge.voucher.vouch(newcomer.key, credentials) {
 		t.Error("a newcomer's grant does not vouch for it")
 	}
+	if newcomer.voucher.credentialsFor(former.key) != nil {
+		t.Error("a former member's challenge is answered")
+	}
 	fresh := op.GenerateSigner().Key()
 	if judge.voucher.vouch(fresh, credentials) || judge.voucher.vouch(fresh, old) || judge.voucher.vouch(newcomer.key, credentials[:len(credentials)-1]) {
 		t.Error("another key's credentials, or broken ones, vouch for a caller")

@@ -45,7 +45,7 @@ func (desk Desk) IsRevoked(id authority.GrantID) bool { return desk.l.now.verdic
 func (desk Desk) HasLostItsGrant(p Pos) bool { return desk.l.now.verdicts.Cancelled.Has(p) }
 
 // IsMember reports whether a key is a founder's, or holds a live grant.
-func (desk Desk) IsMember(k op.Key) bool { return desk.l.Membership(k).Member }
+func (r Roster) IsMember(k op.Key) bool { return r.l.Membership(k).Member }
 
 // IsFlagged reports whether a chain has too many branches.
 func (desk Desk) IsFlagged(chain oplog.Author) bool { return desk.l.forks.isFlagged(chain) }

@@ -32,9 +32,13 @@ type permit struct {
 	isEmpty bool
 	// isAwaited says that the peer has shown a grant which will count once it has arrived.
 	isAwaited bool
+	// wasEverOut says, in the device's own permit, that some peer may take the device for a former member.
+	wasEverOut bool
 }
 
 func (p permit) allowed() bool { return p.member || p.until != 0 }
+
+func (p permit) isFormerMember() bool { return !p.member && p.until != 0 }
 
 func (p permit) sameAs(other permit) bool {
 	return p.member == other.member && p.until == other.until && p.isEmpty == other.isEmpty && p.scope.Equal(other.scope) &&
@@ -93,7 +97,7 @@ func (e *Engine) permitFor(access history.Access) permit {
 	scope := scopeOf(access.Groups, access.All).Intersect(e.follows)
 	return permit{
 		member: access.Member, scope: scope, until: access.Until, reason: access.Reason,
-		isEmpty: e.history.Len() == 0, isAwaited: access.IsAwaited,
+		isEmpty: e.history.Len() == 0, isAwaited: access.IsAwaited, wasEverOut: access.WasEverOut,
 	}
 }
 
@@ -169,6 +173,7 @@ func (l *link) weighCredentials(now time.Time, verified []op.Verified) {
 		return
 	}
 	access := e.history.Access(l.peer.Key, l.hello.Rules, all)
+	l.isVouchedFor = l.isVouchedFor || access.IsVouchedFor
 	showsGrant := access.Member || access.IsAwaited || access.Until != 0
 	opensGroup := (access.Member || access.IsAwaited) && slices.ContainsFunc(claimed, e.permitFor(access).scope.Has)
 	if fits && showsGrant || opensGroup {
@@ -384,17 +389,36 @@ func (l *link) credentialIn(group string) credential {
 	return c
 }
 
+// maySeeCredentials reports whether the peer may be shown this device's grants, which are part of the database.
+// Two members who do not know each other as such must still sync, so one has to go first. That is the dialler, or a device that was once revoked itself.
+func (l *link) maySeeCredentials() bool {
+	e := l.engine
+	switch {
+	case l.permit.member:
+		return true
+	case e.history.Len() == 0:
+		return l.peer.Dialled
+	}
+	goesFirst := e.own.wasEverOut || l.peer.Dialled && !l.permit.isFormerMember()
+	return l.provedInsider && (l.isVouchedFor || goesFirst)
+}
+
+// CredentialsFor is EncodeCredentials for a peer that this device has dialled, and is nil if the peer may not see them.
+func (e *Engine) CredentialsFor(peer op.Key) []byte {
+	if e.permitFor(e.history.Access(peer, limit.Rules, nil)).isFormerMember() && !e.own.wasEverOut {
+		return nil
+	}
+	return e.EncodeCredentials()
+}
+
 // showCredentials shows this device's grants to a peer that lets it read less than they allow.
 // The peer may not have heard of them, or may know that they have ended, and will then say how.
-//
-// They are part of the database, so a peer must first show that it has been let in. That it has since been revoked
-// does not matter: it could call under a fresh key, and each of two reinstated devices may take the other for revoked.
 func (l *link) showCredentials(now time.Time, queued int) {
 	e := l.engine
 	if !l.credentialsDue {
 		return
 	}
-	if isInsider := l.permit.member || l.provedInsider; !isInsider && (e.history.Len() > 0 || !l.peer.Dialled) {
+	if !l.maySeeCredentials() {
 		return
 	}
 	l.credentialsDue = false

@@ -37,6 +37,7 @@ type reading struct {
 	refusal       string    // why the peer will not let us read, or only so far
 	proofShown    [32]byte  // its latest, which may have come before we had the genesis to check it by
 	provedInsider bool      // it has shown that it has read the genesis
+	isVouchedFor  bool      // it has shown a member's act that was new here
 	showedOurs    bool      // we have answered a refusal with our credentials
 	sparesAt      time.Time // when our next grant is shown, if it is still refusing; zero since the last Start
 

@@ -35,6 +35,9 @@ var LaptopCosts = Costs{Step: 300 * time.Microsecond, Verify: 45 * time.Microsec
 
 // A node is one device. It takes steps and makes saves as package node does.
 type node struct {
+	// isOnlyCalled says that the node counts as having dialled none of its links. Otherwise it counts as having dialled all.
+	isOnlyCalled bool
+
 	*simnet.Host
 	w      *world
 	index  int
@@ -175,7 +178,7 @@ func (n *node) stop(disk *disktest.FS, notice time.Duration) {
 }
 
 func (n *node) Connected(l *simnet.Link) {
-	id, peer := engine.LinkID(l.ID), engine.Peer{Key: nodeOf(l.Peer()).author.Key(), Dialled: true}
+	id, peer := engine.LinkID(l.ID), engine.Peer{Key: nodeOf(l.Peer()).author.Key(), Dialled: !n.isOnlyCalled}
 	n.open[id] = l
 	if n.actor != nil {
 		n.actor.Connect(n.clock(), id, peer)
