@@ -6,7 +6,7 @@ The handover was one event, at the join. A cut can move at any time after that, 
 
 ## The rule
 
-A revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands the key's rows to the successor at the join, and again each time that it changes the key's cut.
+For as long as it stays out, a revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands the key's rows to the successor at the join, and again each time that it changes the key's cut.
 A handover is an ordinary write, and nothing undoes it. It copies the row, if the owner is in the primary key, or else the owner's cell. Every replica lists the copy for as long as that differs from what the other live writes give.
 A dismissal holds only while those writes' verdicts, and the copy's corrections, are as its author saw them.
 
@@ -14,7 +14,7 @@ A dismissal holds only while those writes' verdicts, and the copy's corrections,
 
 | clause | bug |
 | --- | --- |
-| a *revoked* key | [failed-replace-leaves-ticket](bugs/failed-replace-leaves-ticket.md) |
+| a *revoked* key | [failed-replace-leaves-ticket](bugs/failed-replace-leaves-ticket.md), [second-replace-feeds-first-successor](bugs/second-replace-feeds-first-successor.md) |
 | *one* successor | [two-successors](bugs/two-successors.md) |
 | again at each change of the cut | [revived-row-stays-with-lost-key](bugs/revived-row-stays-with-lost-key.md) |
 | what the live writes give | [revived-delete-misses-copy](bugs/revived-delete-misses-copy.md), [handover-undoes-delete](bugs/handover-undoes-delete.md), [handover-rewrites-whole-cell](bugs/handover-rewrites-whole-cell.md) |

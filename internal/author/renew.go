@@ -46,6 +46,9 @@ type renewer struct {
 // WasRevoked reports whether a key is out by a revocation or a succession, so that no ticket may enrol it again.
 func (a *Author) WasRevoked(k op.Key) bool { return a.readers.WasRevoked(k) }
 
+// OutSince is the position since which a key has been no member without a break, or zero.
+func (a *Author) OutSince(k op.Key) Pos { return a.readers.Access(k, nil).Until }
+
 // PlanRenewal works out what by may renew of another key's live grants.
 func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error) {
 	if a.log.Len() == 0 {

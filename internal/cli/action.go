@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -102,7 +103,7 @@ func direct(g *globals, define func() action) *cobra.Command {
 			return g.show(effect, func() { printEffect(ctx, g.out, c, effect.Effect) })
 		}
 		var result api.Written
-		needed, err := g.confirm(ctx, c, r, a.caution, yes)
+		needed, warned, err := g.confirm(ctx, c, r, a.caution, yes)
 		if err == nil && needed {
 			result, err = r.send(ctx, c)
 		}
@@ -112,66 +113,64 @@ func direct(g *globals, define func() action) *cobra.Command {
 		case result.Op == nil:
 			return g.showf(result, "There was nothing to change.\n")
 		}
-		if a.each && len(result.Ops) > 1 {
-			return g.show(result, func() {
-				for _, id := range result.Ops {
-					g.printf(a.done+"\n", id.Short())
-				}
-			})
-		}
 		return g.show(result, func() {
-			if a.caution == goAhead { // Otherwise the dry run has said it.
-				printWarning(g.out, result.Warning)
+			printWarning(g.out, withoutRepeats(result.Warning, warned))
+			saved := []tidewatch.ID{*result.Op}
+			if a.each && len(result.Ops) > 1 {
+				saved = result.Ops
 			}
-			g.printf(a.done+"\n", result.Op.Short())
+			for _, id := range saved {
+				g.printf(a.done+"\n", id.Short())
+			}
 		})
 	})
 	return a.cmd
 }
 
-// confirm shows what r would do, and says whether to go ahead.
-func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) (bool, error) {
+// confirm shows what r would do, and says whether to go ahead, and what it has warned of.
+func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) (needed bool, warned string, _ error) {
 	asking := !yes && g.canAsk()
 	// With --json nobody reads the effect, so it is shown only to explain a refusal.
 	unattended := g.json && (yes || level == askIfAble)
 	if level == goAhead || unattended && !(yes && choosesCut(r.body)) {
-		return true, nil
+		return true, warned, nil
 	}
 	effect, err := r.dryRun(ctx, c)
 	if err == nil && effect.Cut != nil && len(effect.Cut.Bystanders) > 0 && !asking {
 		if !yes {
-			return true, nil // The replica refuses it, and says why.
+			return true, warned, nil // The replica refuses it, and says why.
 		}
 		r.body["cancel_bystanders"] = true
 	}
 	if unattended {
-		return true, err
+		return true, warned, err
 	}
 	if err == nil && effect.Cut != nil {
 		effect, err = g.settleCut(ctx, c, r, effect, asking)
 	}
 	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
-		return false, err
+		return false, warned, err
 	}
 	shown := g.out
 	if asking || g.json {
 		shown = g.notes
 	}
 	printEffect(ctx, shown, c, effect.Effect)
+	warned = effect.Warning
 	switch {
 	case !asking && !yes && level == askOrRefuse:
-		return false, errors.New("nothing was changed; add --yes to go ahead")
+		return false, warned, errors.New("nothing was changed; add --yes to go ahead")
 	case !asking:
-		return true, nil
+		return true, warned, nil
 	case !terminal.Ask(ctx, "Go ahead?"):
-		return false, errors.New("nothing was changed")
+		return false, warned, errors.New("nothing was changed")
 	case level == askOrRefuse:
 		// Against a schema that has changed meanwhile, the same file could drop a policy.
 		if now, err := r.dryRun(ctx, c); err != nil || !slices.Equal(now.Steps, effect.Steps) {
-			return false, cmp.Or(err, errors.New("another device has just changed the schema, so nothing was changed; run this again"))
+			return false, warned, cmp.Or(err, errors.New("another device has just changed the schema, so nothing was changed; run this again"))
 		}
 	}
-	return true, nil
+	return true, warned, nil
 }
 
 func grantAction() action {
@@ -337,6 +336,12 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 		warnOfMissingValues(ctx, w, c)
 	}
 	printWarning(w, e.Warning)
+}
+
+// withoutRepeats leaves out the clauses of a warning that an earlier one had.
+func withoutRepeats(warning, earlier string) string {
+	isRepeat := func(clause string) bool { return strings.Contains(earlier, clause) }
+	return strings.Join(slices.DeleteFunc(strings.Split(warning, "; "), isRepeat), "; ")
 }
 
 func printWarning(w io.Writer, warning string) {

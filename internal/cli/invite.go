@@ -108,7 +108,7 @@ such as its assignments. Choose the cut as for revoke.`,
 		}
 		aside := *g
 		aside.out = g.notes // only the ticket goes to standard output
-		if _, err := aside.confirm(ctx, c, r, askIfAble, *yes); err != nil {
+		if _, _, err := aside.confirm(ctx, c, r, askIfAble, *yes); err != nil {
 			return err
 		}
 		if err := ticket.addTo(r.body); err != nil {

@@ -73,7 +73,21 @@ func (in *Inviter) handOver(ctx context.Context, from, to op.Key) (refusal, err 
 			return nil, fmt.Errorf("handing over the rows of %s: %w", columns[len(columns)-1].table.Name, err)
 		}
 	}
-	return h.refusal, nil
+	if h.refusal != nil {
+		return h.refusal, nil
+	}
+	return h.findPassedOver(ctx)
+}
+
+// findPassedOver looks for a row that the updates have left with the lost key, though none of them failed.
+func (h *handover) findPassedOver(ctx context.Context) (refusal, err error) {
+	for _, c := range h.columns {
+		left, err := h.query(ctx, fmt.Sprintf("SELECT 1 FROM %s WHERE %s = ? LIMIT 1", sandbox.Quote(c.table.Name), c.quoted()))
+		if err != nil || len(left) > 0 {
+			return fmt.Errorf("ON CONFLICT IGNORE, or a trigger, has passed over a row of %s", c.table.Name), err
+		}
+	}
+	return nil, nil
 }
 
 // checkFollowsAll fails if this device does not follow a group of a successor's rights, or has yet to fetch it from another member. A handover would miss rows there.
@@ -216,6 +230,7 @@ func (h *handover) update(c keyColumn, row []op.Value, fellows []keyColumn) sand
 		Params: []op.Value{h.to, h.from},
 
 		MovesCounts: true,
+		Reconciles:  true, // No ON CONFLICT clause may displace a row of the successor's.
 	}
 	for _, moved := range h.columns {
 		s.MovesWith = append(s.MovesWith, moved.table.Name)

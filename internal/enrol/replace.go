@@ -29,8 +29,7 @@ func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalReques
 	if err != nil {
 		return offer, "", err
 	}
-	hasSuccessor := slices.ContainsFunc(tickets, func(t invite.Listing) bool { return t.HasReplaced(lost.Target) })
-	lost.Replacing = !hasSuccessor
+	lost.Replacing = in.successionOf(lost.Target, tickets) < 0
 	grants, warning, err := in.Renewals(ctx, lost)
 	if err != nil {
 		return offer, "", err

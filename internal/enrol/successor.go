@@ -8,12 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// A revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands
+// For as long as it stays out, a revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands
 // the key's rows to the successor at the join, and again each time that it changes the key's cut. Only a person's command
 // causes a handover, since the rows become the inviter's own writes: see journal/handover.md.
 
@@ -74,13 +75,31 @@ func (in *Inviter) handOverAgain(ctx context.Context, lost op.Key) error {
 func (in *Inviter) heirOf(lost op.Key) (heir op.Key, rights []invite.Right, err error) {
 	tickets, err := in.book.List(time.Now())
 	for heir = lost; ; {
-		i := slices.IndexFunc(tickets, func(t invite.Listing) bool { return t.HasReplaced(heir) })
-		if i < 0 || isMember(in.host, heir) {
+		i := in.successionOf(heir, tickets)
+		if i < 0 {
 			return heir, rights, err
 		}
 		heir, rights = tickets[i].Joined[0], append(rights, tickets[i].Rights...)
 		tickets = slices.Delete(tickets, i, i+1)
 	}
+}
+
+// successionOf is the index of the ticket by which a key's successor joined, or -1. A key that has been a member since then has no successor.
+func (in *Inviter) successionOf(lost op.Key, tickets []invite.Listing) int {
+	i := slices.IndexFunc(tickets, func(t invite.Listing) bool { return t.HasReplaced(lost) })
+	if i < 0 {
+		return i
+	}
+	in.host.Inspect(func(r *replica.Replica) {
+		ticket, outSince := tickets[i], r.Author.OutSince(lost)
+		joinedBeforeLastEnd := func(g ledger.Grant) bool {
+			return g.Key == ticket.Joined[0] && g.Time == ticket.FirstDate && g.Local.Pos() < outSince
+		}
+		if r.Ledger.Membership(lost).Member || slices.ContainsFunc(r.Ledger.Roster().GrantsBy(in.key), joinedBeforeLastEnd) {
+			i = -1
+		}
+	})
+	return i
 }
 
 func isMember(h Host, k op.Key) (member bool) {

@@ -21,7 +21,7 @@ and to tell those is the leak itself. A withdrawal could carry a second signatur
 of the revoker, may be signed by a key that the sealer has never heard of. So it would not close this bug.
 Nor may a device show a lifter just because it is concurrent with its peer's revocation. That would serve the first test, but a device that has not heard of a revocation can write such an operation days later.
 
-**Fix.** The promise was changed: a device now shows its credentials to a revoked insider too, who could already have had them under a fresh key. So one side always goes first. If each of two devices was reinstated by a revocation whose cut the other lacks, neither can judge the other, and a key that is still revoked could show the same. Those two wait for a third device.
+**Fix.** The promise was changed: a device that was once revoked itself shows its credentials to a revoked insider too: see [membership-leaks](membership-leaks.md). So one side always goes first. If each of two devices was reinstated by a revocation whose cut the other lacks, neither can judge the other, and a key that is still revoked could show the same. Those two wait for a third device.
 
 **Test.** The two in internal/testing/sim/reinstated_test.go. `TestADeviceThatIsStillRevokedReadsNothingFromAReinstatedOne` in opening_test.go holds what is left of the promise.
 

@@ -14,7 +14,7 @@
 
 **Cost.** With 16 founders, a table can have 48 to 63 columns beyond its first definition. A column that an earlier merge left out stays out. Founders who sign more concurrent changes than there are founders can still overflow.
 
-**Test.** `TestAMergeKeepsATablesLastColumns` in acceptance/schemas, and `TestAMergeHasRoomForAllThatEachFounderMayAdd` in core/schema.
+**Test.** `TestAMergeKeepsATablesLastColumns` in acceptance/schemas, and `TestAMergeHasRoomForAllThatEachFounderMayAdd` in core/schema. With `CheckShare` made to allow everything, the second fails under each rules number: five founders have 1,201 columns, and the merge 1,024.
 
 **What a later check showed.** Six founders who each dropped the same first columns were each given that room. Only later additions now count towards a share, which `TestDroppingAFirstColumnGivesAFounderNoRoom` tests.
 

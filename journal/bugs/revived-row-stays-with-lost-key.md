@@ -17,3 +17,5 @@ Left to try: name the successor in its grant, so that whoever moves the cut can 
 **Test.** `TestARowThatACutBringsBackGoesToTheReplacement`, and successor_test.go beside it, in internal/testing/acceptance/members. `TestBugARowThatAnotherDevicesCutBringsBackGoesToTheReplacement` is expected to fail.
 
 **Cost.** A revocation of a replaced key reads the tables that have owners.
+
+**An independent try at breaking it.** It found [repeated-handover-replaces-successors-row](repeated-handover-replaces-successors-row.md), [second-replace-feeds-first-successor](second-replace-feeds-first-successor.md) and [recut-hides-handover-warning](recut-hides-handover-warning.md).

@@ -234,9 +234,10 @@ func (b *Book) prune(now time.Time) {
 type Listing struct {
 	ID op.ID
 	Offer
-	Issued time.Time
-	Joined []op.Key
-	Status string // open, used, expired or void
+	Issued    time.Time
+	FirstDate int64 // the date of its first place, in milliseconds
+	Joined    []op.Key
+	Status    string // open, used, expired or void
 }
 
 // HasReplaced reports whether a device has joined with the ticket in a key's place.
@@ -261,7 +262,7 @@ func (b *Book) List(now time.Time, granted ...Granted) ([]Listing, error) {
 	}
 	var all []Listing
 	for id, e := range b.entries {
-		l := Listing{id, e.Offer, time.UnixMilli(e.FirstDate + int64(e.Uses)), e.joined(), "open"}
+		l := Listing{id, e.Offer, time.UnixMilli(e.FirstDate + int64(e.Uses)), e.FirstDate, e.joined(), "open"}
 		for place := range int64(e.Uses) {
 			for _, key := range byDate[e.FirstDate+place] {
 				if !slices.Contains(l.Joined, key) {

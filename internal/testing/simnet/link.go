@@ -74,6 +74,9 @@ func newLink(id uint64, e *edge, h *Host) *Link {
 // Peer is the host at the far end.
 func (l *Link) Peer() *Host { return l.far.host }
 
+// Dialled reports whether this end is that of the first host that was given to Join.
+func (l *Link) Dialled() bool { return l.edge != nil && l.edge.a == l.host }
+
 // Broken reports whether the link carries nothing more, which its ends may not know yet.
 func (l *Link) Broken() bool { return l.broken }
 

@@ -167,7 +167,7 @@ func peerOf(l *simnet.Link) *Replica { return l.Peer().Tag.(*Replica) }
 
 func (r *Replica) Connected(l *simnet.Link) {
 	r.open[engine.LinkID(l.ID)] = l
-	r.Engine.Connect(r.net.Now(), engine.LinkID(l.ID), engine.Peer{Key: peerOf(l).Author.Key()})
+	r.Engine.Connect(r.net.Now(), engine.LinkID(l.ID), engine.Peer{Key: peerOf(l).Author.Key(), Dialled: l.Dialled()})
 	r.Wake()
 }
 

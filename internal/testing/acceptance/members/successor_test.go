@@ -102,7 +102,13 @@ func TestAWithdrawalHandsRowsOverOnlyWhileTheKeyStaysRevoked(t *testing.T) {
 }
 
 func TestAMoveSaysWhenARowStaysWithTheReplacedKeyAndHowToTryAgain(t *testing.T) {
-	l, ctx := losePhone(t, shifts), t.Context()
+	for _, clause := range []string{"", " ON CONFLICT REPLACE", " ON CONFLICT IGNORE"} {
+		reviveBesideSuccessorsRow(t, strings.Replace(shifts, "who TEXT PRIMARY KEY", "who TEXT PRIMARY KEY"+clause, 1))
+	}
+}
+
+func reviveBesideSuccessorsRow(t *testing.T, schema string) {
+	l, ctx := losePhone(t, schema), t.Context()
 	phone := l.successor(3)
 	must(l.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 7)`, phone.Key()))
 	if warning := l.recut(1).Warning; !strings.Contains(warning, "--keep-live") {
@@ -184,4 +190,21 @@ func TestBugARowThatAnotherDevicesCutBringsBackGoesToTheReplacement(t *testing.T
 	knownbug.Expect(t, "revived-row-stays-with-lost-key")
 	l, successor := recutElsewhere(t)
 	l.wantHours(successor, `[[4]]`)
+}
+
+func TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain(t *testing.T) {
+	for _, isGrantedAgain := range []bool{true, false} {
+		l, ctx := losePhone(t, shifts), t.Context()
+		revoked, ticket := l.replace(3)
+		must(l.join(ticket))
+		if isGrantedAgain {
+			l.Grant(l.key, "member", "north")
+		} else {
+			must(l.Hub.Do(ctx, tidewatch.Action{Withdraw: revoked.Op}))
+		}
+		must(l.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 7)`, l.key))
+		must(l.Hub.Revoke(ctx, l.keeping(3)))
+		l.wantHours(l.key, `[[7]]`)
+		l.wantHours(l.successor(3).Key(), `[[7]]`)
+	}
 }
