@@ -6,7 +6,7 @@ The handover was one event, at the join. A cut can move at any time after that, 
 
 ## The rule
 
-For as long as it stays out, a revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands the key's rows to the successor at the join, and again each time that it changes the key's cut.
+For as long as it stays out, a revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands the key's rows to the successor once, at the join, before the successor can have written.
 A handover is an ordinary write, and nothing undoes it. It copies the row, if the owner is in the primary key, or else the owner's cell. Every replica lists the copy for as long as that differs from what the other live writes give.
 A dismissal holds only while those writes' verdicts, and the copy's corrections, are as its author saw them.
 
@@ -16,7 +16,6 @@ A dismissal holds only while those writes' verdicts, and the copy's corrections,
 | --- | --- |
 | a *revoked* key | [failed-replace-leaves-ticket](bugs/failed-replace-leaves-ticket.md), [second-replace-feeds-first-successor](bugs/second-replace-feeds-first-successor.md) |
 | *one* successor | [two-successors](bugs/two-successors.md) |
-| again at each change of the cut | [revived-row-stays-with-lost-key](bugs/revived-row-stays-with-lost-key.md) |
 | what the live writes give | [revived-delete-misses-copy](bugs/revived-delete-misses-copy.md), [handover-undoes-delete](bugs/handover-undoes-delete.md), [handover-rewrites-whole-cell](bugs/handover-rewrites-whole-cell.md) |
 | as its author saw them | [dismissed-copy-misses-wider-cut](bugs/dismissed-copy-misses-wider-cut.md) |
 
@@ -24,10 +23,11 @@ It was suspected that to apply the conflict of a copy with no original deletes t
 
 ## The designs that lost
 
-These were reasoned, and not built.
+Only the first was built.
 
 | design | why it lost |
 | --- | --- |
+| The inviter hands over again when it changes the cut | It [beat the successor's offline writes](bugs/repeated-handover-wipes-offline-count.md). So [a row that comes back](bugs/revived-row-stays-with-lost-key.md) still stays with the lost key |
 | The inviter hands over whatever appears under the lost key | A stolen coordinator would insert rows for that key, and the inviter would sign them as its own. They would outlast the thief's revocation |
 | It does so whenever it hears that the cut has moved | The same thief can move the cut |
 | Whoever moves the cut hands over | Nothing in the database names the successor. A name or a grant's date could be a thief's |

@@ -147,7 +147,7 @@ type purse struct {
 	cost      uint64
 	revoking  bool
 	enrolling int // how many grants the write makes
-	// unfunded sums unfundedUnder over the key's grants of each role and scope. Any of those may pay for a revocation, so they keep one reserve between them.
+	// unfunded sums unfundedUnder over the key's grants of each role and scope. One grant may pay to revoke another's members, so each makes up for the others.
 	unfunded map[schema.Held]int
 }
 
@@ -173,12 +173,17 @@ func (p *purse) unfundedUnder(g authority.Grant) int {
 	return p.a.desk.Authority().Enrolled(g.ID) - int((allowance-min(allowance, spent))/p.a.desk.ReservedEach(p.Account))
 }
 
-// unfundedBeside is how many revocations a grant must reserve for because the key's like grants cannot pay for those.
-func (p *purse) unfundedBeside(g authority.Grant) int {
-	if p.unfunded == nil {
-		return 0
+// unfundedBeside is how many revocations a grant must reserve for, since the key's other grants in that scope cannot pay for those.
+func (p *purse) unfundedBeside(g authority.Grant) (revocations int) {
+	for held, unfunded := range p.unfunded {
+		if held == g.Held {
+			unfunded -= p.unfundedUnder(g)
+		}
+		if c := p.a.desk.Catalog(); c.Covers(g.Scope, held.Scope) || c.Covers(held.Scope, g.Scope) {
+			revocations += max(unfunded, 0)
+		}
 	}
-	return max(p.unfunded[g.Held]-p.unfundedUnder(g), 0)
+	return revocations
 }
 
 // left is what a grant can still spend on this write, and what it keeps back. A role that can

@@ -67,9 +67,6 @@ func recutAction() action {
 revoked throughout, and a grant that it has been given since is left alone. If this device
 and another have both revoked it, the other's cut goes on standing too.
 
-If this device has replaced the key, rows that come back go to the successor. If they came
-back through another device's cut, run this here with --keep-live.
-
 Give its key, which devices --all lists. To confirm a cut that has raised the alert
 disputed_cut, give the same time again.
 

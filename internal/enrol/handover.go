@@ -48,46 +48,50 @@ type handover struct {
 	from, to   op.Value
 	columns    []keyColumn // children before their parents, so that no ON UPDATE action finds a child left
 	references []keyReference
-	refusal    error // why the last row that stays could not be moved
 }
 
-// handOver gives a new device the rows that the policies reserve for a lost one,
-// by ordinary writes. Repeating it does no harm. Refusal says why some row stays.
-func (in *Inviter) handOver(ctx context.Context, from, to op.Key) (refusal, err error) {
+func (in *Inviter) newHandover(from, to op.Key) *handover {
 	latest := in.host.Latest()
 	catalog := latest.View().Catalog
 	latest.Release()
-	h := handover{host: in.host, logger: in.logger, from: op.Text(from.String()), to: op.Text(to.String())}
+	h := &handover{host: in.host, logger: in.logger, from: op.Text(from.String()), to: op.Text(to.String())}
 	seen := map[keyColumn]bool{}
 	for _, table := range catalog.Tables {
 		for _, number := range table.OwnerColumns() {
 			h.addColumn(catalog, keyColumn{table, number}, seen)
 		}
 	}
+	return h
+}
+
+// handOver gives a new device the rows that the policies reserve for a lost one,
+// by ordinary writes. Repeating it does no harm until the new device has written.
+func (in *Inviter) handOver(ctx context.Context, from, to op.Key) error {
+	h := in.newHandover(from, to)
 	tied := unionFind[keyColumn]{}
 	for _, r := range h.references {
 		tied.join(r.child, r.parent)
 	}
 	for _, columns := range tied.partition(h.columns) {
 		if err := h.moveColumns(ctx, columns); err != nil {
-			return nil, fmt.Errorf("handing over the rows of %s: %w", columns[len(columns)-1].table.Name, err)
+			return fmt.Errorf("handing over the rows of %s: %w", columns[len(columns)-1].table.Name, err)
 		}
 	}
-	if h.refusal != nil {
-		return h.refusal, nil
-	}
-	return h.findPassedOver(ctx)
+	return nil
 }
 
-// findPassedOver looks for a row that the updates have left with the lost key, though none of them failed.
-func (h *handover) findPassedOver(ctx context.Context) (refusal, err error) {
+// tablesLeft names the tables in which some row has the lost key.
+func (h *handover) tablesLeft(ctx context.Context) (names []string, _ error) {
 	for _, c := range h.columns {
 		left, err := h.query(ctx, fmt.Sprintf("SELECT 1 FROM %s WHERE %s = ? LIMIT 1", sandbox.Quote(c.table.Name), c.quoted()))
-		if err != nil || len(left) > 0 {
-			return fmt.Errorf("ON CONFLICT IGNORE, or a trigger, has passed over a row of %s", c.table.Name), err
+		if err != nil {
+			return nil, err
+		}
+		if len(left) > 0 && !slices.Contains(names, c.table.Name) {
+			names = append(names, c.table.Name)
 		}
 	}
-	return nil, nil
+	return names, nil
 }
 
 // checkFollowsAll fails if this device does not follow a group of a successor's rights, or has yet to fetch it from another member. A handover would miss rows there.
@@ -176,7 +180,6 @@ func (h *handover) moveColumns(ctx context.Context, columns []keyColumn) error {
 			err = h.execute(ctx, withFellows)
 		}
 		if isRefusal(err) {
-			h.refusal = err
 			h.logger.Warn("a row stays with the device that was replaced", "error", err)
 		} else if err != nil {
 			return err

@@ -232,8 +232,7 @@ func (in *Inviter) Honour(c invite.Claim) (made op.ID, to op.Key, err error) {
 	// No rows go to a key that has been revoked since its join was cut, or by a ticket that has been voided.
 	mayHandOver := to == c.Key && isLive && !errors.Is(c.Lapsed, invite.ErrVoid)
 	if err == nil && mayHandOver && c.Replaces != (op.Key{}) {
-		_, err = in.handOver(in.host.Life(), c.Replaces, c.Key)
-		err = errors.Join(unfollowed, err)
+		err = errors.Join(unfollowed, in.handOver(in.host.Life(), c.Replaces, c.Key))
 	}
 	switch {
 	case errors.Is(err, schema.ErrForbidden):

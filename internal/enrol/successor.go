@@ -3,9 +3,9 @@ package enrol
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -14,23 +14,21 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// For as long as it stays out, a revoked key has one successor: the first device to join with one of the inviter's tickets for that key. The inviter hands
-// the key's rows to the successor at the join, and again each time that it changes the key's cut. Only a person's command
-// causes a handover, since the rows become the inviter's own writes: see journal/handover.md.
+// For as long as it stays out, a revoked key has one successor: the first device to join with one of the inviter's tickets for that key.
+// The inviter hands the key's rows over only at the join, since later it could beat the successor's own writes: see journal/handover.md.
 
-// HandOverAfter repeats the handovers of the keys whose cuts a saved revocation or withdrawal has changed. It warns of rows that may be left.
-func (in *Inviter) HandOverAfter(ctx context.Context, saved op.ID) (warnings []string) {
+// WarnOfRowsLeft says which replaced keys have rows, of those whose cuts a saved revocation or withdrawal has changed.
+func (in *Inviter) WarnOfRowsLeft(ctx context.Context, saved op.ID) (warnings []string) {
 	err := in.host.Call(ctx, func(ctx context.Context) error {
 		keys, err := in.keysCutBy(saved)
 		for _, lost := range keys {
-			if err := in.handOverAgain(ctx, lost); err != nil {
-				warnings = append(warnings, fmt.Sprintf("rows may stay with the replaced key %s: %v. To try again: tidewatch recut %[1]s --keep-live", lost.Short(), err))
-			}
+			warning, failure := in.describeRowsLeft(ctx, lost)
+			warnings, err = append(warnings, warning), cmp.Or(err, failure)
 		}
 		return err
 	})
 	if err != nil {
-		in.logger.Warn("cannot tell whether rows are to be handed over", "error", err)
+		in.logger.Warn("cannot tell whether rows are left with a replaced key", "error", err)
 	}
 	return warnings
 }
@@ -55,31 +53,28 @@ func (in *Inviter) keysCutBy(saved op.ID) ([]op.Key, error) {
 	})
 }
 
-// handOverAgain gives a key's rows to its successor, or to the successor's own if that has been replaced too.
-func (in *Inviter) handOverAgain(ctx context.Context, lost op.Key) error {
-	heir, rights, err := in.heirOf(lost)
+func (in *Inviter) describeRowsLeft(ctx context.Context, lost op.Key) (string, error) {
+	heir, err := in.heirOf(lost)
 	if err != nil || heir == lost {
-		return err
+		return "", err
 	}
-	if !isMember(in.host, heir) {
-		return fmt.Errorf("its successor %s is no member, and this device has not replaced that key", heir.Short())
+	tables, err := in.newHandover(lost, heir).tablesLeft(ctx)
+	if len(tables) == 0 {
+		return "", err
 	}
-	if in.checkFollowsAll(rights, heir) != nil {
-		return errors.New("this device does not follow their group, or has yet to fetch it")
-	}
-	refusal, err := in.handOver(ctx, lost, heir)
-	return cmp.Or(err, refusal)
+	return fmt.Sprintf("rows may stay with the replaced key %s, in %s. Once its successor %s has synced, give it any that it lacks, with SQL",
+		lost, strings.Join(tables, ", "), heir), nil
 }
 
-// heirOf follows a key's successors as far as a member, and gives the rights that they were given. A key with no successor is its own heir.
-func (in *Inviter) heirOf(lost op.Key) (heir op.Key, rights []invite.Right, err error) {
+// heirOf is the last in the line of a key's successors. A key with no successor is its own heir.
+func (in *Inviter) heirOf(lost op.Key) (op.Key, error) {
 	tickets, err := in.book.List(time.Now())
-	for heir = lost; ; {
+	for heir := lost; ; {
 		i := in.successionOf(heir, tickets)
 		if i < 0 {
-			return heir, rights, err
+			return heir, err
 		}
-		heir, rights = tickets[i].Joined[0], append(rights, tickets[i].Rights...)
+		heir = tickets[i].Joined[0]
 		tickets = slices.Delete(tickets, i, i+1)
 	}
 }
@@ -100,11 +95,6 @@ func (in *Inviter) successionOf(lost op.Key, tickets []invite.Listing) int {
 		}
 	})
 	return i
-}
-
-func isMember(h Host, k op.Key) (member bool) {
-	h.Inspect(func(r *replica.Replica) { member = r.Ledger.Membership(k).Member })
-	return member
 }
 
 // replacesUnrevoked reports whether an offer is for the successor of a key whose revocation was never saved, or no longer stands.

@@ -35,15 +35,15 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 		result.Disputed, _ = locked(n, func() ([]op.ID, error) { return n.replica.DisputedBy(*result.Op), nil })
 	}
 	if err == nil && (a.Revoke != nil || a.Withdraw != nil) {
-		result = handOverAfter(ctx, n, result)
+		result = warnOfRowsLeft(ctx, n, result)
 	}
 	return warnIfDisowned(result, n.engine), err
 }
 
-// handOverAfter gives a replaced key's successor the rows that a saved change of the key's cut has brought back.
-func handOverAfter(ctx context.Context, n *Node, saved replica.Result) replica.Result {
+// warnOfRowsLeft warns of the rows that a saved change of a replaced key's cut has brought back to that key.
+func warnOfRowsLeft(ctx context.Context, n *Node, saved replica.Result) replica.Result {
 	if saved.Op != nil {
-		for _, warning := range n.Inviter.HandOverAfter(ctx, *saved.Op) {
+		for _, warning := range n.Inviter.WarnOfRowsLeft(ctx, *saved.Op) {
 			saved.Warning = joinWarnings(saved.Warning, warning)
 		}
 	}
@@ -257,5 +257,5 @@ func (n *Node) Submit(ctx context.Context, v op.Verified, force bool) (replica.R
 	if err != nil {
 		return result, err
 	}
-	return handOverAfter(ctx, n, result), nil
+	return warnOfRowsLeft(ctx, n, result), nil
 }

@@ -1058,6 +1058,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [race-detector-slows-sqlite](race-detector-slows-sqlite.md): under the race detector, a statement of 7,000 rows passed the product's ten seconds
 - [read-only-disk-names-no-way-out](read-only-disk-names-no-way-out.md): on a read-only disk, `export` failed without saying how to rescue the unsent writes
 - [recut-ends-later-grant](recut-ends-later-grant.md): a move of an old cut also revoked a grant that the key had been given since
+- [recut-hides-handover-warning](recut-hides-handover-warning.md): `recut` did not say that a row had stayed with the replaced key
 - [recut-lets-thief-back-in](recut-lets-thief-back-in.md): a tighter cut made a revoked thief a member again
 - [recut-says-all-here](recut-says-all-here.md): `recut` said that all of a revoked device's work was here
 - [reentered-chain-stalls-every-replica](reentered-chain-stalls-every-replica.md): deleting linked rows whose keys were used before stalls every replica's writes
@@ -1072,6 +1073,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [remade-fulltext-keeps-old-column](remade-fulltext-keeps-old-column.md): a full-text index that is made again goes on searching the column that it had before
 - [removed-row-listed-as-hidden](removed-row-listed-as-hidden.md): a row that a cascade had removed became a conflict when its `UNIQUE` value was used again
 - [repair-goes-back-on-stale-member](repair-goes-back-on-stale-member.md): a damaged replica answered without what it had shown, once a member lacked that too
+- [repeated-handover-replaces-successors-row](repeated-handover-replaces-successors-row.md): a repeated handover deleted the successor's own row
+- [repeated-handover-wipes-offline-count](repeated-handover-wipes-offline-count.md): a repeated handover wiped what the successor had entered offline
 - [replace-beside-dropped-key-keeps-children](replace-beside-dropped-key-keeps-children.md): a `REPLACE` in the transaction that dropped a foreign key did not cascade
 - [replace-buries-revived-work](replace-buries-revived-work.md): work that a mended cut brought back was in no row and in no conflict
 - [replace-hides-left-out-row](replace-hides-left-out-row.md): after `REPLACE` removes one left-out row, a search in that transaction misses the others
@@ -1107,6 +1110,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [safety-is-opt-in](safety-is-opt-in.md): a stream that is resumed by a bare position can miss changes
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign
+- [second-replace-feeds-first-successor](second-replace-feeds-first-successor.md): a key that was replaced, let back in and revoked again gave its new rows to its first successor
 - [second-restore-skips-stream-lines](second-restore-skips-stream-lines.md): a bare position missed operations if a backup replaced a folder that had been refilled
 - [second-revocation-revives-top-up](second-revocation-revives-top-up.md): a second revocation brought back a thief's work under a top-up
 - [second-revoker-crashes-replica](second-revoker-crashes-replica.md): a replica crashed if its work on a large revocation was interrupted
@@ -1154,5 +1158,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [waiting-member-holds-restored-founder](waiting-member-holds-restored-founder.md): a member's word that it missed a peer stopped a restored founder
 - [whole-group-misses-own-root-write](whole-group-misses-own-root-write.md): a restored hub answered for the north without its own delete in the root
 - [widened-keeper-goes-unasked](widened-keeper-goes-unasked.md): a restored hub did not wait, in the north, for a peer that had gained the north since the backup
+- [wider-grant-drains-reserve](wider-grant-drains-reserve.md): the reserve did not pay to revoke everyone after a grant of another scope
 - [wordy-row-cannot-be-deleted](wordy-row-cannot-be-deleted.md): a row just within its full-text budgets can be neither deleted nor shortened
 - [working-hub-passes-on-part](working-hub-passes-on-part.md): a working hub passes on a damaged member's part as whole

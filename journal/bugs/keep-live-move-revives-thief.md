@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by.** A test of the command that [repeats a handover](../handover.md).
+**Found by.** A test that moved [a replaced key's cut](../handover.md).
 
 **How it showed.** A key was revoked with `--keep-all`, and a tighter cut then cancelled the thief's writes. `recut --keep-live` promises to leave out what is cancelled already. It revived all those writes.
 

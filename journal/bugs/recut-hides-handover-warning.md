@@ -8,8 +8,8 @@
 
 **Cause.** After a dry run, a command took all of the answer's warning for said. And the handover noticed only an update that failed.
 
-**Fix.** Every such command prints what its dry run had not warned of. The handover looks for rows that still hold the lost key.
+**Fix.** Every such command prints what its dry run had not warned of. The inviter looks for rows that still hold the lost key.
 
-**Test.** internal/cli/testdata/handover.txtar, and `TestAMoveSaysWhenARowStaysWithTheReplacedKeyAndHowToTryAgain` in internal/testing/acceptance/members.
+**Test.** internal/cli/testdata/handover.txtar, and `TestAChangeOfAReplacedKeysCutWarnsOfTheRowsThatComeBack` in internal/testing/acceptance/members.
 
-**Cost.** A handover reads its tables once more.
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** The handover's update took the table's clause. At a join the successor has no rows, but at a repeat it has.
 
-**Fix.** The update fails if it would displace a row, as [that of an import](csv-update-overrules-triggers-clause.md) does. The row stays with the lost key, and the answer says so. `OR ABORT` would have overruled the clauses in triggers.
+**Fix.** The handover is [no longer repeated](repeated-handover-wipes-offline-count.md). A key may have rows before it joins, so the update also fails if it would displace a row, as [that of an import](csv-update-overrules-triggers-clause.md) does. The row stays with the lost key. `OR ABORT` would have overruled the clauses in triggers.
 
-**Test.** `TestAMoveSaysWhenARowStaysWithTheReplacedKeyAndHowToTryAgain`, in internal/testing/acceptance/members.
+**Test.** `TestAHandoverDisplacesNoRowOfTheSuccessors`, in internal/testing/acceptance/members.
 
 **Cost.** None.

@@ -1,21 +1,20 @@
 # revived-row-stays-with-lost-key: a row that the thief had deleted comes back under the revoked key
 
-**Status:** open if another device than the inviter moves the cut, and otherwise fixed.
+**Status:** open.
 
 **Found by.** An independent try at breaking the fix of [replace-launders-thiefs-write](replace-launders-thiefs-write.md), on real processes.
 
 **How it showed.** A thief deleted a row, and the device was replaced with `--keep-all`. After the new phone had joined, a tighter cut brought the row back with the old key. Nothing is lost, but the new phone may not write the row.
 
-**Cause.** The handover ran only at the join. So an insert that a wider cut revived stayed with the lost key too.
+**Cause.** The handover runs only at the join. So an insert that a wider cut revives, or that arrives late, stays with the lost key too.
 
-**Fix.** The inviter repeats the handover each time that it saves a revocation of the key, or withdraws one, while the key is no member. The rows go to the successor, or to that one's own if the inviter has replaced it too.
-If a row cannot go, the answer says why, and that `recut KEY --keep-live` tries again. A full book of tickets forgets a successor last.
+**What was tried.** The inviter repeated the handover each time that it changed the key's cut. That passed the test below, and an independent try at breaking it found two losses:
+[repeated-handover-replaces-successors-row](repeated-handover-replaces-successors-row.md) and [repeated-handover-wipes-offline-count](repeated-handover-wipes-offline-count.md). The inviter cannot know what the successor has written offline, so the repetition was taken out.
 
-**What is still open.** A cut that another device moves hands nothing over until that command is run on the inviter. So it is with a row that reaches the inviter after the join. The row is right meanwhile, and shows everywhere. The inviter does not act on hearing of the move, since a thief could then have it sign any row: see [the rule](../handover.md).
-Left to try: name the successor in its grant, so that whoever moves the cut can hand over. That changes the format of grants.
+What stays of it is a warning. An inviter that changes the cut names the tables in which the lost key has rows, and the successor. A full book of tickets forgets a successor last.
 
-**Test.** `TestARowThatACutBringsBackGoesToTheReplacement`, and successor_test.go beside it, in internal/testing/acceptance/members. `TestBugARowThatAnotherDevicesCutBringsBackGoesToTheReplacement` is expected to fail.
+**Left to try.** A copy that yields to every write under the new key, and is listed if there is one. Or name the successor in its grant, so that `author()` can match both keys and no row need move. Each needs new rules.
+
+**Test.** `TestBugARowThatACutBringsBackGoesToTheReplacement`, in internal/testing/acceptance/members, is expected to fail. `TestAChangeOfAReplacedKeysCutWarnsOfTheRowsThatComeBack` holds the warning.
 
 **Cost.** A revocation of a replaced key reads the tables that have owners.
-
-**An independent try at breaking it.** It found [repeated-handover-replaces-successors-row](repeated-handover-replaces-successors-row.md), [second-replace-feeds-first-successor](second-replace-feeds-first-successor.md) and [recut-hides-handover-warning](recut-hides-handover-warning.md).

@@ -8,8 +8,8 @@
 
 **Cause.** A used ticket named the key's successor for ever.
 
-**Fix.** A key has a successor only while it has been out, without a break, since that one joined. Otherwise it can be replaced afresh.
+**Fix.** The handover is [no longer repeated](repeated-handover-wipes-offline-count.md). And a key has a successor only while it has been out, without a break, since that one joined. Otherwise it can be replaced afresh.
 
 **Test.** `TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain`, in internal/testing/acceptance/members.
 
-**Cost.** A grant that had not heard of the revocation is such a break too. Rows that come back after that must be moved with `UPDATE`, or by a new replacement.
+**Cost.** None.

@@ -76,3 +76,15 @@ func TestATopUpRenewsASpentReserve(t *testing.T) {
 	}
 	r.revokeAll(append(first[1:], second...))
 }
+
+func TestTheReservePaysToRevokeEveryoneAfterAGrantOfAnotherScope(t *testing.T) {
+	for _, scopes := range [][2]string{{"north", "*"}, {"*", "north"}} {
+		r := recruiter{ledgertest.New(t, ledgertest.Genesis(examples.FloodGroups, 1, signer("founder"))), t}
+		r.Do(signer("founder"), grant("opener", "observer", "north"))
+		r.Do(signer("founder"), grant("coordinator", "coordinator", scopes[0]))
+		first := r.enrolAll("first")
+		r.Do(signer("founder"), grant("coordinator", "coordinator", scopes[1]))
+		r.revokeAll(r.enrolAll("second"))
+		r.revokeAll(append(first, r.enrolAll("third")...))
+	}
+}

@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 const totalsInGroups = `CREATE ROLE member GRANTED BY founder;
@@ -75,49 +74,40 @@ func (l *lostPhone) wantHours(owner tidewatch.Key, want string) {
 	WantRows(l.T, want, must(l.Hub.Query(l.T.Context(), `SELECT hours FROM totals WHERE who = ?`, owner)))
 }
 
-func TestAnInsertThatAWiderCutRevivesGoesToTheLastSuccessor(t *testing.T) {
+func TestAChangeOfAReplacedKeysCutWarnsOfTheRowsThatComeBack(t *testing.T) {
 	for _, schema := range []string{shifts, totalsInGroups} {
 		l := losePhone(t, schema)
-		third := replaceKeepingAll(l.County, l.successor(0).Key())
-		l.recut(2)
-		l.wantHours(third.Key(), `[[104]]`)
-		Play(t, l.Hub, `SELECT * FROM tidewatch_conflicts => []`)
-	}
-}
-
-func TestAWithdrawalHandsRowsOverOnlyWhileTheKeyStaysRevoked(t *testing.T) {
-	for _, staysRevoked := range []bool{true, false} {
-		l := losePhone(t, shifts)
 		tight, ticket := l.replace(0)
-		phone, owner := must(l.join(ticket)), l.key
-		if staysRevoked {
-			must(l.Hub.Revoke(t.Context(), l.keeping(1)))
-			owner = phone.Key()
-		} else {
-			must(l.Hub.Exec(t.Context(), `INSERT INTO shifts VALUES ('monday', ?, 4)`, l.key))
+		last := replaceKeepingAll(l.County, must(l.join(ticket)).Key()).Key().String()
+		if warning := must(l.Hub.Revoke(t.Context(), l.keeping(1))).Warning; warning != "" {
+			t.Errorf("no row has come back, and the warning is %q", warning)
 		}
-		must(l.Hub.Do(t.Context(), tidewatch.Action{Withdraw: tight.Op}))
-		WantRows(t, `[[4]]`, must(l.Hub.Query(t.Context(), `SELECT hours FROM totals WHERE who = ?1 UNION ALL SELECT hours FROM shifts WHERE who = ?1`, owner)))
+		for _, changed := range []tidewatch.Result{must(l.Hub.Do(t.Context(), tidewatch.Action{Withdraw: tight.Op})), l.recut(2)} {
+			if !strings.Contains(changed.Warning, "totals") || !strings.Contains(changed.Warning, last) {
+				t.Errorf("the warning is %q", changed.Warning)
+			}
+		}
 	}
 }
 
-func TestAMoveSaysWhenARowStaysWithTheReplacedKeyAndHowToTryAgain(t *testing.T) {
-	for _, clause := range []string{"", " ON CONFLICT REPLACE", " ON CONFLICT IGNORE"} {
-		reviveBesideSuccessorsRow(t, strings.Replace(shifts, "who TEXT PRIMARY KEY", "who TEXT PRIMARY KEY"+clause, 1))
-	}
-}
-
-func reviveBesideSuccessorsRow(t *testing.T, schema string) {
-	l, ctx := losePhone(t, schema), t.Context()
+func TestAMoveOfTheCutLeavesWhatTheSuccessorHasEnteredOffline(t *testing.T) {
+	l := losePhone(t, shifts)
 	phone := l.successor(3)
-	must(l.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 7)`, phone.Key()))
-	if warning := l.recut(1).Warning; !strings.Contains(warning, "--keep-live") {
-		t.Errorf("the warning is %q", warning)
-	}
+	must(0, errors.Join(phone.Ready(t.Context()), phone.Pause()))
+	must(phone.Exec(t.Context(), `INSERT INTO totals VALUES (author(), 30)`))
+	l.recut(1)
+	Carry(t, phone, l.Hub)
+	l.wantHours(phone.Key(), `[[30]]`)
+}
+
+func TestAHandoverDisplacesNoRowOfTheSuccessors(t *testing.T) {
+	l := losePhone(t, strings.Replace(shifts, "who TEXT PRIMARY KEY", "who TEXT PRIMARY KEY ON CONFLICT REPLACE", 1))
+	phone := l.Open(t.TempDir(), tidewatch.Options{})
+	must(l.Hub.Exec(t.Context(), `INSERT INTO totals VALUES (?, 7)`, phone.Key()))
+	_, ticket := l.replace(1)
+	must(phone.Join(t.Context(), ticket))
 	l.wantHours(phone.Key(), `[[7]]`)
-	must(l.Hub.Exec(ctx, `DELETE FROM totals WHERE who = ?`, phone.Key()))
-	must(l.Hub.Revoke(ctx, tidewatch.Revocation{Key: l.key, KeepLive: true, Move: true}))
-	l.wantHours(phone.Key(), `[[4]]`)
+	l.wantHours(l.key, `[[4]]`)
 }
 
 func TestAMoveThatKeepsTheLiveWorkRevivesNothing(t *testing.T) {
@@ -154,42 +144,18 @@ func TestATicketToReplaceADeviceIsVoidWhileThatIsNotRevoked(t *testing.T) {
 
 func TestACopyIsListedWhileADeleteThatItsHandoverTookForCancelledIsLive(t *testing.T) {
 	for _, schema := range []string{shifts, totalsInGroups} {
-		for _, keptAtFirst := range []int{2, 3} {
-			l := losePhone(t, schema)
-			l.successor(keptAtFirst)
-			for range 2 {
-				l.recut(2)
-				Play(t, l.Hub, `SELECT * FROM tidewatch_conflicts => []`)
-				l.recut(3)
-				Play(t, l.Hub, `SELECT count(*) FROM tidewatch_conflicts WHERE kind = 'copied' AND recounts = '{}' => [[1]]`)
-			}
-			id := must(l.Hub.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
-			must(l.Hub.Settle(t.Context(), tidewatch.Settlement{Conflict: id, Decision: tidewatch.Dismiss}))
+		l := losePhone(t, schema)
+		l.successor(2)
+		for range 2 {
+			l.recut(2)
 			Play(t, l.Hub, `SELECT * FROM tidewatch_conflicts => []`)
+			l.recut(3)
+			Play(t, l.Hub, `SELECT count(*) FROM tidewatch_conflicts WHERE kind = 'copied' AND recounts = '{}' => [[1]]`)
 		}
+		id := must(l.Hub.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
+		must(l.Hub.Settle(t.Context(), tidewatch.Settlement{Conflict: id, Decision: tidewatch.Dismiss}))
+		Play(t, l.Hub, `SELECT * FROM tidewatch_conflicts => []`)
 	}
-}
-
-// recutElsewhere replaces a phone, and has another device than the inviter bring its row back.
-func recutElsewhere(t *testing.T) (_ *lostPhone, successor tidewatch.Key) {
-	l := losePhone(t, `CREATE ROLE lead GRANTED BY founder;`+strings.Replace(shifts, "BY founder", "BY lead", 1))
-	successor = l.successor(3).Key()
-	lead, _ := l.Enrol("lead", "north")
-	Carry(t, l.Hub, lead)
-	Await(t, l.Hub, must(lead.Revoke(t.Context(), tidewatch.Revocation{Key: l.key, Tips: l.writes[:1]})))
-	return l, successor
-}
-
-func TestTheInviterHandsOverOnRequestWhatAnotherDevicesCutBringsBack(t *testing.T) {
-	l, successor := recutElsewhere(t)
-	must(l.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: l.key, KeepLive: true, Move: true}))
-	l.wantHours(successor, `[[4]]`)
-}
-
-func TestBugARowThatAnotherDevicesCutBringsBackGoesToTheReplacement(t *testing.T) {
-	knownbug.Expect(t, "revived-row-stays-with-lost-key")
-	l, successor := recutElsewhere(t)
-	l.wantHours(successor, `[[4]]`)
 }
 
 func TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain(t *testing.T) {
@@ -203,7 +169,9 @@ func TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain(t *test
 			must(l.Hub.Do(ctx, tidewatch.Action{Withdraw: revoked.Op}))
 		}
 		must(l.Hub.Exec(ctx, `INSERT INTO totals VALUES (?, 7)`, l.key))
-		must(l.Hub.Revoke(ctx, l.keeping(3)))
+		if warning := must(l.Hub.Revoke(ctx, l.keeping(3))).Warning; warning != "" {
+			t.Errorf("the warning is %q", warning)
+		}
 		l.wantHours(l.key, `[[7]]`)
 		l.wantHours(l.successor(3).Key(), `[[7]]`)
 	}
