@@ -461,6 +461,12 @@ Two tests expected a founder's own schema change to take an applied write out of
 - `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote` applied the write a second time. It now makes the recount that the refusal asks for, and demands the same row without a second settlement.
 - `TestASettlementIsListedAgainOnceItsColumnCanHideARow` has the same assertions, for a settlement that the founder has not seen. `TestARewordedCheckTakesNoAppliedValueOut` has the case that it left.
 
+The first fix of that bug was deleted, and the tests that had come with it lost what only it gave. These are weaker than they were then:
+
+- The two tests of a `CHECK` end with no conflict only after a dismissal, since the write is listed again.
+- `TestANewUniqueTakesNoAppliedAmountOut` no longer revokes the write's author. The count is then the founder's own recount, which no revocation changes.
+- `TestANewUniqueMovesNoAppliedAmountBehindARecount` is gone. It was of the time of the founder's copy, and there is no copy.
+
 ## A bare position
 
 `TestBugABarePositionMissesChanges` gave one replica's position to another, as a stand-in for a restore. Positions mean nothing to another replica, and no folder can know of that.

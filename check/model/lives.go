@@ -153,7 +153,7 @@ func (f *fold) live(l *life, index writeIndex) {
 		if share == nothing {
 			continue
 		}
-		isEnded, isRepeat := w.isCoveredBy(l.ended), w.extent == withoutAdditions
+		isEnded, isRepeat := w.isCoveredBy(l.ended), false
 		switch w.Verb {
 		case wire.Delete:
 			opened, l.present = false, nil
@@ -171,7 +171,7 @@ func (f *fold) live(l *life, index writeIndex) {
 				}
 			}
 		}
-		if count := w.count; count != nil && !isEnded && !(isRepeat && count.Add) {
+		if count := w.count; count != nil && w.extent == whole && !isEnded && !(isRepeat && count.Add) {
 			l.counted = append(l.counted, place)
 		}
 		if w.Verb != wire.Delete && (w.count == nil || !isEnded) {

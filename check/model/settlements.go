@@ -77,7 +77,7 @@ type extent int
 
 const (
 	whole extent = iota
-	withoutAdditions
+	withoutCounters
 	idle
 )
 
@@ -97,7 +97,7 @@ func (m *Model) reviewSettlements() {
 			case !isInRow:
 				extents[application] = whole
 			case application.rulesNumber >= 3 && application.row == r:
-				extents[application] = withoutAdditions
+				extents[application] = withoutCounters
 			}
 		}
 	}

@@ -832,6 +832,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [app-shows-unfetched-shelter-empty](app-shows-unfetched-shelter-empty.md): the app offers a full shelter with all its places, if it has not fetched that group
 - [app-shuts-out-new-founder](app-shuts-out-new-founder.md): the app tells a founder who was added later that it is shut out
 - [applied-count-wipes-later-addition](applied-count-wipes-later-addition.md): applying a conflict about a count erased later additions
+- [applied-recount-wipes-returned-addition](applied-recount-wipes-returned-addition.md): revoking a thief took an applied addition out of its count
 - [backup-omits-values-in-silence](backup-omits-values-in-silence.md): `export` left out photos that it knew it lacked, and said nothing
 - [based-on-refuses-every-migration](based-on-refuses-every-migration.md): every migration with `based_on` is refused
 - [brief-sync-makes-no-keeper](brief-sync-makes-no-keeper.md): a phone that only ran `sync` was not waited for

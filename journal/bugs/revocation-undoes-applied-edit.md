@@ -8,7 +8,7 @@
 
 **Cause.** An application stopped counting once its write was back in its row. But the write has its own time there, which is before the retyped insert.
 
-**Fix.** Under rules 3, an application to the write's own key goes on counting, without its additions. A dismissal does not take it away then, since that would be of the write's `saved_back` or `entered_again`.
+**Fix.** Under rules 3, an application to the write's own key goes on counting, [without its counters](applied-recount-wipes-returned-addition.md). A dismissal does not take it away then, since that would be of the write's `saved_back` or `entered_again`.
 Under rules 2 the write is listed as `stranded` with the values that it has lost, and to apply it writes those.
 
 **What was weighed.** The settler could also sign a copy of the values, anchored on the write, which needs no new rule. But a second device's copy would beat what people had written after the first, and a copy would stay in a row from which a later settlement had moved the write.

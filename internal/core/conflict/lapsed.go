@@ -71,6 +71,9 @@ func (f *finder) findLapses() {
 // clearedAmong is that one of the writes which set a column whose value the last has cleared by accident, or nil.
 func (f *finder) clearedAmong(setters []*Write, column *schema.Column) *Write {
 	last := setters[len(setters)-1]
+	if last.IsApplication && last.Fate == Repeated {
+		return f.passedBy(last, setters)
+	}
 	isEnteredTwice := slices.ContainsFunc(f.row.Writes, func(w *Write) bool { return w != last && w.Verb == op.Insert && w.Fate != InNoRow })
 	for _, w := range slices.Backward(setters) {
 		switch {
@@ -80,6 +83,28 @@ func (f *finder) clearedAmong(setters []*Write, column *schema.Column) *Write {
 		default:
 			return nil
 		}
+	}
+	return nil
+}
+
+// passedBy is for an application whose write has returned. It gives the last of some writes that follows that write in one of its lives, unless that is settled.
+func (f *finder) passedBy(application *Write, setters []*Write) *Write {
+	place := slices.IndexFunc(f.row.Writes, func(w *Write) bool {
+		s := f.row.countingFor(f.source, w)
+		return s != nil && s.Marker.Pos == application.Pos
+	})
+	if place < 0 { // A read has failed.
+		return nil
+	}
+	returned := f.row.Writes[place]
+	for _, w := range slices.Backward(setters) {
+		if w.IsApplication || w.isAdjustment() || !w.Hosts.Meets(returned.Hosts) {
+			continue
+		}
+		if w.follows(returned) && f.row.settlementOf(f.source, w) == nil {
+			return w
+		}
+		break
 	}
 	return nil
 }

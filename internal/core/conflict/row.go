@@ -199,8 +199,8 @@ type Extent uint8
 
 const (
 	Idle Extent = iota
-	// WithoutAdditions is for an application whose write is back in the same row, and adds its own amounts there.
-	WithoutAdditions
+	// WithoutCounters is for an application whose write is back in the same row, and writes the counters there itself.
+	WithoutCounters
 	Whole
 )
 
@@ -210,7 +210,7 @@ func (r *Row) Counting(source Source) iter.Seq2[bitmap.Pos, Extent] {
 		for _, w := range r.Writes {
 			extent := Whole
 			if w.Fate != InNoRow {
-				extent = WithoutAdditions
+				extent = WithoutCounters
 			}
 			if s := r.countingFor(source, w); s != nil && !yield(s.Marker.Pos, extent) {
 				return

@@ -159,7 +159,7 @@ func (r *Row) electRecount(slot int, floor Stamp, counts func(Stamp, Item) bool,
 	s := &r.slots[slot]
 	s.winner, s.value = Stamp{}, op.Value{}
 	return r.walk(a, log, laneOf(slot, Recount), &floor, func(write Stamp, it Item) {
-		if log.Live(write.Pos) && write.After(s.winner, log) && counts(write, it) {
+		if log.Counts(write.Pos) && write.After(s.winner, log) && counts(write, it) {
 			s.winner, s.value, floor = write, it.Value, write
 		}
 	})
@@ -175,7 +175,7 @@ func (r *Row) total(slot int, counts func(Stamp, Item) bool, a Archive, log Log)
 	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if r.Counts(slot, write, log) && log.Adds(write.Pos) && counts(write, it) {
+		if r.Counts(slot, write, log) && log.Counts(write.Pos) && counts(write, it) {
 			s.after += it.Value.Int()
 		}
 	})

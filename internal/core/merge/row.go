@@ -117,8 +117,8 @@ type Log interface {
 	ID(bitmap.Pos) op.ID
 	// Live must agree with what the Row was told by Apply and Cancel.
 	Live(bitmap.Pos) bool
-	// Adds is Live for additions. It is false of a settlement whose other values count without those.
-	Adds(bitmap.Pos) bool
+	// Counts is Live for additions and recounts. It is false of a settlement whose other values count without those.
+	Counts(bitmap.Pos) bool
 	// IsJudgedLive is Live, but is also true of a live settlement that does not count. Anchors and causes go by it, or they
 	// could make a settlement bear on itself. For an operation in a cause, it must not change without a call to Reconsider.
 	IsJudgedLive(bitmap.Pos) bool

@@ -118,7 +118,7 @@ func (a *Adjuster) shownOf(t *table, row *conflict.Row, place int) (found Adjust
 		recounts := func(later *conflict.Write) bool {
 			return later.Fate != conflict.InNoRow && slices.ContainsFunc(row.SetsOf(later), func(s op.Set) bool { return s.Column == set.Column && !s.Add })
 		}
-		addsNothing := set.Add && (set.Value.Int() == 0 || applied.Fate == conflict.Repeated)
+		addsNothing := set.Add && set.Value.Int() == 0 || applied.Fate == conflict.Repeated
 		if !t.Columns[set.Column].Counter {
 			values = append(values, set.Column)
 		} else if !addsNothing && !slices.ContainsFunc(row.Writes[place+1:], recounts) {

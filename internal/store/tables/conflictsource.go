@@ -270,7 +270,7 @@ func (s *conflictSource) fateOf(t *schema.Table, census *merge.Census, w merge.W
 	switch isInRow, isOverrun := census.IsInRow(w, slices.ContainsFunc(w.Items, isCount)); {
 	case !isInRow:
 		return conflict.InNoRow, isOverrun
-	case census.IsRepeat(w) || !s.fold.own.Adds(w.Pos):
+	case census.IsRepeat(w) || !s.fold.own.Counts(w.Pos):
 		return conflict.Repeated, false
 	}
 	return conflict.InRow, false

@@ -157,7 +157,7 @@ func (f *fold) explain(t *table, row *merge.Row, stamp, entered merge.Stamp, add
 		}
 		adds := it.Effect == merge.Add
 		if adds {
-			won = f.own.Adds(stamp.Pos) && row.Counts(it.Slot, stamp, f.own) && !addsNothing
+			won = f.own.Counts(stamp.Pos) && row.Counts(it.Slot, stamp, f.own) && !addsNothing
 		}
 		switch {
 		case it.Slot != merge.Existence:

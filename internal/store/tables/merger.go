@@ -209,7 +209,7 @@ func (m *merger) HasLeftovers() bool { return m.fold.view.Leftover.Len() > 0 }
 
 func (m *merger) Live(p Pos) bool { return m.IsJudgedLive(p) && !m.fold.settlements.idle.Has(p) }
 
-func (m *merger) Adds(p Pos) bool { return m.Live(p) && !m.fold.settlements.returned.Has(p) }
+func (m *merger) Counts(p Pos) bool { return m.Live(p) && !m.fold.settlements.returned.Has(p) }
 
 func (m *merger) IsJudgedLive(p Pos) bool {
 	isLive := m.isLive(p)

@@ -17,7 +17,7 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 26
+const Format = 27
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;

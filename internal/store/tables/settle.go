@@ -22,12 +22,12 @@ const (
 	record action = 1 << iota // they are new to the history
 	apply
 	cancel
-	onlyAdditions // the rest of each change stays as it is
+	onlyCounters // the rest of each change stays as it is
 )
 
 func (a action) do(row *merge.Row, write merge.Stamp, anchors []op.Anchor, lives op.Lives, items []merge.Item, log merge.Log) {
-	if a&onlyAdditions != 0 {
-		items = slices.DeleteFunc(items, func(it merge.Item) bool { return it.Effect != merge.Add })
+	if a&onlyCounters != 0 {
+		items = slices.DeleteFunc(items, func(it merge.Item) bool { return it.Effect != merge.Add && it.Effect != merge.Recount })
 	}
 	if a&record != 0 {
 		row.Record(write, anchors, lives, items)

@@ -36,7 +36,7 @@ const (
 type settlements struct {
 	// idle has the live settlements whose applications do not count. A checkpoint saves it.
 	idle bitmap.Set
-	// returned has those whose applications count but add nothing, since their writes are back in that row. A checkpoint saves it.
+	// returned has those whose applications count but write no counter, since their writes are back in that row. A checkpoint saves it.
 	returned bitmap.Set
 	// marked has the keys in _tw_markers. It is nil if every one of those is to be reviewed.
 	marked map[string]bool
@@ -81,13 +81,13 @@ func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
 // wake folds every live settlement whole again, and leaves all to the next review. It precedes any change of verdicts or of the schema.
 func (s *settlements) wake(f *fold) {
 	s.refold(f, slices.Collect(s.idle.All()), apply)
-	s.refold(f, slices.Collect(s.returned.All()), apply|onlyAdditions)
+	s.refold(f, slices.Collect(s.returned.All()), apply|onlyCounters)
 	s.marked, s.unreviewed = nil, nil
 }
 
 // takenOut is the set of the settlements that lack the part which an action concerns.
 func (s *settlements) takenOut(a action) *bitmap.Set {
-	if a&onlyAdditions != 0 {
+	if a&onlyCounters != 0 {
 		return &s.returned
 	}
 	return &s.idle
@@ -134,11 +134,11 @@ func (s *settlements) review(f *fold) {
 					}
 				}
 				note(0, extent == conflict.Idle)
-				note(onlyAdditions, extent == conflict.WithoutAdditions)
+				note(onlyCounters, extent == conflict.WithoutCounters)
 			}
 		}
 		clear(s.unreviewed)
-		for _, a := range []action{apply, apply | onlyAdditions, cancel, cancel | onlyAdditions} {
+		for _, a := range []action{apply, apply | onlyCounters, cancel, cancel | onlyCounters} {
 			slices.Sort(due[a])
 			s.refold(f, due[a], a)
 		}

@@ -43,7 +43,7 @@ func (db *database) lapsedValues(r *row, w write) map[string]op.Value {
 		}
 		isOtherInsert := func(other write) bool { return other != last && other.Verb == op.Insert && r.isInRow(other) }
 		isEmptied := w == filled && !w.isAdjustment() && slices.ContainsFunc(r.writes, isOtherInsert)
-		if value, _ := w.valueOf(column); value != shown && (isEmptied || w == personal && db.hasClearedInVain(last, w, column)) {
+		if value, _ := w.valueOf(column); value != shown && (isEmptied || db.hasPassed(last, r, w, column) || w == personal && db.hasClearedInVain(last, w, column)) {
 			lapsed[column.Name], replacers = value, append(replacers, last)
 		}
 	}
@@ -82,3 +82,21 @@ func (db *database) hasClearedInVain(adjustment, w write, column *schema.Column)
 }
 
 func (marker write) letsLapse() bool { return marker.Lift != 0 && len(op.RowsOf(marker.by.Body)) == 1 }
+
+// hasPassed holds if the last write to a column is the application of a write in its row, and w is the last to set the column after that in one of its lives.
+func (db *database) hasPassed(last write, r *row, w write, column *schema.Column) bool {
+	if !last.isApplication() || !db.isInRow(db.settledBy(last.by)) {
+		return false
+	}
+	returned := db.settledBy(last.by)
+	var latest write
+	for _, other := range r.writes {
+		_, isSet := other.valueOf(column)
+		isSet = isSet && !(other.isModest() && other.leavesEmpty(other.table().ColumnByID(column.ID)))
+		isOfItsLife := slices.ContainsFunc(other.lives(), func(name op.Life) bool { return slices.Contains(returned.lives(), name) })
+		if isSet && isOfItsLife && r.isInRow(other) && !other.isApplication() && !other.isAdjustment() {
+			latest = other
+		}
+	}
+	return w == latest && compareWrites(w, returned) > 0 && db.settlementOf(w) == nil
+}

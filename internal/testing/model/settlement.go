@@ -122,7 +122,7 @@ func (db *database) settledBy(n *node) write {
 	return write{}
 }
 
-// asCounted leaves out the applications that do not count, and the additions of those whose writes are in their rows.
+// asCounted leaves out the applications that do not count, and the counters of those whose writes are in their rows.
 func (db *database) asCounted(writes []write) (counted []write) {
 	for _, w := range writes {
 		if w.isApplication() {
@@ -132,7 +132,7 @@ func (db *database) asCounted(writes []write) (counted []write) {
 			}
 			if db.isInRow(settled) {
 				w.Change = new(*w.Change)
-				w.Sets = slices.DeleteFunc(slices.Clone(w.Sets), func(set op.Set) bool { return set.Add })
+				w.Sets = slices.DeleteFunc(slices.Clone(w.Sets), func(set op.Set) bool { return w.table().Columns[set.Column].Counter })
 			}
 		}
 		counted = append(counted, w)

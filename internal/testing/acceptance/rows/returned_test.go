@@ -59,6 +59,38 @@ func TestDismissingAWriteThatHasReturnedChangesNoRow(t *testing.T) {
 	p.want(`[["boil it" 100 0]]`, selectWater)
 }
 
+// applyTheFirstOfTwo is applyToRetypedRow, where a second write of the member's is stranded too.
+func applyTheFirstOfTwo(t *testing.T, first, second string) (_ pair, thief *tidewatch.DB) {
+	t.Parallel()
+	p := newPair(t, notedStock, `INSERT INTO t VALUES ('water', 'first', 100)`)
+	thief = p.enrol()
+	p.write(thief, `DELETE FROM t`)
+	request := applyTo()
+	request.Conflict = must(p.member.Exec(t.Context(), first)).Op.String() + ".0"
+	p.write(p.member, second)
+	Carry(t, thief, p.founder)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `INSERT INTO t VALUES ('water', 'retyped', 0)`)
+	must(p.founder.Settle(t.Context(), request))
+	return p, thief
+}
+
+func TestAnAppliedRecountWipesNoAdditionThatReturnsWithIt(t *testing.T) {
+	p, thief := applyTheFirstOfTwo(t, `UPDATE t SET n = 50`, `UPDATE t SET n = n + 5`)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	p.want(`[["retyped" 55 0]]`, selectWater)
+	p.revoke(thief)
+	p.want(`[["retyped" 55 0]]`, selectWater)
+}
+
+func TestAnEditThatReturnsBehindAnEarlierOnesApplicationStaysListed(t *testing.T) {
+	p, thief := applyTheFirstOfTwo(t, `UPDATE t SET note = 'open'`, `UPDATE t SET note = 'closed'`)
+	p.revoke(thief)
+	p.want(`[["stranded" "{}" "closed"]]`, selectLapsed)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	p.want(`[["closed" 100 0]]`, selectWater)
+}
+
 const selectLapsed = `SELECT kind, amounts, (SELECT group_concat(value) FROM json_each(written)) FROM tidewatch_conflicts`
 
 func TestUnderRulesTwoAnAppliedEditThatARevocationUndoesIsListedAgain(t *testing.T) {

@@ -125,7 +125,8 @@ func TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote(t *testing.T) {
 	Play(t, p.founder, tighten+` => !t ["new"] (first set its
 		SELECT size, n FROM t => [[7 405]]`)
 	p.write(p.founder, `UPDATE t SET size = 7`, `UPDATE t SET n = 405`, tighten)
-	p.want(`[[7 405]]`, `SELECT size, n FROM t`)
+	must(0, settle(t, p.founder, "stranded", dismissal))
+	p.want(`[[7 405 0]]`, `SELECT size, n, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
 }
 
 const loosenSizes = `ALTER TABLE t ALTER CHECK (size < 100) TO (size < 200)`
@@ -144,7 +145,8 @@ func TestARewordedCheckTakesNoAppliedValueOut(t *testing.T) {
 	p := appliedSize(t)
 	Play(t, p.founder, loosenSizes+` => !t ["new"] (first set its`)
 	p.write(p.founder, `UPDATE t SET size = size`, loosenSizes)
-	p.want(`[[7]]`, `SELECT size FROM t`)
+	must(0, settle(t, p.founder, "stranded", dismissal))
+	p.want(`[[7 0]]`, `SELECT size, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
 }
 
 func TestUnderRulesTwoNoRequestChangesAnApplicationByAccident(t *testing.T) {
