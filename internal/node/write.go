@@ -37,10 +37,8 @@ func (n *Node) ExecuteStale(ctx context.Context, statements []sandbox.Statement,
 }
 
 func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string, may func() error) (replica.Result, error) {
-	if len(statements) == 1 {
-		if sets, on := sandbox.SetsForeignKeys(statements[0].SQL); sets && !on {
-			return replica.Result{}, fmt.Errorf("%w: PRAGMA foreign_keys = OFF ends with its request; put it before the writes, in the same request", sandbox.ErrSyntax)
-		}
+	if err := sandbox.RefuseForgottenPragma(statements...); err != nil {
+		return replica.Result{}, err
 	}
 	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {

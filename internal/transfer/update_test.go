@@ -31,3 +31,14 @@ func TestAnUpdateKeepsAnUnseenEditOfAColumnThatItDoesNotChange(t *testing.T) {
 	Carry(t, member, founder)
 	Play(t, founder, `SELECT name, state FROM t => [["East gym" "closed"]]`)
 }
+
+func TestAnUpdateDisplacesNoRowThroughATrigger(t *testing.T) {
+	t.Parallel()
+	db := Found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, slug TEXT UNIQUE ON CONFLICT REPLACE);
+		CREATE TRIGGER fill AFTER INSERT ON t BEGIN UPDATE t SET slug = lower(new.name) WHERE id = new.id; END`)
+	Play(t, db, `INSERT INTO t (id, name) VALUES ('a', 'Gym')`)
+	if report, _ := load(t, db, "id,name\na,Gym\nb,GYM\n", true); report.Failed != 1 {
+		t.Errorf("the report is %+v", report)
+	}
+	Play(t, db, `SELECT id FROM t => [["a"]]`)
+}

@@ -856,6 +856,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [comment-hides-commit](comment-hides-commit.md): `tidewatch sql` refuses a `BEGIN` or a `COMMIT` that has a comment
 - [commit-clears-arrived-reference](commit-clears-arrived-reference.md): a COMMIT that deleted a parent cleared a reference which had arrived meanwhile
 - [commit-removes-revived-child](commit-removes-revived-child.md): a COMMIT that deleted a parent removed a child which a revocation had just brought back
+- [commit-swallows-hidden-line](commit-swallows-hidden-line.md): `tidewatch sql` drops a write that a lone CR hides in a comment before `COMMIT`
 - [confirmation-keeps-old-number](confirmation-keeps-old-number.md): a confirmation gave the number of its preview
 - [conflicts-garbles-blob-column](conflicts-garbles-blob-column.md): `conflicts()` threw once a conflict had written a column called `blob`
 - [console-delete-hides-other-rows](console-delete-hides-other-rows.md): the console says that no other row goes with a deletion, and other rows go
@@ -883,6 +884,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [csv-update-keyless-line-wipes-row](csv-update-keyless-line-wipes-row.md): a line with no key wipes a row in an import that updates
 - [csv-update-overrules-triggers-clause](csv-update-overrules-triggers-clause.md): an import that updates overrules a trigger's own `OR IGNORE`
 - [csv-update-swap-wipes-row](csv-update-swap-wipes-row.md): a CSV update that swaps two values of a `UNIQUE ON CONFLICT` column wipes a row
+- [csv-update-trigger-wipes-row](csv-update-trigger-wipes-row.md): an import that updates deletes a row, if a trigger fills the column that clashes
 - [csv-update-undoes-unseen-edit](csv-update-undoes-unseen-edit.md): an import that updates one column undoes another device's edit of another
 - [cut-cancels-leaver](cut-cancels-leaver.md): a thief's revocation cancelled a leaver's work without asking
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md): an export that was cut just before its values imported as a whole backup

@@ -8,7 +8,7 @@
 
 **Cause.** The setting ended with its request, and could be changed in a transaction.
 
-**Fix.** A write request that has only that pragma is refused. A transaction that began with the pragma off keeps it off.
+**Fix.** A request that has that pragma and no write is refused. At first only a write request with nothing else was, and an independent try got past that with a query, and with a second pragma. A transaction that began with the pragma off keeps it off.
 
 **Cost.** A program that sent the pragma alone must send it with its writes.
 

@@ -107,6 +107,9 @@ func (s *Shell) statement(ctx context.Context, sql string) error {
 	if !utf8.ValidString(sql) {
 		return errors.New("the SQL is in another encoding, such as UTF-16; save it as UTF-8")
 	}
+	if err := sandbox.RefuseHiddenLines(sql); err != nil { // Some statements never reach the replica.
+		return err
+	}
 	if words := boundary.FindStringSubmatch(strings.Join(sandbox.Words(sql), " ")); words != nil {
 		return s.transact(ctx, words[1])
 	}
@@ -125,11 +128,11 @@ func (s *Shell) statement(ctx context.Context, sql string) error {
 	case s.begun:
 		return errors.New("only writes and savepoints may come between BEGIN and COMMIT, as none of them runs before the COMMIT")
 	}
-	err := s.query(ctx, sql)
-	if sets, on := sandbox.SetsForeignKeys(sql); sets && err == nil {
+	if sets, on := sandbox.SetsForeignKeys(sql); sets {
 		s.keysOff = !on
+		return nil
 	}
-	return err
+	return s.query(ctx, sql)
 }
 
 func (s *Shell) transact(ctx context.Context, verb string) error {

@@ -15,6 +15,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -157,7 +158,7 @@ func (b *Box) Query(ctx context.Context, v Version, st Statement) (Result, Reads
 func (b *Box) QueryAtOnce(ctx context.Context, v Version, st Statement) (Result, Reads, error) {
 	if asksForOutline(v.Catalog, st.SQL) {
 		var result Result
-		err := b.describeSchema(ctx, v, st, &result)
+		err := cmp.Or(RefuseForgottenPragma(st), b.describeSchema(ctx, v, st, &result))
 		return result, Reads{catalog: v.Catalog.Hash(), isOutline: true}, err
 	}
 	c, err := b.queries.get(v)

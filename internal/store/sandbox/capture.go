@@ -48,12 +48,13 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		return err
 	}
 	if d.Op == sqlite3.AUTH_DELETE {
-		if err := s.reconciling.checkRemoval(t, direct); err != nil {
+		frame := s.frames.top()
+		cause := frame.removalOf(t, d.Depth())
+		if err := s.reconciling.checkRemoval(t, s.running.own.table, cause); err != nil {
 			return err
 		}
 		s.noteDeleted(t, d.OldRowID)
-		frame := s.frames.top()
-		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, frame.removalOf(t, d.Depth()), frame.began))
+		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, cause, frame.began))
 	}
 	if err = checkTypes(t, values); err != nil {
 		return err

@@ -40,7 +40,7 @@ func (s *Scratch) define(ctx context.Context, st Statement) error {
 	}
 	statements, rest := Split(st.SQL + "\n;")
 	if len(statements) != 1 || rest != "" || len(st.Params)+len(st.Named) > 0 {
-		return cmp.Or(refuseHiddenLines(st.SQL), fmt.Errorf("%w: send one whole statement at a time, with no parameters if it changes the schema", ErrSyntax))
+		return cmp.Or(RefuseHiddenLines(st.SQL), fmt.Errorf("%w: send one whole statement at a time, with no parameters if it changes the schema", ErrSyntax))
 	}
 	text := statements[0]
 	if err := Proofread(s.catalog, text); err != nil {

@@ -306,9 +306,21 @@ func (o *outline) definitions() (texts map[[2]string]string, err error) {
 
 // SetsForeignKeys reports whether a statement sets that pragma, and whether to on.
 func SetsForeignKeys(sql string) (sets, on bool) {
-	if KindOf(sql) != Pragma {
+	if KindOf(sql) != Pragma || checkPragma(sql) != nil {
 		return false, false
 	}
 	p := parsePragma(sql)
 	return p.name == "foreign_keys" && p.argument != "", p.isOn()
+}
+
+// RefuseForgottenPragma refuses a request that turns foreign keys off and writes nothing. Its client means that for later requests, which would not know of it.
+func RefuseForgottenPragma(request ...Statement) error {
+	turnsOff := func(st Statement) bool {
+		sets, on := SetsForeignKeys(st.SQL)
+		return sets && !on
+	}
+	if slices.ContainsFunc(request, func(st Statement) bool { return IsWrite(st.SQL) }) || !slices.ContainsFunc(request, turnsOff) {
+		return nil
+	}
+	return fmt.Errorf("%w: PRAGMA foreign_keys = OFF ends with its request; put it before the writes, in the same request", ErrSyntax)
 }

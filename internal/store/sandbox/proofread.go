@@ -65,8 +65,8 @@ func piecesOf(c *schema.Catalog) map[string]bool {
 	return pieces
 }
 
-// refuseHiddenLines is the part of refusePasted that holds for any statement.
-func refuseHiddenLines(sql string) error {
+// RefuseHiddenLines is the part of refusePasted that holds for any statement.
+func RefuseHiddenLines(sql string) error {
 	if !strings.Contains(sql, "--") {
 		return nil
 	}

@@ -23,9 +23,9 @@ func (c *conn) noteDue(args []op.Value) (op.Value, error) {
 	return args[0], nil
 }
 
-// checkRemoval refuses to let the statement itself displace a row.
-func (r reconciliation) checkRemoval(t *schema.Table, isDirect bool) error {
-	if !r.isOn || !isDirect {
+// checkRemoval refuses to let the clause of the statement's table displace a row, even for a trigger's write.
+func (r reconciliation) checkRemoval(t, written *schema.Table, cause removal) error {
+	if !r.isOn || t != written || cause != byReplace || !t.HasConflictClause() {
 		return nil
 	}
 	return errClash("another row of " + t.Name + " has that value, and ON CONFLICT REPLACE would delete it")

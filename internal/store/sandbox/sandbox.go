@@ -28,7 +28,7 @@ func (c *conn) screen(sql string, kind Kind) error {
 	if strings.IndexByte(sql, 0) >= 0 {
 		return fmt.Errorf("%w: the statement holds a NUL byte", ErrSyntax)
 	}
-	if err := refuseHiddenLines(sql); err != nil {
+	if err := RefuseHiddenLines(sql); err != nil {
 		return err
 	}
 	switch first := firstToken(sql); kind {

@@ -83,7 +83,7 @@ func Split(script string) (statements []string, rest string) {
 		if len(current) > 0 {
 			start = current[0].start
 		}
-		if refuseHiddenLines(script[ended:start]) != nil {
+		if RefuseHiddenLines(script[ended:start]) != nil {
 			start = ended
 		}
 		return script[start:end]

@@ -10,11 +10,12 @@ import (
 func TestForeignKeysAreNotTurnedOffAndForgotten(t *testing.T) {
 	t.Parallel()
 	db := Found(t, `CREATE TABLE p (id TEXT PRIMARY KEY); CREATE TABLE c (p TEXT REFERENCES p ON DELETE CASCADE)`)
-	if _, err := db.Exec(t.Context(), `PRAGMA foreign_keys = OFF`); err == nil {
-		t.Error("a request that only turns them off has succeeded")
-	} else {
+	for _, request := range []string{`PRAGMA foreign_keys = OFF`, `PRAGMA foreign_keys = OFF; PRAGMA busy_timeout = 100`} {
+		_, err := db.Write(t.Context(), TransactionOf(request))
 		WantCode(t, tidewatch.ErrSyntax, err)
 	}
+	_, err := db.Query(t.Context(), `PRAGMA foreign_keys = OFF`)
+	WantCode(t, tidewatch.ErrSyntax, err)
 	Play(t, db, `
 		INSERT INTO p VALUES ('a')
 		INSERT INTO c VALUES ('a')
