@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // A replacement hands a row over by deleting it and inserting its values under the new owner's key. Those values are then
@@ -90,7 +91,9 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 	mayBeWrong := func(w *Write) bool {
 		return w.Fate == Cancelled || isUnseenDelete(w) || w.Verb == op.Insert && len(s.source.HandedOver(w)) > 0
 	}
-	if !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
+	oldKey := old[0].Key
+	isLapsedNull := func(column *schema.Column) bool { return s.hasCopiedLapsedNull(insert, oldKey, column) }
+	if !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(row.Table.Columns, isLapsedNull) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
 		return o
 	}
 	all := slices.Clone(old)
@@ -127,7 +130,7 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 		if !isSet {
 			value = row.Table.Columns[column].Default
 		}
-		if copied.values[column] == was {
+		if copied.values[column] == was || isLapsedNull(row.Table.Columns[column]) {
 			o.values[column] = value
 		}
 	}

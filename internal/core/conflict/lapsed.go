@@ -153,10 +153,7 @@ func (f *finder) hasClearedInVain(adjustment, w *Write, column *schema.Column) b
 	}
 	fk := &t.ForeignKeys[i]
 	return f.hindsights[adjustment.Pos].at(t.ID, w.Key).hasLife(func(l *life) bool {
-		givesWay := func(u schema.Unique) bool {
-			return slices.ContainsFunc(u.Columns, func(n int) bool { return slices.Contains(fk.Columns, n) }) && l.hasLost(&u)
-		}
-		return l.winner(column).ID == w.ID && !l.isBroken(fk) && !slices.ContainsFunc(t.Uniques, givesWay)
+		return l.winner(column).ID == w.ID && l.showsReference(t, fk)
 	})
 }
 

@@ -167,7 +167,8 @@ func (f *finder) valueOrDefault(w *Write, column int) op.Value {
 // afterRewrite is what a rewrite would have set a column to, had it seen that value there. What its writer changed of its own accord stays.
 func (f *finder) afterRewrite(rewrite *Write, column int, value op.Value) op.Value {
 	set, seen := f.valueOrDefault(rewrite, column), f.seenBy(rewrite, column)
-	if set == seen || f.replacesOwner(rewrite, column) && value != seen {
+	isCopied := set == seen || f.hasCopiedLapsedNull(rewrite, rewrite.Key, f.row.Table.Columns[column])
+	if isCopied || f.replacesOwner(rewrite, column) && value != seen {
 		return value
 	}
 	return set

@@ -76,3 +76,21 @@ func TestARewrittenCellThatIsWrittenOverIsNoConflict(t *testing.T) {
 	Play(t, l.Hub, "UPDATE shifts SET shelter = 5\nSELECT * FROM tidewatch_conflicts => []")
 	l.wantShelters(owner, `[[5] [5]]`)
 }
+
+func TestANullThatAHandoverOnlyReadIsListedOnceTheParentIsBack(t *testing.T) {
+	for _, keys := range []string{`PRIMARY KEY (id, who)`, `PRIMARY KEY (id), UNIQUE (who, shelter)`} {
+		l := &lostPhone{County: foundWithHub(t, `CREATE ROLE member GRANTED BY founder;
+			CREATE TABLE shelters (id TEXT PRIMARY KEY);
+			CREATE TABLE shifts (id TEXT, who TEXT, shelter TEXT REFERENCES shelters ON DELETE SET NULL, `+keys+`);
+			CREATE POLICY members ON shelters USING (has_role('member'));
+			CREATE POLICY own ON shifts USING (has_role('member')) WITH CHECK (who = author())`)}
+		l.write(`INSERT INTO shelters VALUES ('gym')`, `INSERT INTO shifts VALUES ('monday', author(), 'gym'), ('tuesday', author(), NULL)`, `DELETE FROM shelters`)
+		l.successor(3)
+		l.settleAll(0, tidewatch.Apply)
+		l.recut(2)
+		l.settleAll(1, tidewatch.Apply)
+		Play(t, l.Hub, `SELECT count(shelter) FROM shifts => [[1]]`)
+		l.recut(3)
+		Play(t, l.Hub, `SELECT count(shelter) FROM shifts => [[0]]`)
+	}
+}
