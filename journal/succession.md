@@ -35,3 +35,10 @@ The sync engine asks two things of an operation before it has its parents: is it
 
 A whole threshold of any earlier set can still act, by signing on a past from before its retirement. With a threshold of one, retiring a stolen key therefore protects nothing, and the command says so.
 A founder who has only a key, and did not sign a succession, does not know of it until it is given that file to `cosign`.
+
+## Two later suspicions
+
+Members who were enrolled by concurrently added founders might refuse each other. They do not: their credentials carry the successions, and `TestAnAddedFounderAndItsGranteesShowTheSuccessionsThatTheyRestOn` has such a member.
+
+A new founder whose only peer is the founder that it replaced is refused `revoke --keep-all`. That was repeated on real processes, and left as it is. A retired key may be a thief's, and could withhold the very work that the cut is meant to keep.
+The refusal says to sync with a member, or to give `--keep-live --partial`.

@@ -960,6 +960,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [grant-answers-names-op](grant-answers-names-op.md): the answer to a named grant in a group had the name's operation
 - [groups-only-member-holds-restored-hub](groups-only-member-holds-restored-hub.md): one member's word that it waits held a restored hub, though every member had been heard
 - [handover-before-group-is-back](handover-before-group-is-back.md): a replacement that joined before its inviter had fetched the group got none of the rows
+- [handover-keeps-thiefs-null](handover-keeps-thiefs-null.md): a handover kept the NULL that a thief's delete of a parent had caused
 - [handover-rewrites-whole-cell](handover-rewrites-whole-cell.md): a handover undid edits to the owner's cell, and kept a thief's, with no sign
 - [handover-skips-every-trigger](handover-skips-every-trigger.md): an `updated_at` trigger makes `replace` skip every trigger of its table
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row

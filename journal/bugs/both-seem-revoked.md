@@ -30,3 +30,5 @@ Nor may a device show a lifter just because it is concurrent with its peer's rev
 **Attempts to break it.** An independent check found, by reading, that it broke the promise, and undid it.
 
 **What is still open.** `TestBugTwoReinstatedDevicesThatCannotJudgeEachOtherNeverSync` in internal/testing/sim/bug_both_seem_revoked_test.go is expected to fail. It passes if both devices hold the cuts. Left to try: let credentials carry the cut of a lifting revocation, as signed headers back to an operation that the peer holds. Whole operations will not do, since credentials go to any key, and those have rows. That takes a new message.
+
+**Would waiting or a refusal do?** What is left is a wait, and shows no wrong row. To end it by trusting a cut that cannot be checked would let a revoked key read.

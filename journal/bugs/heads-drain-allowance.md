@@ -29,3 +29,5 @@ What is left is not silent. Her status and her superiors' warn while the allowan
 **Attempts to break it.** An independent check tested it by reasoning against three more designs. If a parent were free the first time that a chain named it, each puppet could name the whole log for nothing. If a head paid in advance for its namers, it would have to know their number. If heads showed only once a key with no allowance had merged them, honest replicas with no such key in reach would never converge. The argument stands.
 
 An independent check found one case that the argument does not cover: the root's heads, which a writer in a group paid for again at every write. [That is fixed](../membership-checked.md). For heads that are new at each write, it stands.
+
+**Would waiting or a refusal do?** The fault is a refusal already, and a top-up ends it. To hold the heads back for good is the third design above.

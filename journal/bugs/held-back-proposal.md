@@ -35,3 +35,5 @@ No other way of signing helps. A further round, such as a last signature by the 
 An independent check asked whether a succession helps. To retire the thief does not void what it holds, whose past lacks the succession. A succession that cancelled such operations would cancel an honest submitter's too, and would give the tie that [succession.md](../succession.md) avoids. The argument stands.
 
 **An independent try at breaking it.** Sent a held policy before and after its signer's retirement, and ran 215 random histories with two active founders, policies, retirements and kills; the writes came back, and hashes and verify agreed, also in the 25 that ended with a disarmed policy.
+
+**Would waiting or a refusal do?** No. A replica that refused a late policy would split from one that got the policy before the write. To hold each write until no signed policy can be outstanding would take word from every founder, the thief included.

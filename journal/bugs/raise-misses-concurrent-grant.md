@@ -17,3 +17,5 @@
 **Cost.** None known.
 
 **Attempts to break it.** An independent check asked whether grants in the root help. The drafter now lacks only those of a coordinator that is offline, whichever groups it follows, but those are still the same bytes as a thief's. The argument stands.
+
+**Would waiting or a refusal do?** The fault is a refusal already, and running the statement again ends it. To refuse the raise until every granter had synced would let one lost phone block it.
