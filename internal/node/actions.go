@@ -26,6 +26,10 @@ func (n *Node) Do(ctx context.Context, a replica.Action) (replica.Result, error)
 		if _, err := n.vet(ctx, a); err != nil {
 			return replica.Result{}, err
 		}
+		if guardsValues(a.Revoke) {
+			n.values.leaving.Lock()
+			defer n.values.leaving.Unlock()
+		}
 		if err := n.values.vetRevocation(ctx, a.Revoke); err != nil {
 			return replica.Result{}, err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // Revisit implements values.Host.
@@ -31,8 +32,9 @@ func (v *valueHost) Revisit(ctx context.Context, byGroup map[string][]value.Hand
 				return nil, err
 			}
 			for _, h := range byGroup[group] {
-				_, isNamed := named[h]
-				isUnnamed[h] = !isNamed && v.mentions.First(s, h) != 0
+				if _, isNamed := named[h]; v.mentions.First(s, h) != 0 {
+					isUnnamed[h] = !isNamed
+				}
 			}
 		}
 		return isUnnamed, nil
@@ -61,4 +63,20 @@ func (v *valueHost) groupsToRevisit() []string {
 		return nil
 	}
 	return v.revisited
+}
+
+// IsLevelIn implements values.Host.
+func (v *valueHost) IsLevelIn(group string) bool {
+	n := v.node
+	isRootSynced := n.rootSynced()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	isShown := n.history.Saved() == n.history.Len() && n.shown.position() >= n.history.Logged()
+	if !isRootSynced || !isShown || !slices.Contains(v.groupsToRevisit(), group) {
+		return false
+	}
+	peers := n.engine.Peers()
+	return isVouchedIn(group, peers) && !slices.ContainsFunc(peers, func(p engine.PeerStatus) bool {
+		return n.replica.Ledger.Membership(p.Key).Has(group) && (!p.CaughtUpIn.Has(group) || p.Behind > 0)
+	})
 }

@@ -48,6 +48,8 @@ type valueHost struct {
 
 	// revisited is the left groups that the replica fetches for the sake of its own values. The step's lock guards it.
 	revisited []string
+	// leaving is held from the vetting of a revocation to its save, so that no two leavers count on each other.
+	leaving sync.Mutex
 	// drops counts the drops of groups that are under way.
 	drops atomic.Int32
 
@@ -234,6 +236,7 @@ func (v *valueHost) Census(ctx context.Context, asked []value.Handle, known func
 		}
 		census.Covered, census.Mentioned = slices.Concat(v.unreported, asked), v.mentions.Handles
 		census.Written = v.mentions.Written(s, census.Covered)
+		census.Position, census.LastWritten = uint32(s.Position()), v.mentions.Last(census.Covered)
 		census.IsRejudged = v.counted != nil && !s.IsJudgedLike(v.counted)
 		if v.counted == nil || census.IsRejudged || s.Position() != v.counted.Position() {
 			v.edition++

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -113,7 +114,7 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 			s.restartAudit()
 		}
 	}
-	if err != nil || len(census.Covered) == 0 {
+	if err != nil {
 		return census, err
 	}
 	for _, s := range *k.sessions.Load() {
@@ -123,11 +124,15 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 	defer k.mu.Unlock()
 	maps.Copy(k.named, census.Named)
 	maps.Copy(k.written, census.Written)
+	counted := cmp.Or(k.countedUpTo, census.Position)
+	k.countedUpTo = census.Position
 	for _, h := range census.Covered {
-		if _, isNamed := census.Named[h]; isNamed {
-			if k.countdown.End(h) {
-				k.hasEndedWait = true
-			}
+		_, isNamed := census.Named[h]
+		// A row may have come and gone since the last census.
+		if (isNamed || census.LastWritten[h] > counted) && k.countdown.End(h) {
+			k.hasEndedWait = true
+		}
+		if isNamed {
 			if e, _ := k.vault.Entry(h); k.shared[h] && e.Keeper == (op.Key{}) {
 				k.setKeeper(h, op.Key{}) // An earlier build did not note who had taken the value, and that device may be gone.
 			}

@@ -60,10 +60,14 @@ func (k *Keeper) wouldKeep(h value.Handle, label vault.Label) bool {
 }
 
 // due has the values whose waits have ended.
-type due struct{ erased, handedOver []value.Handle }
+type due struct {
+	erased, handedOver []value.Handle
+	isByBackup         bool // The waits ended before a backup was made.
+}
 
 // countDown begins and ends the waits of the held values. IsSeenUnnamed is from revisit.
-func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[string]Standing, isSeenUnnamed map[value.Handle]bool) (d due, hasChanged, isWaiting bool) {
+func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[string]Standing, isLevel map[string]bool, isSeenUnnamed map[value.Handle]bool,
+) (d due, hasChanged, isWaiting bool) {
 	isRevoked := k.host.IsRevoked(k.self)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -99,7 +103,7 @@ func (k *Keeper) countDown(held map[value.Handle]vault.Entry, standings map[stri
 	// With no uptime, only clocks that can be set bound a peer's time. That will not do for a copy on which others count.
 	takesPeersTime := func(h value.Handle) bool { return now.Uptime > 0 || k.CacheBytes > 0 && held[h].Author != k.self }
 	d.erased = k.countdown.Due(now, k.EraseAfter, unnamed, func(h value.Handle) bool {
-		return (standings[held[h].Group] == Synced || isSeenUnnamed[h]) && takesPeersTime(h)
+		return isLevel[held[h].Group] && takesPeersTime(h)
 	})
 	d.handedOver = slices.Concat(k.handOver.Due(now, k.EraseAfter, released, takesPeersTime), k.disowning.Due(now, k.EraseAfter, disowned, takesPeersTime))
 	return d, hasChanged, len(k.countdown.Cohorts)+len(released) > 0
@@ -118,7 +122,7 @@ func (k *Keeper) giveUp(ctx context.Context, d due) error {
 	k.mu.Lock()
 	d.erased = slices.DeleteFunc(d.erased, func(h value.Handle) bool {
 		_, isNamed := k.named[h]
-		return isNamed
+		return isNamed || !d.isByBackup && !k.countdown.Has(h)
 	})
 	// A full disk does not stop an erasure. A value that is not listed only has an old backup kept.
 	err := errors.Join(k.erased.Add(d.erased), k.remove(slices.Concat(d.erased, d.handedOver)...))
@@ -138,7 +142,7 @@ func (k *Keeper) eraseAgain(ctx context.Context, b Backup) error {
 	if !b.IsLatest {
 		b.Erased = slices.DeleteFunc(b.Erased, k.vault.Has)
 	}
-	return k.giveUp(ctx, due{erased: b.Erased})
+	return k.giveUp(ctx, due{erased: b.Erased, isByBackup: true})
 }
 
 // Reprieve takes a value off the list of erased values. It is for a value that the device held at a later time than this folder knows of.

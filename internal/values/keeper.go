@@ -72,9 +72,11 @@ type Host interface {
 	// Standing says how well the replica knows a group's rows.
 	Standing(group string) Standing
 	// Revisit has the replica fetch these groups that it has left, in place of those of the last call, and looks for some values in their unshown rows.
-	// A value is true in the result if the log has a write of it, and no row names it. Groups that the replica cannot read whole are left out.
+	// The result has those of which the log has a write. Groups that the replica cannot read whole are left out.
 	// No call overlaps a Census.
 	Revisit(ctx context.Context, byGroup map[string][]value.Handle) (isUnnamed map[value.Handle]bool, err error)
+	// IsLevelIn reports whether the replica has fetched a group that it revisits from every linked member who may read it.
+	IsLevelIn(group string) bool
 	// Origin describes the first write of a value's handle. If the log has none, it gives only the group, or the root if that is unknown.
 	// No call overlaps another, or a Census.
 	Origin(ctx context.Context, h value.Handle) (Naming, error)
@@ -103,6 +105,9 @@ type Census struct {
 	Mentioned []value.Handle
 	// Written has those of Covered that some operation in the log writes. Each is true unless all such operations are cancelled.
 	Written map[value.Handle]bool
+	// Position is the length of the log, and LastWritten has the position there of the last write of each of Written.
+	Position    uint32
+	LastWritten map[value.Handle]uint32
 	// Edition is above zero, and changes whenever the rows may have.
 	Edition uint32
 	// IsRejudged says that a revocation or the like may have changed any row since the last census.
@@ -201,6 +206,10 @@ type Keeper struct {
 	// countdown has the waits that end in an erasure. The others have those that began on a peer's word: that it keeps a value, or that no row names one.
 	countdown, handOver, disowning erasure.Countdown
 	erased                         *vault.Erased
+	// countedUpTo is the position in the log of the last census, or zero if that is unknown.
+	countedUpTo uint32
+	// revisited is what the last Host.Revisit has found.
+	revisited map[value.Handle]bool
 	// hasEndedWait is set if a review has changed the countdown since the last sweep.
 	hasEndedWait bool
 }

@@ -245,3 +245,44 @@ func TestASlowFirstSweepDoesNotPutOffTheNextForLong(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuthorThatHasLeftTakesAPeersTimeOnlyOnceItIsLevel(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		hub := n.add()
+		n.haveLeft = true
+		author := n.add()
+		h := author.addPhoto()
+		n.deleteRow(h)
+		n.connect(author, hub, nil)
+		time.Sleep(5 * time.Minute)
+		author.stop()
+		time.Sleep(time.Hour)
+		author = n.restart(author, author.disk.Kill(), hub)
+		author.hasBacklog.Store(true)
+		n.connect(author, hub, nil)
+		if time.Sleep(3 * time.Minute); !author.vault.Has(h) {
+			t.Fatal("the value is erased, though the backlog may name it")
+		}
+		author.hasBacklog.Store(false)
+		if time.Sleep(3 * time.Minute); author.vault.Has(h) {
+			t.Error("the value is not erased")
+		}
+	})
+}
+
+func TestALeaversValueIsUnsharedAgainOnceItsRowIsBack(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		n.cacheBytes = 64 << 20
+		author, hub := n.add(), n.add()
+		h := author.addPhoto()
+		author.hasLeft.Store(true)
+		n.deleteRow(h)
+		n.connect(author, hub, nil)
+		for want := range 2 {
+			if time.Sleep(3 * time.Minute); author.Status(t.Context()).Unshared != want {
+				t.Errorf("the author has %+v, and not %d unshared", author.Status(t.Context()), want)
+			}
+			author.name(h, "north")
+		}
+	})
+}

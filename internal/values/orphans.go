@@ -26,9 +26,13 @@ func (k *Keeper) LastCopiesOf(ctx context.Context, member op.Key, mayRead func(g
 	k.mu.Lock()
 	atRisk := maps.Clone(k.named)
 	k.mu.Unlock()
-	maps.DeleteFunc(atRisk, func(h value.Handle, n Naming) bool { return k.hasLastingCopy(h) || !mayRead(n.Group) })
+	maps.DeleteFunc(atRisk, func(_ value.Handle, n Naming) bool { return !mayRead(n.Group) })
 	asking, stop := context.WithTimeout(ctx, patience)
 	defer stop()
+	reading, stop := context.WithTimeout(asking, patience/3)
+	defer stop()
+	k.readOrphans(reading, member, atRisk)
+	maps.DeleteFunc(atRisk, func(h value.Handle, _ Naming) bool { return k.hasLastingCopy(h) })
 	for len(atRisk) > 0 && k.awaitsSession() && sleep(asking, leastRest) {
 	}
 	askingMember, stop := context.WithTimeout(asking, patience/2)
@@ -44,6 +48,27 @@ func (k *Keeper) LastCopiesOf(ctx context.Context, member op.Key, mayRead func(g
 		}
 	}
 	return slices.DeleteFunc(slices.Collect(maps.Keys(atRisk)), k.hasLastingCopy), ctx.Err()
+}
+
+// readOrphans looks for damage in this device's copies of a member's values, and then of former members', until ctx ends.
+func (k *Keeper) readOrphans(ctx context.Context, member op.Key, named map[value.Handle]Naming) {
+	byAuthor := map[op.Key][]value.Handle{}
+	for h, n := range named {
+		byAuthor[n.Author] = append(byAuthor[n.Author], h)
+	}
+	read := func(handles []value.Handle) {
+		for _, h := range handles {
+			if ctx.Err() == nil {
+				_, _ = k.read(h, 0, h.BodyBytes()) // A damaged copy is whole no longer.
+			}
+		}
+	}
+	read(byAuthor[member])
+	for author, handles := range byAuthor {
+		if ctx.Err() == nil && k.host.IsRevoked(author) {
+			read(handles)
+		}
+	}
 }
 
 func (k *Keeper) hasLastingCopy(h value.Handle) bool {

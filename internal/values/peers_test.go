@@ -62,6 +62,8 @@ type device struct {
 	isThrifty  bool
 	// A device that has left sees no row. One that is behind has no write either.
 	hasLeft, isBehind atomic.Bool
+	// hasBacklog says that a linked follower has yet to send all of the group that was left.
+	hasBacklog atomic.Bool
 }
 
 func (d *device) Standing(group string) Standing {
@@ -84,6 +86,8 @@ func (d *device) Revisit(_ context.Context, byGroup map[string][]value.Handle) (
 	}
 	return isUnnamed, nil
 }
+
+func (d *device) IsLevelIn(string) bool { return !d.hasBacklog.Load() }
 
 func (d *device) Changed() {}
 

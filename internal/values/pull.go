@@ -330,7 +330,7 @@ func (p *puller) save(t *transfer) {
 		p.askFor(t.handle)
 	} else if !t.label.IsShared {
 		p.remind(false)
-	} else if !p.peer.Load().Reads.Has(t.label.Group) { // The peer has left the group, and hears no announcements.
+	} else if !p.peer.Load().reads(t.label.Group) { // The peer has left the group, and hears no announcements.
 		p.answerOffer(t.handle, t.label.Group)
 	}
 }

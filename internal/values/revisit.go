@@ -31,14 +31,22 @@ func (k *Keeper) revisit(ctx context.Context, held map[value.Handle]vault.Entry,
 	}
 	isUnnamed, err := k.host.Revisit(ctx, doubted)
 	k.reviewing.Release(1)
+	k.mu.Lock()
+	k.revisited = isUnnamed
+	k.mu.Unlock()
 	if time.Since(k.askedAgainAt) > k.EraseAfter/sweepsInWait {
 		k.askedAgainAt = time.Now()
 		k.askAgainAbout(held, func(h value.Handle) bool {
-			agrees, hasLooked := isUnnamed[h]
-			return isOwnAndLeft(h) && (!k.disowned[h] || hasLooked && !agrees)
+			return isOwnAndLeft(h) && !k.isDisowned(h)
 		})
 	}
 	return isUnnamed, err
+}
+
+// isDisowned reports whether a follower has called a value unnamed, and the device's own log does not say otherwise. The caller holds k.mu.
+func (k *Keeper) isDisowned(h value.Handle) bool {
+	agrees, hasLooked := k.revisited[h]
+	return k.disowned[h] && (agrees || !hasLooked)
 }
 
 // askAgainAbout has the peers asked afresh about those of some values that are in doubt. It holds k.mu for isInDoubt.
@@ -49,6 +57,7 @@ func (k *Keeper) askAgainAbout(held map[value.Handle]vault.Entry, isInDoubt func
 		if !isInDoubt(h) {
 			continue
 		}
+		delete(k.disowned, h)
 		for _, s := range *k.sessions.Load() {
 			if s.words[h] != awaits {
 				delete(s.words, h)

@@ -31,6 +31,8 @@ type saved struct {
 	MarksCached bool
 	// Sources is nil in a file of the builds that kept only the settings in force.
 	Sources *sources
+	// CountedUpTo is the position in the log up to which Countdown has taken in the writes.
+	CountedUpTo uint32 `json:",omitzero"`
 }
 
 // sources says where a folder's settings come from. A zero stands for no word on that setting.
@@ -153,7 +155,7 @@ func (k *Keeper) load() error {
 		s.Settings, isStale = s.Sources.settings(), true
 	}
 	k.Settings, k.ranBefore, k.countdown, k.handOver, k.disowning = s.Settings, s.Running, s.Countdown, s.HandOver, s.Disowning
-	k.sources = *s.Sources
+	k.sources, k.countedUpTo = *s.Sources, s.CountedUpTo
 	if k.EraseAfter == forever {
 		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
 	}
@@ -167,7 +169,7 @@ func (k *Keeper) load() error {
 
 // state is valid while the caller holds k.mu.
 func (k *Keeper) state() saved {
-	return saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true, &k.sources}
+	return saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true, &k.sources, k.countedUpTo}
 }
 
 // save leaves the save due if it fails.

@@ -52,13 +52,18 @@ type Peer struct {
 	Generation uint64
 }
 
-func (p *Peer) mayRead(group string) bool { return p.Reads.Has(group) || p.MayRead.Has(group) }
+// reads and mayRead ask for membership, since even an empty scope has the root.
+func (p *Peer) reads(group string) bool { return p.isMember() && p.Reads.Has(group) }
+
+func (p *Peer) mayRead(group string) bool {
+	return p.reads(group) || p.isMember() && p.MayRead.Has(group)
+}
 
 func (p *Peer) isMember() bool { return p.Link != nil && !p.IsFormer }
 
 // mayBeAsked is true of those who may learn a value's handle, or who wrote it.
 func (p *Peer) mayBeAsked(w *want) bool {
-	return p.Reads.Has(w.label.Group) || p.Link != nil && p.Key == w.label.Author
+	return p.reads(w.label.Group) || p.Link != nil && p.Key == w.label.Author
 }
 
 // A session is the trade in values on one link. One of its goroutines answers the peer, one pulls, and one inspects.
@@ -414,7 +419,7 @@ func (s *session) answerOffer(h value.Handle, group string) {
 	switch {
 	case isUnnamed && unnamed.number == hasWrite && standing >= Whole && s.isFirstWriter(h): // An author will look for itself.
 		s.send(unnamed)
-	case peer.Reads.Has(group):
+	case peer.reads(group):
 	case isKept:
 		s.send(message{kind: kindSpare, handle: h})
 	case isUnnamed && standing == Synced:

@@ -89,11 +89,15 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	for group, before := range standings {
 		standings[group] = min(before, k.host.Standing(group))
 	}
+	isLevel := map[string]bool{} // This too is read first, so that it holds for what is seen.
+	for group, standing := range standings {
+		isLevel[group] = standing == Synced || standing == Left && k.host.IsLevelIn(group)
+	}
 	isSeenUnnamed, err := k.revisit(ctx, held, standings)
 	if ctx.Err() != nil { // Any other failure only ends the waits in left groups.
 		return false, ctx.Err()
 	}
-	due, hasChanged, isWaiting := k.countDown(held, standings, isSeenUnnamed)
+	due, hasChanged, isWaiting := k.countDown(held, standings, isLevel, isSeenUnnamed)
 	err = errors.Join(err, k.giveUp(ctx, due))
 	k.remindPeers(isWaiting)
 	if isWaiting && len(*k.sessions.Load()) > 0 {

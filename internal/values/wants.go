@@ -201,7 +201,7 @@ func (k *Keeper) release(w *want) {
 		k.host.Changed()
 	}
 	for _, s := range *k.sessions.Load() {
-		if s.currentPeer().Reads.Has(w.label.Group) {
+		if s.currentPeer().reads(w.label.Group) {
 			s.announce(w.handle, w.label)
 		}
 	}

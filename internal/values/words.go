@@ -191,7 +191,7 @@ func (k *Keeper) listUnshared(wantsAll bool) (unshared []value.Handle) {
 		hasLeft := standingOf(e.Group) == Left
 		k.mu.Lock()
 		_, isNamed := k.named[h]
-		if e.Author == k.self && (wantsAll || isNamed || hasLeft && !k.disowned[h]) {
+		if e.Author == k.self && (wantsAll || isNamed || hasLeft && !k.isDisowned(h)) {
 			unshared = append(unshared, h)
 		}
 		k.mu.Unlock()
@@ -219,7 +219,7 @@ func (k *Keeper) HasHeardPeers() bool {
 
 // isAudited reports whether the peer fetches a group's values by its own rows, and answers audits. Then it needs no offers, which cost three times as much.
 func (s *session) isAudited(group string) bool {
-	return s.audit.isAnswered && s.peer.Load().Reads.Has(group)
+	return s.audit.isAnswered && s.peer.Load().reads(group)
 }
 
 // restartAudit is safe on any goroutine.

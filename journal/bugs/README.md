@@ -9,6 +9,7 @@ A † marks a fix that has had no independent check yet.
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
+- [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
@@ -993,9 +994,12 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [late-submit-cancels-in-silence](late-submit-cancels-in-silence.md): submitting a leaver's revocation cancelled work that had come since the draft
 - [late-submit-cancels-leaver](late-submit-cancels-leaver.md): submitting a thief's revocation cancelled a leaver's work that no signer had seen
 - [later-delete-clears-conflict](later-delete-clears-conflict.md): deleting an empty parent took an unsettled conflict off the list
+- [leaver-erases-during-backlog](leaver-erases-during-backlog.md): an author that had left erased a live row's photo while that row was on its way
+- [leaver-forgets-unshared-photo](leaver-forgets-unshared-photo.md): once a deleted row was back, an author that had left did not count its only copy as unshared
 - [leaver-keeps-own-values](leaver-keeps-own-values.md): an author that has left a group keeps its values there, even once their rows are deleted
 - [leaver-never-syncs-again](leaver-never-syncs-again.md): once a value was erased in a group that its author had left, the author's `sync` always failed
 - [leavers-photos-skipped](leavers-photos-skipped.md): the file with a leaver's late work brought its rows and not their photos
+- [leavers-vouch-for-each-other](leavers-vouch-for-each-other.md): two keepers could each leave on the other's word
 - [left-group-counts-as-seen](left-group-counts-as-seen.md): a device that had left a group removed that group's rows, unlisted
 - [lists-hide-missing-groups](lists-hide-missing-groups.md): `devices`, `log` and `conflicts` did not say which groups they may lack
 - [live-query-keeps-synced](live-query-keeps-synced.md): a live query went on saying `synced` after the replica had lost its peers
@@ -1102,9 +1106,11 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [revived-write-shares-fast-clock](revived-write-shares-fast-clock.md): a revived write beat a later one if both followed a fast clock
 - [revocation-undoes-applied-edit](revocation-undoes-applied-edit.md): revoking a thief took an applied edit out of its row, and nothing listed it
 - [revoked-device-crashes-on-damage](revoked-device-crashes-on-damage.md): one flipped bit ended a revoked device's process
+- [revoked-device-fetches-root-values](revoked-device-fetches-root-values.md): a revoked device that stayed linked could fetch the root's values
 - [revoked-peers-overflow-keepers](revoked-peers-overflow-keepers.md): after 65 peers, even revoked ones, a fresh copy waited for every member
 - [revoked-phone-said-all-here](revoked-phone-said-all-here.md): the app said that all of a revoked phone's work was here
 - [revoked-writer-told-of-split](revoked-writer-told-of-split.md): a writer with no rights was told that its delete would split rows
+- [revoker-trusts-unread-copy](revoker-trusts-unread-copy.md): a revoker counted on its own damaged copy
 - [reworded-check-hides-own-write](reworded-check-hides-own-write.md): after `ALTER CHECK`, an update is saved, and its row vanishes
 - [room-above-capacity](room-above-capacity.md): a shelter for 40 had "42 places"
 - [root-delete-splits-merged-row](root-delete-splits-merged-row.md): deleting a parent at which no row pointed took 100 off a count
@@ -1114,6 +1120,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [safety-is-opt-in](safety-is-opt-in.md): a stream that is resumed by a bare position can miss changes
 - [schema-transaction-arrives-in-parts](schema-transaction-arrives-in-parts.md): another device can show a part of a transaction that changes the schema
 - [second-cut-leaves-copied-count](second-cut-leaves-copied-count.md): after a `copied` conflict was settled, a still tighter cut left the thief's count with no sign
+- [second-delete-inherits-wait](second-delete-inherits-wait.md): a photo was erased at once if its row had been deleted once before
 - [second-replace-feeds-first-successor](second-replace-feeds-first-successor.md): a key that was replaced, let back in and revoked again gave its new rows to its first successor
 - [second-restore-skips-stream-lines](second-restore-skips-stream-lines.md): a bare position missed operations if a backup replaced a folder that had been refilled
 - [second-revocation-revives-top-up](second-revocation-revives-top-up.md): a second revocation brought back a thief's work under a top-up

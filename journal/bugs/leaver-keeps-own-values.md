@@ -21,3 +21,5 @@ Its `sync` may take 4 s longer. The wait may begin a tenth of its length late.
 
 **What failed.** Erasing on a hub's word was built first, and [a stolen hub's key then destroyed the only copy of a live photo](../last-copies-of-values.md).
 Three honest followers never gave the word: a group's only follower, which is never synced there; one that still held its own copy; and one that saw the lingering author as a follower. Each now tells the value's author.
+
+**An independent try at breaking it** found [leaver-erases-during-backlog](leaver-erases-during-backlog.md), which it had caused, and [leaver-forgets-unshared-photo](leaver-forgets-unshared-photo.md).

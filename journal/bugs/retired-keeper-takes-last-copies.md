@@ -25,3 +25,5 @@ While a row names a former member's value that is lost for good, so does revokin
 Counting such values as the hub's unshared ones would fail every `sync` of a group's only hub. Taking a silent leaver to have every value would refuse whenever anybody's photo is on its way.
 
 **An independent try at breaking the warning.** replace, and a keeper that is switched off; both warned. A keeper with a cache or --follow did not (declining-keeper-takes-last-copies).
+
+**An independent try at breaking the refusal** found [leavers-vouch-for-each-other](leavers-vouch-for-each-other.md) and [revoker-trusts-unread-copy](revoker-trusts-unread-copy.md).

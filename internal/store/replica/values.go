@@ -152,6 +152,17 @@ func (m *Mentions) First(s *Snapshot, h value.Handle) Pos {
 	return 0
 }
 
+// Last has the position of the last change that has written each of some handles.
+func (m *Mentions) Last(handles []value.Handle) map[value.Handle]uint32 {
+	last := map[value.Handle]uint32{}
+	for _, h := range handles {
+		if changes := m.changes[h]; changes != nil {
+			last[h] = uint32(changes[len(changes)-1].pos)
+		}
+	}
+	return last
+}
+
 // Written has those of some handles that a change has written. Each is true unless all such changes are cancelled.
 func (m *Mentions) Written(s *Snapshot, handles []value.Handle) map[value.Handle]bool {
 	written := map[value.Handle]bool{}
