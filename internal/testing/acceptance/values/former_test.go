@@ -9,8 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
-const notices = `CREATE TABLE notices (id TEXT PRIMARY KEY, photo ERASABLE TEXT);
-CREATE POLICY anyone ON notices USING (has_role('volunteer'));`
+const notices = `CREATE TABLE notices (id TEXT PRIMARY KEY, photo ERASABLE TEXT);`
 
 func TestARevokedDeviceFetchesNoValueOfTheRoot(t *testing.T) {
 	c := newCampWith(t, tidewatch.ValueOptions{}, notices)
@@ -24,11 +23,10 @@ func TestARevokedDeviceFetchesNoValueOfTheRoot(t *testing.T) {
 }
 
 func TestTwoKeepersThatLeaveAtOnceDoNotCountOnEachOther(t *testing.T) {
-	c := newCampWith(t, tidewatch.ValueOptions{CacheBytes: 1 << 20}, notices)
+	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20})
 	keepers := []*device{c.enrol("north", -1), c.enrol("north", -1)}
 	acceptance.Link(keepers[0].DB, keepers[1].DB)
-	handle := keepers[0].put("", photoOf("roof", 99_000))
-	keepers[0].exec(`INSERT INTO notices VALUES ('roof', ?)`, handle)
+	handle := keepers[0].admit("north", "ana", photoOf("roof", 8<<20)) // Reading it takes longer than a save, so the two polls overlap.
 	keepers[1].awaitValue(handle)
 	c.eventually("the hub has the row", func() bool { return second(c.hub.ValueInfo(t.Context(), handle)) == nil })
 	for _, d := range keepers {
