@@ -113,6 +113,7 @@ var codes = []struct {
 	{invite.ErrOtherBuild, ErrBadRequest},
 	{invite.ErrRefused, ErrForbidden},
 	{invite.ErrRevoked, ErrForbidden},
+	{invite.ErrNotNew, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
 	{invite.ErrUnfollowed, ErrCatchingUp},

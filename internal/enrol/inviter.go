@@ -182,6 +182,9 @@ func (in *Inviter) Answer(peer op.Key, request []byte) []byte {
 		if refusal != nil && (!errors.Is(refusal, invite.ErrRevoked) || wasRevoked(in.host, peer)) {
 			return invite.Enrolment{}, refusal
 		}
+		if in.book.AwaitsSuccessor(time.Now(), secret) && mayHaveWritten(in.host, peer) {
+			return invite.Enrolment{}, invite.ErrNotNew
+		}
 		return in.book.Redeem(time.Now(), secret, peer, name, in.Honour)
 	})
 	switch {

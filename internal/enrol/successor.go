@@ -101,3 +101,9 @@ func (in *Inviter) successionOf(lost op.Key, tickets []invite.Listing) int {
 func replacesUnrevoked(r *replica.Replica, o invite.Offer) bool {
 	return o.Replaces != op.Key{} && r.Ledger.Membership(o.Replaces).Member && !r.Author.HasLostAGrant(o.Replaces)
 }
+
+// mayHaveWritten reports whether a key has or has had a role. A handover to such a key could beat writes that are on their way.
+func mayHaveWritten(h Host, k op.Key) (may bool) {
+	h.Inspect(func(r *replica.Replica) { may = r.Ledger.Membership(k).Member || r.Author.HasLostAGrant(k) })
+	return may
+}

@@ -969,6 +969,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [handover-skips-mixed-trigger](handover-skips-mixed-trigger.md): `replace` skips a trigger that keeps a total and also stamps its own row
 - [handover-trigger-zeroes-total](handover-trigger-zeroes-total.md): `replace` sets to 0 a total that triggers keep
 - [handover-undoes-delete](handover-undoes-delete.md): a handover brought back a row whose delete was on its way, with no sign
+- [handover-wipes-members-count](handover-wipes-members-count.md): a handover to a device that was a member already wiped its unsent row
 - [hidden-childs-photo-erased](hidden-childs-photo-erased.md): the photo of a hidden row's child was erased, if the child's key showed by another life
 - [hidden-cycle-cannot-be-restored](hidden-cycle-cannot-be-restored.md): a hidden row that pointed at its own child could not be restored
 - [hidden-namesake-keeps-deleted-photo](hidden-namesake-keeps-deleted-photo.md): a deleted row's child kept its photo while a new row of that key was hidden

@@ -377,6 +377,14 @@ func (b *Book) Refuse(s Secret, key op.Key) error {
 	return ErrRevoked
 }
 
+// AwaitsSuccessor reports whether a ticket replaces a device, is still good, and has not been claimed. Refuse comes first, and reads the book.
+func (b *Book) AwaitsSuccessor(now time.Time, s Secret) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.entries[s.ID()]
+	return e != nil && e.Replaces != op.Key{} && len(e.Places) == 0 && e.lapse(now) == nil
+}
+
 // claim binds a place to a key, and returns its number with a copy of the entry.
 func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry, number int, err error) {
 	b.mu.Lock()

@@ -176,3 +176,11 @@ func TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain(t *test
 		l.wantHours(l.successor(3).Key(), `[[7]]`)
 	}
 }
+
+func TestAMemberCannotSucceedAKeyAndTheTicketStaysGood(t *testing.T) {
+	l := losePhone(t, shifts)
+	member, _ := l.Enrol("member", "north")
+	_, ticket := l.replace(1)
+	WantCode(t, tidewatch.ErrForbidden, second(member.Join(t.Context(), ticket)))
+	l.wantHours(must(l.join(ticket)).Key(), `[[4]]`)
+}
