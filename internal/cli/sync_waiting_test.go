@@ -22,6 +22,7 @@ func TestSyncWithAWaitingHubSaysThatTheWritesAreSaved(t *testing.T) {
 	f.check(err)
 	f.check(hub.Ready(t.Context()))
 	f.check(hub.Close())
+	f.check(f.sync(time.Minute, f.addr(f.office))) // The phone can be ready before it is whole, and would then give that as its reason.
 	f.check(f.office.Pause())
 	options.Copied = true
 	hub, err = tidewatch.Open(dir, options)

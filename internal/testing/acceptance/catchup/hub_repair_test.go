@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // These tests are of when the repair of a hub's log may end.
@@ -146,4 +147,22 @@ func TestANarrowedRunDoesNotEndTheRepairOfAnotherGroup(t *testing.T) {
 	c.Hub = c.Open(c.Dir, tidewatch.Options{Peers: peers})
 	wantAnswer(t, c.Hub)
 	wantNoAnswer(t, c.Open(newDir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs}), 4*limit.CatchUpPatience)
+}
+
+// The linked member is of the north, so nobody brings back the south's last row.
+func TestBugAHubThatKnowsOfALossInOneGroupIsSynced(t *testing.T) {
+	knownbug.Expect(t, "incomplete-hub-says-synced")
+	c := newHub(t, clerksTasks)
+	southDir := newClerk(c, "south")
+	north, _ := c.Enrol("clerk", "north")
+	loseSouthsTail(c, t, southDir)
+
+	c.Hub = c.Open(c.Dir, tidewatch.Options{Peers: must(north.Status()).Addrs})
+	wantAnswer(t, c.Hub)
+	Eventually(t, "only the south is unsynced", func() bool { return len(TasksOf(t, c.Hub).UnsyncedGroups) == 1 })
+	if TasksOf(t, c.Hub).Synced || must(c.Hub.Status()).Synced {
+		t.Error("it says that it is synced")
+	}
+	c.Open(BackUp(t, southDir), tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+	Eventually(t, "it is synced once the row is back", func() bool { return must(c.Hub.Status()).Synced })
 }
