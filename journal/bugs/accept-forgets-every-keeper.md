@@ -13,3 +13,5 @@
 **Test.** `TestAcceptingOneRestoreExcusesNoKeeperFromTheNext` in internal/coverage.
 
 **Cost.** A peer that is gone holds up every restore until it is revoked.
+
+**An independent try at breaking it.** A folder moved and accepted twice by commands, and then backed up and restored; it still waited for the phone that had its write.

@@ -14,3 +14,5 @@ Likewise an applied note beat the same phone's later note, which then left the l
 **Test.** `TestAnAppliedRecountWipesNoAdditionThatReturnsWithIt` and `TestAnEditThatReturnsBehindAnEarlierOnesApplicationStaysListed`.
 
 **Cost.** The tables are rebuilt once. A retyped total is added to a returned recount, and is listed as `entered_again`.
+
+**An independent try at breaking it.** 15 orders of recounts, additions, notes, applications and dismissals, with a kill, a fresh replica and a cut that was widened again; the fix held, but an amount that was applied over a recount is lost unlisted, as before (revocation-undoes-applied-count).

@@ -13,3 +13,5 @@
 **Fix.** A dropped group's heads are missing entries of [the floor](../the-floor.md). The replica asks its peers for those by id, and saves them even if they are cancelled.
 
 **Test.** `TestADroppedGroupWhoseLastWriteIsBarredIsSyncedAgain` in internal/testing/acceptance/catchup/refetched_test.go. It failed before the fix.
+
+**An independent try at breaking it.** A policy barred the dropper's last own write, and the dropper was killed; it refused writes with only the policy's author linked, and synced without a fork once the other follower was back.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAnEditedSchemaUndoesNoLaterChange` in acceptance/calls.
+
+**An independent try at breaking it.** based_on from before a kill, and from before a new view; the first was taken and the second refused. A base with CRLF, or with its comment lines removed, is refused too.

@@ -11,3 +11,5 @@
 **Fix.** A member's note of progress or statement counts too.
 
 **Test.** `TestACopyWaitsForAPeerThatHasSyncedOnlyBriefly` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** A phone that had only joined before the backup of a killed hub; the restored hub waited for it, got its write, and did not fork.

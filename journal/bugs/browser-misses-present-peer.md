@@ -13,3 +13,5 @@
 **Test.** "a peer that is there has its turn among … absent ones" in clients/typescript/test/ration.test.ts.
 
 **Cost.** Each ten absent peers can put a present one off by five minutes. That is Chromium's limit.
+
+**An independent try at breaking it.** A real Chromium with WebTransport alone and 12 absent addresses, whose hub was away for 40 s and came back; it had the hub's new row after 259 s, within the stated bound (one run).

@@ -18,3 +18,5 @@ Under rules 1 and 2 a reference uses all its dots, and the writer refuses one th
 **Test.** busy_key_test.go in internal/testing/scenario. `TestCrowdedHistoriesUnderRules3` compares the fold with the slow model.
 
 **Cost.** Before rules 3, a reference to a busy parent takes up to 1.5 KB, and a parent that over 126 devices have saved takes no child until the raise. Revoked authors lower that number, to 46 at the least.
+
+**An independent try at breaking it.** 36 devices' REPLACE carried by files, and the deleter then revoked and reinstated; the task showed only under the old row.

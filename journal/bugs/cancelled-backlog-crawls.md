@@ -29,3 +29,5 @@ A newcomer meets those operations before their revocation, takes them as live, a
 **Cost.** One message, which an earlier build ignores. Fetching backwards is still slower than reading a list, and is still charged for until the ancestors are admitted, so a chain of several hundred thousand takes over 30 s.
 Four senders on a lossy path gain nothing: their lists shared the debt, and they fetch side by side, so 90,000 take 30 s where they took 29.
 That slowness is part of [hops-add-up](hops-add-up.md), which is open.
+
+**An independent try at breaking it.** 13 runs with 18 MB of cancelled operations in two chains, and random recuts, writes and broken links during the fetch, three with the released program at one end; no live write was left unsent.

@@ -13,3 +13,5 @@
 **Cost.** One more statement.
 
 **Test.** `TestNoCheckOutlivesTheColumnThatDeclaredIt` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** A renamed column, an added one, a CHECK on both columns, and the way out by DROP CHECK; all held.

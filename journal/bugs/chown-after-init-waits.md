@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAFolderMayGetNewModesRightAfterInitOrEncrypt` in internal/cli.
+
+**An independent try at breaking it.** A chown after init, join, import and id, and a restore in place of a copy that was made right after init; each was judged rightly.

@@ -14,3 +14,5 @@ To list the count first would have lost the note in the same way.
 **Test.** `TestUnderRulesTwoDismissingAClearedNoteLeavesItsCountListed`, and the slow model.
 
 **Cost.** Earlier builds take that marker for any dismissal, so their lists lack the count.
+
+**An independent try at breaking it.** The note applied and the count dismissed, and the reverse, with the released program as a peer; the count was listed each time.

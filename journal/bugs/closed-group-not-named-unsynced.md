@@ -14,3 +14,5 @@ To name such groups only in answers was not built. It needs a bounded list of th
 **Fix.** The group's name may never reach the hub, so the hub cannot list it. While a revocation stands against a grant that could open any group, a hub lists `*` in `unsynced_groups` unless it is level with another hub. The test now asks for `*` where it asked for the name.
 
 **Test.** `TestAHubSaysThatItMayLackAGroupWhoseOpeningIsCancelled` in internal/testing/acceptance/catchup/closed_group_test.go. It failed before the fix.
+
+**An independent try at breaking it.** The hub that lacked the group revoked its opener itself, and was killed; its answer named the group and *, and the row came later.

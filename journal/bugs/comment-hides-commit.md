@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** internal/cli/testdata/dump.txtar.
+
+**An independent try at breaking it.** Seven scripts with comments, savepoints and quoted words; a line that a lone CR hides beside BEGIN or COMMIT was no longer refused (commit-swallows-hidden-line).

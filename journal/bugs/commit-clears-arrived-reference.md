@@ -13,3 +13,5 @@
 **Test.** `TestARemovalIsOvertakenByAWriteBelowItsRow`.
 
 **Cost.** One read for each such child, if anything has arrived during the transaction.
+
+**An independent try at breaking it.** Five kinds of removal against six kinds of arrival, with three actions; writes that arrived failed the COMMIT, but a child that a revocation brought back did not (commit-removes-revived-child).

@@ -13,3 +13,5 @@
 **Test.** `TestARemovalIsOvertakenByAChildThatHasComeBack`.
 
 **Cost.** If anything has arrived, one query for each such row that the transaction did not itself remove. That was not timed.
+
+**An independent try at breaking it.** The same 90 cases; all held.

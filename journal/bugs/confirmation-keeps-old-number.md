@@ -15,3 +15,5 @@
 **Cost.** One more read. A linked thief who does not answer delays the revocation by a second. What arrives between that read and the write is still not in the number.
 
 **Rejected.** Asking again before a theft's revocation too. A thief who kept writing could then never be revoked.
+
+**An independent try at breaking it.** In the app, with groups, a subtraction, an addition and another's recount each arrived while a recount's question was open, and a leaver's write arrived after the revocation's preview; it asked again with the right number, and left the other recount standing.

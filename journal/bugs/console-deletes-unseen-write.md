@@ -13,3 +13,5 @@
 **Test.** `TestTheEditorDeletesOnlyARowThatItHasShown`, in e2e/console.
 
 **Cost.** One more query. A write that arrives between that query and the delete still goes unmentioned.
+
+**An independent try at breaking it.** An integer beyond 2^53 rose by one, a BLOB changed, and NULL became empty text, while the question was open; it asked again each time.

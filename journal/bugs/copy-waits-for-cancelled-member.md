@@ -11,3 +11,5 @@
 **Fix.** The floor reads them for a keeper that is no member, once for each generation of the ledger.
 
 **Test.** `TestACopyDoesNotWaitForAPeerWhoseGrantWasCancelled` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** The thief was revoked during the restored folder's wait, and one of its two recruits had written; the wait ended in 7 s.

@@ -15,3 +15,5 @@
 **Cost.** In a table with such a clause, a line that a trigger passes over with `RAISE(IGNORE)` is refused too, where it was counted as unchanged.
 
 **Test.** `TestAnUpdateLeavesATriggerItsOwnClause` in internal/transfer. `TestNoLineSilentlyTakesThePlaceOfARowOfTheFile` is unchanged.
+
+**An independent try at breaking it.** Eleven tables with conflict clauses, triggers or a full-text index; a trigger that fills a UNIQUE ON CONFLICT REPLACE column now deleted a row of the file (csv-update-trigger-wipes-row).

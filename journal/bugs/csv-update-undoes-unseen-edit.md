@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Test.** `TestAnUpdateKeepsAnUnseenEditOfAColumnThatItDoesNotChange` in internal/transfer.
+
+**An independent try at breaking it.** An unseen edit of eleven kinds of column; ten were kept, and one that a CHECK joins to the changed column was overwritten, as the fix says.

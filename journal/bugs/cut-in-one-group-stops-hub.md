@@ -11,3 +11,5 @@
 **Fix.** A hub whose floor may open needs none.
 
 **Test.** `TestACutInOneGroupStopsAHubOnlyForItsOwnWrites` in internal/node.
+
+**An independent try at breaking it.** Damage after a kill, with the index removed, ahead of 60 rows of another group; the hub answered for that group with all 60.

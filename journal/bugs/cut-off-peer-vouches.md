@@ -13,3 +13,5 @@
 **Cost.** After a raise, a device with no upgraded peer is not `synced`, and its `sync` fails.
 
 **Test.** `TestAPeerThatARaiseHasCutOffMakesNobodySynced` in internal/node.
+
+**An independent try at breaking it.** Only the first case was run again; the device was not synced, and `sync` failed.

@@ -16,3 +16,5 @@ A link that lasts is audited again each day.
 **Cost.** On each new link a hub reads and hashes that author's values, which is at most one quota. That takes one core at most, and the author's `sync` waits for it.
 
 **Rejected.** Reading the values in the background, which only shortens the time for which the count is wrong.
+
+**An independent try at breaking it.** A running keeper's small and large values were damaged near their ends, and two files swapped, while the author was paused; after the author's sync all four were sound there.

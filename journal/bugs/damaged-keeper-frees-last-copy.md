@@ -15,3 +15,5 @@
 **Cost.** One reading of each offered value, at most every ten minutes.
 
 **What failed, and wrong guesses.** An audit still goes by lengths, so an author can count as shared a copy with a bad bit that nobody has read. An author deletes nothing on that word, and a hub would have to read all of each phone's photos for each link.
+
+**An independent try at breaking it.** A flipped bit near the end of a running follower's copy, with the author away; the leaver let go, and the follower gave the right bytes.

@@ -13,3 +13,5 @@
 **Test.** `TestABadBitInABackupsListOrSettingsKeepsOutNoValue`.
 
 **Cost.** None. A bad digit in a value's size still takes with it the values that the wrong size covers.
+
+**An independent try at breaking it.** zeros, a gap and stray newlines in a backup's list of erased values; each import failed with a reason, and brought all three live values.

@@ -14,3 +14,5 @@ A device that cannot tell whether the asker may read the group gives that answer
 **Test.** `TestRevokingTheLastHolderWithACacheLosesNoFormerMembersValue`, in internal/testing/acceptance/values. `TestADeviceLeavesOnlyOnceAnotherKeepsItsLastCopies` has a holder that has left the group.
 
 **Cost.** One more value of a byte on the wire. No release sends audits.
+
+**An independent try at breaking it.** Only the first case again; it held.

@@ -13,3 +13,5 @@
 **Test.** `TestADismissalIsNotListedAsTheChangeThatItLetsGo`, in e2e/field.
 
 **Cost.** None.
+
+**An independent try at breaking it.** An insert, a subtraction, a note and a recount were let go offline; none was listed as made again, though the last two read only "Decided on an earlier change".

@@ -14,3 +14,5 @@ Then the cut was widened to keep everything. The row stayed at 4, and no conflic
 **Test.** `TestACorrectedCopyIsListedWhenTheCutWidensThoughItWasOnceDismissed` and `TestADismissalDoesNotCoverALaterCorrection`, in internal/testing/acceptance/members.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Nine moves of the cut with dismissals and corrections; all held after one handover. After two, the widest cut lists nothing (twice-copied-row-misses-wider-cut).

@@ -13,3 +13,5 @@
 **Test.** `TestADoneTaskShowsItsAnswersAndPhotos`, in e2e/field.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A cancelled task beyond the first five, whose refusal arrived while its sheet was open, with groups; both phones showed the refusal. Photos were not tried.

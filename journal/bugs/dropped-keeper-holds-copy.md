@@ -18,3 +18,7 @@ A folder that waits and lacks such a write waits for it from any member or file.
 **Cost.** About 300 bytes in the journal for each author of a dropped group, and one more message, which earlier builds ignore. A group that an earlier build has dropped has no such record. That peer still holds up a restore until it follows the group again, or the owner speaks.
 
 **Test.** `TestAKeeperThatHasDroppedAGroupHoldsUpNoCopyThatHasItsWrites` and `TestACopyWaitsForTheWriteThatItsKeeperHasDropped` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** Restores from a copy, a key and an export, beside a peer that was killed, followed the group again or dropped it twice; each waited until a holder came. A disk that was rolled back unnoticed ignored the header (rolled-back-disk-ignores-dropper).
+
+**An independent try at breaking it.** The same two histories once the hub was back; the phone answered with both its writes within 19 s.

@@ -13,3 +13,5 @@
 **Test.** `TestADroppedGroupsRowIsInNoFile`, in internal/testing/acceptance/values.
 
 **Cost.** Each replacement of the log writes up to 2 MiB more, with one fsync.
+
+**An independent try at breaking it.** Six kills and six power cuts during or just after a drop; no write was lost, `verify` passed, and no file had the last dropped row.

@@ -15,3 +15,5 @@
 **Cost.** A browser erases its own values only after running for the whole wait.
 
 **What failed, and wrong guesses.** A browser's copy of another author's deleted value can still go early. To refuse a peer's time there too would keep others' personal data in every page for years, and the author and the hubs keep their copies.
+
+**An independent try at breaking it.** A wait of 20 s with one device killed and paused, and the author's folder copied half way; nobody erased before 21.5 s, and the copy kept the value. No wrong clock or liar was tried.

@@ -26,3 +26,5 @@ A later write to the column ends the conflict, so no older note is put over a ne
 An insert that was dated back would lose to the note, but also to any earlier delete of its key, which strands the whole row. Notes in a table of their own would mend only this app, and ask as much of the founders as the raise does.
 
 **An independent try at breaking it.** Fourteen stories, with REPLACE, deletes, revocations, constraints and a new column; replicas agreed, and each result was as documented. An insert's NULL still clears an unseen value in a UNIQUE column.
+
+**An independent try at breaking it.** 165 random histories under rules 2, with conflicts applied or dismissed, and three inserts of one row; no later write raised a false conflict, but a cleared note hid a doubled count (cleared-note-masks-doubled-count).

@@ -13,3 +13,5 @@
 **Cost.** A program that sent the pragma alone must send it with its writes.
 
 **Test.** `TestForeignKeysAreNotTurnedOffAndForgotten` in internal/testing/acceptance/calls.
+
+**An independent try at breaking it.** Twelve sequences by the shell and libSQL, against SQLite; none lost a child that SQLite keeps. The pragma was still forgotten after /v1/query, or beside another pragma (foreign-keys-off-still-forgotten).

@@ -13,3 +13,5 @@
 **Cost.** With 64 indexes on one table, each takes 256 KiB of a row.
 
 **Test.** `TestManyIndexesCannotCopyARowUntilMemoryRunsOut` in internal/testing/acceptance/schemas.
+
+**An independent try at breaking it.** Offline rows of up to 240 kB of one word, while 64 indexes were made; both replicas agreed, in under 140 MB.

@@ -11,3 +11,5 @@
 **Fix.** The floor notes the word until the next restore or damage. The write stays in `salvage`, and still counts as unacknowledged.
 
 **Test.** `TestGivingUpLostWorkEndsARepairThatHasStrandedAnOwnWrite` in internal/testing/acceptance/catchup fails without the fix.
+
+**An independent try at breaking it.** 59 stranded own writes, given up through the API before a kill; export and verify passed, the 59 counted as unacknowledged, and all came back with their parent's author.

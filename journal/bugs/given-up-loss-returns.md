@@ -17,3 +17,7 @@ docs/api.md says that `--give-up-lost-work` forgets "for good". In the floor's s
 
 **The same mistake elsewhere.** A copy of such a folder forgot the word, and refused every export for the own writes that were stranded in its salvage file. The outside check showed that with seed 27102, once its judge was stricter.
 Only new damage now ends the word: `TestWhatWasGivenUpStaysSoInACopyUntilItIsDamaged` in internal/coverage.
+
+**An independent try at breaking it.** Two replicas gave up a loss and were killed, one while its peer still told of the loss; no alert came back.
+
+**An independent try at breaking it.** A kill a second after giving up, then the file and the link of a member who had heard of the loss; no alert came back.

@@ -15,3 +15,5 @@
 **Cost.** None. GORM's `DropColumn` really does copy the table, and is still refused with the statement to use. Its `TranslateError` knows only the errors of mattn/go-sqlite3. docs/platforms.md says both.
 
 **Test.** `TestAnUnchangedDecimalColumnPassesTheSecondMigration` in e2e/gorm.
+
+**An independent try at breaking it.** sqlite_master and table_info for a table with sized types and a default that looks like one; both were right. GORM itself was not run.

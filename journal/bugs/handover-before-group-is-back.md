@@ -13,3 +13,5 @@
 **Test.** `TestAnInviterHandsOverOnlyOnceItHasFetchedADroppedGroupAgain`, in internal/testing/acceptance/members.
 
 **Cost.** Such a join waits for one of the group's members, or for an export.
+
+**An independent try at breaking it.** The inviter dropped the group, followed it again and was killed with no follower in reach; the join was refused until the group was back, and the count was right.

@@ -34,3 +34,5 @@ An editor that follows the change stream is told: a change of key deletes the ro
 The fix of replace-leaves-parents-behind stays, since the old bug was worse: a new device was left for good without every row that another pointed at, with no concurrency needed.
 
 **As a conflict.** Every replica lists the edit as `stranded`, and its writer hears of that. One call applies it to the row under the new key. A person chooses that row, and the policies judge it, which is what forwarding could not do. `TestAnEditThatAHandoverStrandsIsAConflict` checks that. See [conflicts and settlements](../conflicts-and-settlements.md).
+
+**An independent try at breaking it.** An offline addition and edit in a group, applied to the new key by two devices at once; listed as stranded, and counted once.

@@ -15,3 +15,5 @@ To date the update just after the write that it copies would have kept the thief
 **Test.** rewrite_test.go, in internal/testing/acceptance/members.
 
 **Cost.** The fold looks up a table's owners for each update. A row whose owner has been updated is read whenever conflicts are listed.
+
+**An independent try at breaking it.** 208 of those moves, offline edits, two replacements in turn, and foreign keys in the owner's cell; all held but a SET NULL key whose parent a thief had deleted (handover-keeps-thiefs-null).

@@ -13,3 +13,5 @@
 **Cost.** A trigger that stamps its rows stamps them at a handover, as in d1b82ab3.
 
 **Test.** `TestAHandoverKeepsATotalThatATriggerKeeps` in internal/testing/acceptance/members.
+
+**An independent try at breaking it.** A trigger that moves a total, and a second on that table that stamps the handed row; the total moved, and the stamp was skipped, as documented.

@@ -15,3 +15,5 @@ The first fix, of [revived-delete-misses-copy](revived-delete-misses-copy.md), c
 **Test.** `TestACopyIsListedOnceADeleteArrivesThatWasOnItsWay`, in internal/testing/acceptance/members.
 
 **Cost.** A person's change of an owner in a primary key is listed in the same way.
+
+**An independent try at breaking it.** Seven kinds of delete or edit on their way, after one handover and after two; five were listed. A delete that had not seen the row's last insert is not, and the row stays.

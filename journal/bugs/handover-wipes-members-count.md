@@ -15,3 +15,5 @@ The inviter cannot refuse a key whose grant it has not heard of. Nor does this c
 **Test.** `TestAMemberCannotSucceedAKeyAndTheTicketStaysGood`, in internal/testing/acceptance/members.
 
 **Cost.** A member needs a new folder to take over. A refusal has a new word, which an older build reports as "cannot answer now".
+
+**An independent try at breaking it.** A join retried after the inviter's kill, and a grant that the inviter lacked; both still lose the count (handover-beats-unsent-write).

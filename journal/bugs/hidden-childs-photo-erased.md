@@ -13,3 +13,5 @@
 **Test.** `TestTheChildOfAHiddenRowKeepsItsValueThoughItsKeyShows`, in internal/testing/acceptance/values. It also demands that a replaced photo is erased, and the rest after a dismissal.
 
 **Cost.** A sweep judges the lives above each write of a handle that is in no row.
+
+**An independent try at breaking it.** Three lives of a grandchild, each with a photo, under parents that clash on a UNIQUE, with a kill; all photos outlasted five waits, and each restored row had its own.

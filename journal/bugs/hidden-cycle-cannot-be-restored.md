@@ -14,3 +14,5 @@ So did a restore of a row whose `SET NULL` parent had been deleted.
 **Test.** restore_test.go in internal/testing/acceptance/rows.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A restore of a cycle with each of three actions; all held.

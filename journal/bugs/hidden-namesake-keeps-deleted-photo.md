@@ -13,3 +13,5 @@
 **Test.** `TestTheChildOfADeletedRowLosesItsValueThoughANewRowOfThatKeyIsHidden`, in internal/testing/acceptance/values. `TestTheDescendantsOfAHiddenRowKeepTheirValuesUnderAllRules` guards the other side.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Children of two hidden parents, cycles, moved children and reused keys, in five runs, two on databases that d1b82ab3 had made; all 30 photos came back with their rows.

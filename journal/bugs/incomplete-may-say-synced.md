@@ -13,3 +13,5 @@
 **Test.** `TestAProofKeepsAReplicaWaitingUntilItsOwnerAcceptsTheLoss` in internal/node, and the judge in internal/testing/stories, which no longer excuses an accepted loss.
 
 **Cost.** Such a replica vouches for nobody meanwhile.
+
+**An independent try at breaking it.** A damaged hub beside a stale member, with and without groups, across kills; it holds without groups and on the member, but a hub of groups still says synced beside the alert: see incomplete-hub-says-synced.

@@ -13,3 +13,5 @@
 **Test.** `TestAMoveThatKeepsTheLiveWorkRevivesNothing` in internal/testing/acceptance/members, and `TestAMoveThatKeepsTheLiveWorkIsNotMisledByALaterGrant` in internal/core/ledger.
 
 **Cost.** That refusal.
+
+**An independent try at breaking it.** 488 random revocations and moves by two revokers, with top-ups, with and without groups; the rows were always those of the tightest standing cut.

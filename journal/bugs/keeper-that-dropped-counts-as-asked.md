@@ -13,3 +13,5 @@
 **Test.** `TestACopyDoesNotGoByAPeerThatHasDroppedItsGroup` in internal/testing/acceptance/catchup.
 
 **Cost.** Such a restore usually needed its owner's word, until [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md) was fixed.
+
+**An independent try at breaking it.** The dropper was killed and its dropped file removed, or was restored from an export, with a stale member linked; the restored phone refused reads in both.

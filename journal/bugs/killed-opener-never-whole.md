@@ -18,3 +18,5 @@
 
 **Rejected.** Taking every group that the device has opened for whole at a start: a narrowed device opens groups that it never follows. Saving the floor first: after a crash before the grant, it would call whole a group that another device opens later.
 The first guess was the audit of values, since the failure printed a few missing ones.
+
+**An independent try at breaking it.** 48 kills and 12 power cuts among concurrent grants, some with a second kill at the start; all 197 opened groups became synced.

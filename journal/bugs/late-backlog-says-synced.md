@@ -14,3 +14,5 @@ That goes by places in the member's list. The operations' own times were rejecte
 **Cost.** The first two or three seconds of a backlog still say `synced`. A hub names all its groups while any has a backlog. A member that trickles a false backlog can clear `synced`, and nothing more: the replica still answers, and vouches for others. The peers are reviewed at every step during a backlog.
 
 **Test.** `TestADeviceThatHasBeenSyncedIsNotWhileALaterBacklogArrives` in internal/cli.
+
+**An independent try at breaking it.** queries, the status and a live query all said so during a backlog, and steady writes raised no false alarm. Writes that took over 5 s each were still called synced (large-writes-backlog-says-synced).

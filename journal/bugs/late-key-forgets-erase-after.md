@@ -13,3 +13,5 @@
 **Test.** `TestABackupsWaitHoldsIfItsKeyIsPutInAfterTheImport`.
 
 **Cost.** None. Such a folder gets the list of erased values only if it imports the backup again.
+
+**An independent try at breaking it.** Two backups imported, the newer first, then the key put in and the folder copied; the wait of 9,000 hours held.

@@ -23,3 +23,5 @@ Its `sync` may take 4 s longer. The wait may begin a tenth of its length late.
 Three honest followers never gave the word: a group's only follower, which is never synced there; one that still held its own copy; and one that saw the lingering author as a follower. Each now tells the value's author.
 
 **An independent try at breaking it** found [leaver-erases-during-backlog](leaver-erases-during-backlog.md), which it had caused, and [leaver-forgets-unshared-photo](leaver-forgets-unshared-photo.md).
+
+**An independent try at breaking it.** A deletion was undone while the author was closed, and the author then met a stale follower and a hub with a backlog; it erased the live photo's only copy (leaver-erases-during-backlog). A plain deletion was erased, and an undone one kept over fast links, though no longer counted as unshared (leaver-forgets-unshared-photo).

@@ -13,3 +13,5 @@
 **Test.** `TestAnAuthorThatHasLeftStillSyncsOnceItsHubHasErasedAValue`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A small and a large value were overwritten with NULL after their author had left the group, or dropped it; sync with the hub's address ended well, with and without serve.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `TestAnEncryptedFolderWithoutItsKeysIsLeftAsItIs` in the root package.
+
+**An independent try at breaking it.** The checkpoint, key, index and tables removed too, with and without the passphrase, under --give-up-lost-work; all 24 commands failed, and the log was unchanged.

@@ -14,3 +14,5 @@ The hub would have to tell a new member that the group is not empty, and after a
 **Fix.** A hub states what it lacks of each group, even of one of which it holds nothing. The newcomer saves those ids in [the floor](../the-floor.md), and waits for them or for a whole follower.
 
 **Test.** `TestANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty` in internal/testing/acceptance/catchup/parts_test.go. It failed before the fix.
+
+**An independent try at breaking it.** The damaged hub was killed again before the newcomer came, and the newcomer was restarted with only another group's member; it refused reads until the row was back.

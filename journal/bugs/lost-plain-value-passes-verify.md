@@ -13,3 +13,5 @@
 **Test.** `TestALostValueIsTheDevicesOwnIfItWasStoredForAPlainColumn`.
 
 **Cost.** A value that only such a copy names, and whose whole file is gone, gets only `export`'s warning. It cannot be told from one that d1b82ab3 erased.
+
+**An independent try at breaking it.** The row changed its key before the file was lost; verify passes again: see rekeyed-plain-value-passes-verify.

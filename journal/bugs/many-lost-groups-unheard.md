@@ -22,3 +22,5 @@ A plain `Follow` could not be given this meaning: a device that is narrowed to s
 hold that nothing after a group's revocation is sent or named, and that an earlier build is asked as before.
 
 **Cost.** One message and one feature bit. From an earlier build, a device still hears of about two groups a second.
+
+**An independent try at breaking it.** 8 runs in which a device lost five or all of six groups, under rules 1 and 3, through a second hub, with `--follow`, and with the released program at either end; it heard of each, and no file of its folder had a later row. No crafted Inquiry was sent.

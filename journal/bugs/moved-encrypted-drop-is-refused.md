@@ -13,3 +13,5 @@
 **Test.** `TestAnEncryptedFolderImportsItsOwnFileFromAnywhere`, in internal/cli.
 
 **Cost.** None.
+
+**An independent try at breaking it.** The file was moved, linked to and cut short; the first two imported, and the third failed clearly.

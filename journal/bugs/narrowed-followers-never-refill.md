@@ -14,3 +14,5 @@ A follower is also filled once it has been level with every other member who may
 **Test.** `TestFollowersThatHaveAllLeftAGroupOnceSyncItAgain` in internal/testing/acceptance/catchup.
 
 **Cost.** The floor is version 3, and the wire has its first feature. A group that an earlier build has left out has no such record.
+
+**An independent try at breaking it.** Two hubs, each with an unsent write in the group, were narrowed and killed twice; both became synced there, with all rows.

@@ -13,3 +13,5 @@
 **Test.** The script namesake_unfollowed, in internal/cli/testdata.
 
 **Cost.** A script on such a device must give keys.
+
+**An independent try at breaking it.** A lead that had been narrowed and then widened offline, with both names given by another device; revoke asked for the key.

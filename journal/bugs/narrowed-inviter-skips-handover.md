@@ -13,3 +13,5 @@
 **Cost.** One more refusal on the wire.
 
 **Test.** `TestAnInviterHandsOverOnlyWhileItFollowsTheGroup` in internal/testing/acceptance/members.
+
+**An independent try at breaking it.** The inviter was narrowed after the ticket, with another member's edit still to come; the join was refused, and the same ticket later gave the row with that edit.

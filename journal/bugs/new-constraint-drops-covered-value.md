@@ -13,3 +13,5 @@
 **Test.** `TestARewordedCheckLosesNoAppliedValueThatAThiefHasCovered`, under rules 2 and 3.
 
 **Cost.** That refusal.
+
+**An independent try at breaking it.** The first case again; the change is refused.

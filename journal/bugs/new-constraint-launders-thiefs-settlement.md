@@ -13,3 +13,5 @@
 **Test.** `TestANewUniqueKeepsNoThiefsSettlement`, under rules 2 and 3.
 
 **Cost.** That refusal.
+
+**An independent try at breaking it.** The first case again, and the steps that the refusal names, under rules 2 and 3; the change is refused, and those steps keep the row.

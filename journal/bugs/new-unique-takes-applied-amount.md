@@ -18,3 +18,5 @@ The fold could leave out just the constrained cell, but only under rules 3. The 
 **Test.** `TestANewUniqueTakesNoAppliedAmountOut` and `TestARewordedCheckTakesNoAppliedValueOut`, under both rules.
 
 **Cost.** A change that used to go through can now be refused, and its way out is a recount.
+
+**An independent try at breaking it.** groups, twin settlements, offline recounts, and thieves who settle or overwrite; the first fix caused new-constraint-launders-thiefs-settlement and new-constraint-drops-covered-value. The second held against partial and compound indexes and generated columns.

@@ -13,3 +13,5 @@
 **Test.** `TestADropperKeepsAValueThatANewcomerCallsUnnamed`.
 
 **Cost.** A value of a cancelled write in a dropped group stays until the group is followed again.
+
+**An independent try at breaking it.** A dropper was killed, and met two stale members who had entered and deleted the same key; it kept the photo for twelve waits.

@@ -16,3 +16,5 @@ If the backup has every operation that the folder holds, copies that an older fi
 **Cost.** The signature is that of [the settings](restore-resets-erase-after.md). A folder that is given only the old backup cannot know of the erasure. It begins a new wait when it hears of the deletion.
 
 **What failed, and wrong guesses.** The first design only adopted the list. That left the value if the older backup came first. It also lost a value whose row had come back, and gone again, between two backups.
+
+**An independent try at breaking it.** Both orders of import, and a backup of a restored folder, kept erased values out; with the key put in after the import they come back: see late-key-revives-erased-value.

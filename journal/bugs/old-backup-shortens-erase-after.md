@@ -19,3 +19,5 @@ A thief deleted a row, and the hub erased the row's photo at once, so revoking t
 
 **Rejected.** Having a restored folder erase nothing until it is given a wait: most owners never set one, so personal data would stay for good.
 Having peers hold each device's settings needs a new message and store, and the peer that answers may have old settings too.
+
+**An independent try at breaking it.** An old copy of a folder that was first opened by serve, status, sql, export, verify, sync or --accept-old-disk, and one from before the erasable column; all eight kept the photo, which the build before the fix erased.

@@ -15,3 +15,5 @@
 **Cost.** A statement that is confined to a whole group is refused too, since the replica cannot tell that from its text. Each statement reads one more atomic pointer.
 
 A group that has only been gained, left out or dropped still reads as empty through those calls.
+
+**An independent try at breaking it.** Eleven statements on a hub with a cut group, by a view, a trigger, a join, a union, OR, BETWEEN, CASE and FILTER; all were refused.

@@ -13,3 +13,5 @@
 **Test.** `TestALabelThatNamesNoKeeperIsNotShared`.
 
 **Cost.** After the upgrade, a device's first `sync` needs a peer that has or takes its values.
+
+**An independent try at breaking it.** The keeper was revoked, and the author killed, before the upgrade from d1b82ab3, beside an old hub with a cache; the value was unshared, and sync failed.

@@ -16,3 +16,5 @@ To do so whenever no list comes was rejected: every new device with a key that w
 **Cost.** Until a device has been linked to an upgraded peer, a restore from its key needs every member, or its owner's word.
 
 **Test.** `TestAnEmptiedFolderThatIsHandedNoListAsksEveryMember` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** Restores from a key and from an export waited. One beside a hub that was killed before it had saved a note did not (killed-old-peer-ends-wait).

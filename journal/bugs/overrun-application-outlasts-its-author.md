@@ -13,3 +13,5 @@
 **Test.** `TestUnderRulesTwoANewRowUnderItsOldKeyLosesNoWrite`. The check's script takes the refusal for a failed set-up, and so exits with 2.
 
 **Cost.** That refusal.
+
+**An independent try at breaking it.** Under rules 2 and 3, four kinds of write were applied, their keys were entered again offline and deleted, and their author was revoked; every value went. The refusal itself was not tried.

@@ -13,3 +13,5 @@
 **Test.** `TestANewDeviceFetchesValuesOnceTheLastErasableColumnIsDropped`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** One handle copied to a plain column, and one written offline while the last erasable column was dropped; a new device fetched both.

@@ -13,3 +13,5 @@
 **Test.** `TestAProposedGrantThatWouldBeRevokedAtOnceIsNotSubmitted`, in internal/core/ledger.
 
 **Cost.** Such a grant must be drafted after the revocation has been submitted.
+
+**An independent try at breaking it.** Both orders of submission; a grant after the revocation is refused. A grant before it is revoked with it, with no warning, whereas rules 2 leave it live.

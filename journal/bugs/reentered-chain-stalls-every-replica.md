@@ -14,3 +14,5 @@
 
 **Cost.** Up to 64 MiB during such a step, whose earlier operations are now read on one core. A row still costs more with each life that its key has had, which is [crowded-row-slows-writes](crowded-row-slows-writes.md).
 By reading, that includes the old cost once a list's earlier operations exceed 64 MiB, after some dozens of rounds.
+
+**An independent try at breaking it.** Trees of 4,000 rows with a UNIQUE, entered five times in changing shapes by two devices in turn; the rows were right, and the time for a delete to reach both grew from 0.5 to 3.3 s.

@@ -13,3 +13,5 @@
 **Test.** `TestAValueThatCouldNotBeReadOnceStillTravels`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** The author's file was moved away for 4 s and put back; the author counted it missing, sync warned, and it travelled only after a restart. A shortage of file descriptors was not tried.

@@ -16,3 +16,5 @@ The wait would have to begin in the step that saves the withdrawal, or the ledge
 **Fix.** An empty folder whose key was made elsewhere is old in every row of [the floor](../the-floor.md). A revoked device answers but settles nothing, so the group is still old when the key is reinstated, and takes no write until a follower has been met.
 
 **Test.** `TestAReinstatedDeviceWithAnEmptyDiskDoesNotWriteBeforeItsOwnWritesAreBack` in internal/testing/acceptance/catchup/reinstated_test.go. It failed before the fix.
+
+**An independent try at breaking it.** The wiped and revoked device was killed, and heard of a new grant only from another group's member; it took no write until its own were back, and did not fork.

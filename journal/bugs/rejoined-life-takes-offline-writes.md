@@ -13,3 +13,5 @@
 **Test.** `TestDroppingAForeignKeyChangesNoCount` demands the refusal.
 
 **Cost.** A person must delete the row and enter it again before such a change.
+
+**An independent try at breaking it.** An offline recount and addition on a removed life that had come by file, in both orders of the inserts; the foreign key's drop was refused or taken, and the count stayed 400.

@@ -13,3 +13,5 @@
 **Test.** `TestARowThatACascadeRemovedIsNoConflictOnceItsValueIsTaken`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A grandchild whose UNIQUE value another device had set, removed by a cascade whose parents were entered again; reusing the value listed nothing.

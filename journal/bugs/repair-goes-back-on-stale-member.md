@@ -13,3 +13,5 @@
 **Test.** `TestACutLogWaitsForItsOwnerAndThenGoesOnWhenTheRestIsBack` in internal/node. The judges of both searches have lost that excuse, and the outside check now judges the reads of a damaged log.
 
 **Cost.** Damage to a write that had reached nobody stops the device until a backup is imported or the owner accepts the loss. So does damage to a cancelled operation that no peer holds, if the log rested on it.
+
+**An independent try at breaking it.** A hub's log damaged at its own write (index and tables removed too) or at a member's, with a stale member linked and a kill during the repair; it refused reads until its owner accepted, and had all 60 rows once the member imported a backup.

@@ -13,3 +13,5 @@
 **Test.** `TestAMoveOfTheCutLeavesWhatTheSuccessorHasEnteredOffline`, in internal/testing/acceptance/members.
 
 **Cost.** That bug is open again.
+
+**An independent try at breaking it.** A finished join repeated after a recut, and a successor that was a member already; the first held, and the second lost its count (handover-wipes-members-count).

@@ -15,3 +15,5 @@
 **Test.** internal/testing/acceptance/rows/replayed_clash_test.go.
 
 **Cost.** For a clash of two lives, a stream reads the inserts, deletes and constrained writes of the row and its parents, once in each batch. That now holds for a stream that is not behind too, and was not timed.
+
+**An independent try at breaking it.** A clash in a group under a deleted grandparent in the root, replayed after a cascade, a new entry of the key, rebuilt tables and a dropped table; only the loser was ever told.

@@ -13,3 +13,5 @@
 **Test.** `TestARestoreAfterADropDoesNotMakeOthersValuesTheDevicesOwn`.
 
 **Cost.** 65 bytes for each value in a file. A backup by d1b82ab3 names no authors, so its values of dropped groups are still all kept.
+
+**An independent try at breaking it.** Two rounds of export and restore after a drop; the device let go of others' values, and kept its own.

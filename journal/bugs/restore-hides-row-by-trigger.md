@@ -13,3 +13,5 @@
 **Test.** `TestNoTriggerBearsOnARestore`.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Triggers on insert and on update that delete the other holder of the value; the restore was refused, and the holder stayed.

@@ -21,3 +21,5 @@ Taking the backup's wait whenever it is longer would let an old backup undo an o
 **What it caused.** [old-backup-shortens-erase-after](old-backup-shortens-erase-after.md).
 
 **An independent try at breaking it** noted that a backup has no `--value-cache`. That breaks no promise: a restored folder fetches all, within its quotas, until it is given the flag, and a phone's library gives its cache at each start.
+
+**An independent try at breaking it.** Both orders of an old and a new backup, and a backup of a restored folder; the long wait held in each.

@@ -14,3 +14,5 @@ The stream also keeps each later write to a hidden life, with the keys that hide
 **Test.** `TestAWriterHearsThatALifeWhichReturnsHasOverwrittenIt`, for an open, a resumed and a replayed stream.
 
 **Cost.** That reading, and for a stream that is resumed, a flush and a look at each watched row. Neither was timed.
+
+**An independent try at breaking it.** The hidden insert returned by a dropped policy, after its rival's writer had been killed; the open stream told of the overwrite.

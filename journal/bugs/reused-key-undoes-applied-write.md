@@ -17,3 +17,7 @@ Rules 2 are frozen. There the inserter refuses while the applied value shows. If
 **Test.** The last three in internal/testing/acceptance/rows/returned_test.go, and both models. The slow one showed that a liar's orphan must make even a key with one insert a suspect.
 
 **Cost.** A new rule of the fold, so the tables are rebuilt once. In a database that has settlements, each insert looks its key up in one more map.
+
+**An independent try at breaking it.** The first case again, and revoking the author of an applied orphan; rules 3 held, and under rules 2 the value stayed (overrun-application-outlasts-its-author).
+
+**An independent try at breaking it.** The same runs, with the released program as a peer under rules 2; each write stayed applied or was listed, and the hashes agreed.

@@ -22,3 +22,5 @@ A key's removals are divided into *runs* in which each has seen the one before, 
 A life with no known end, as in a cycle of references, is still tried against every later removal. So is a group's row against the root's removals, unless its end is in the root.
 
 **A square that is left.** Each life of a stranded grandchild is compared, in memory, with every life of its parent that only cascades have removed. With a third level, the test's list took 113,000 allocations after 40 uses, and 1,095,000 after 160.
+
+**An independent try at breaking it.** 1,366 writes to 20 keys, with one writer then revoked and reinstated; each list took 0.4 s at most.

@@ -18,3 +18,5 @@ What stays of it is a warning. An inviter that changes the cut names the tables 
 **Test.** `TestBugARowThatACutBringsBackGoesToTheReplacement`, in internal/testing/acceptance/members, is expected to fail. `TestAChangeOfAReplacedKeysCutWarnsOfTheRowsThatComeBack` holds the warning.
 
 **Cost.** A revocation of a replaced key reads the tables that have owners.
+
+**An independent try at breaking it.** 424 random moves of a replaced key's cut, moves on other devices, a successor that had entered the row again, and a key replaced twice; the moves held, and the rest showed repeated-handover-wipes-offline-count, repeated-handover-replaces-successors-row, second-replace-feeds-first-successor and recut-hides-handover-warning.

@@ -17,3 +17,5 @@ Two settlements, one for values and one for amounts, would compete as twins, and
 **Test.** returned_test.go in internal/testing/acceptance/rows. The crowded histories compare both rules with the slow model. One of 800 showed that a key with a marker must be examined even if its past is plain.
 
 **Cost.** A new rule of the fold, and the tables have a new format, so they are rebuilt once. Totalling a counter again asks one more set about each addition.
+
+**An independent try at breaking it.** 72 cases of one applied write under rules 2 and 3, with later deletes, withdrawals and a kill, and then two writes to one row; the 72 held, but an applied recount wiped an applied addition (applied-recount-wipes-returned-addition), which the fix had caused.

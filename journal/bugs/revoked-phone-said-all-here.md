@@ -13,3 +13,5 @@
 **Test.** `TestTheAppWarnsThatARevokedPhoneMayHoldMoreWork`, in e2e/field. It was seen to fail on the advice, with the replica already fixed.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A leaver with an unsent addition was restarted with its revoker as a peer; the app warned of more work, and an imported file and a moved cut brought it back.

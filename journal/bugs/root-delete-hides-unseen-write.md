@@ -43,3 +43,5 @@ The older searches missed two planted faults in the fix, since the one that has 
 
 **Two copies of one key** that were in use at once were taken for one writer, so what one had seen was not listed after the other's delete. A witness must now be a merge with the delete's own time: see [left-group-counts-as-seen](left-group-counts-as-seen.md).
 `TestAWriteThatNobodySawRemovedStaysListed` has the case.
+
+**An independent try at breaking it.** Offline additions, edits and grandchildren in two groups, against a parent that was deleted and entered again (in one transaction or two), replaced by a change of key, deleted by two devices, or also deleted by a device that had seen them and was then revoked; all 30 writes were listed.

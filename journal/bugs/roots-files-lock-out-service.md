@@ -15,3 +15,5 @@
 **Cost.** Root pays one more `stat` for each file that it opens.
 
 **Test.** `TestRootsCommandsLeaveAFolderToItsOwner` in internal/cli, which needs root.
+
+**An independent try at breaking it.** Eleven commands and a killed serve as root; none left a file of root's. Root's init, join and import in a service's empty folder still need a chown.

@@ -17,3 +17,5 @@ A sound fix has to follow each column through the query, which would also mend [
 **Fix.** The refusal is deleted, since a rowid no longer changes when it is saved. See [local-rowids.md](../local-rowids.md).
 
 **Test.** `TestAWriteMayPickRowsByTheRowIDOfAnIndex` in internal/testing/acceptance/schemas/rowid_test.go.
+
+**An independent try at breaking it.** UPDATE FROM and a materialized union over the index's rowids, on rows of the same transaction; the right rows changed on both replicas.

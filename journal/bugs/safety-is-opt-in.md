@@ -25,3 +25,5 @@ A rollback that the device does not notice is [another bug](rollback-unnoticed.m
 **Test.** `TestAnEditedSchemaUndoesNoLaterChange` and positions_test.go, in acceptance/calls.
 
 **An independent try at breaking it.** The first form of the comment made every `based_on` fail, let a dropped trigger or policy come back, and refused a second edit of a kept file. The scripts for all three pass on the second form.
+
+**An independent try at breaking it.** A bare position after a restore, an empty disk, an import, a cut log and a drop, each with a kill; those held, but a backup put over a refilled folder left a gap (second-restore-skips-stream-lines).

@@ -18,3 +18,5 @@ and a rule that no operation may build on a part, which is a change of validity 
 `TestUnderRules1ATransactionThatWouldArriveInPartsIsRefused`, beside that test, holds the refusal.
 
 **Cost.** Under rules 1, an ORM that wraps its migration in a transaction fails until the founders raise the rules.
+
+**An independent try at breaking it.** A transfer between counters around a new table, column and index; it was one operation, and the peer's total was right.

@@ -13,3 +13,5 @@
 **Test.** `TestARestoredFolderTrustsNoBarePosition`.
 
 **Cost.** Each such stream replays the whole log. A bookmark does not.
+
+**An independent try at breaking it.** The first case again, and a restore, an empty disk, a cut log and a drop; none missed a line.

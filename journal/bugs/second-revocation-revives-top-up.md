@@ -15,3 +15,5 @@ To have the second plan leave the top-up out would have missed two concurrent re
 **Test.** `TestAFurtherRevocationRevivesNoWorkUnderATopUp`, `TestKeepingAllKeepsTheWorkUnderATopUpOfASuspendedGrant` and the random histories beside them, in internal/core/ledger.
 
 **Cost.** Rules 3 changed, so the ledger's checkpoint has a new layout, and the first start replays the log. A cut that keeps all is refused if work under a top-up follows suspended work under its base.
+
+**An independent try at breaking it.** The same 488, about half after a revocation that had not heard of the top-ups; no further revocation revived work.

@@ -15,3 +15,5 @@
 **Cost.** None that was measured: one more comparison after each call of SQLite.
 
 **Not chosen.** A test of the error after `relink` would have cured this stack alone. The fold has dozens of places where one step trusts the one before.
+
+**An independent try at breaking it.** Ten rounds of clients hanging up on a revocation and on its withdrawal, over 20,000 rows with UNIQUE and SET NULL, and SIGTERM to the peer after each withdrawal; no panic, and sums and verify were right.

@@ -15,3 +15,5 @@
 **Cost.** New tickets have to be issued.
 
 Until something shows the disk to be old, this is [rollback-unnoticed](rollback-unnoticed.md).
+
+**An independent try at breaking it.** An ext4 image put back after a two-use ticket's last use, and shown old by an import, by the sync command, just before a kill, or after a new ticket and a kill; a third device was refused in all four.

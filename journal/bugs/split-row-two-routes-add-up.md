@@ -15,3 +15,5 @@ The rest was only reasoned. Had the second device come to w from x, its last mov
 **Fix.** The fix is a refusal. A row with a counter cannot change its key, under either of the rules, and the message says to delete it, insert it with 0 and recount. No writer signs a source any more. See [lives](../lives.md). Moves that were signed before keep their results.
 
 **Test.** `TestDevicesThatRenameARowGetOneCountWhateverTheirRoutes` and `TestARowWithACounterCannotChangeItsKey` in acceptance/rows/rename_test.go.
+
+**An independent try at breaking it.** Changing a counter row's key by UPDATE OR IGNORE, and by an upsert; both refused.

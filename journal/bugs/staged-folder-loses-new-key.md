@@ -14,3 +14,5 @@ A coordinator then refused the device's ticket, since another group had had a re
 **Fix.** The program now writes `was made here` after the key in `new-key`, and a copy loses only a file that says so. A file with the key alone is the owner's word, and stays. So does one that an earlier build has made, if its folder is copied before it is first opened.
 
 **Test.** `TestACopiedFolderKeepsANewKeyFileThatWasWrittenByHand` in internal/cli/new_key_test.go. It failed before the fix.
+
+**An independent try at breaking it.** new-key written with CRLF, before or after the copy, and two copies with id between; each counted as new. With status between the copies it counts as restored, and waits.

@@ -13,3 +13,5 @@
 **Cost.** A few lines more in `replacing`.
 
 **Test.** `TestACommitThatABackupHasKeptReplacesNoLaterLog` in internal/store/oplog.
+
+**An independent try at breaking it.** A killed drop's draft was kept in a backup that was refreshed after the group had been followed and dropped again, with one unsent write and a kill; all 61 rows stayed, and verify passed.

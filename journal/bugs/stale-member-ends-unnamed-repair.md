@@ -14,3 +14,5 @@ A message that asks for an operation by the beginning of its id might mend both.
 **Fix.** Each save records the log's heads in the folder's journal, so a cut always names what it has lost. Those ids are missing entries of [the floor](../the-floor.md), and the hub states them to the newcomer.
 
 **Test.** `TestAStaleMemberDoesNotEndTheRepairOfAHubThatHasLostItsIndex` in internal/testing/acceptance/catchup/lost_index_test.go. It failed before the fix.
+
+**An independent try at breaking it.** Index and tables removed with the damage, and a kill after meeting the stale member; the repair went on waiting.

@@ -20,3 +20,5 @@ The heads do settle it for a device that has left the group, since that fetches 
 **Fix.** A source states its heads before its operations, and [the floor](../the-floor.md) keeps them. No member outweighs the heads of a superior, which is any key that could revoke the device. An absent source that is no superior looks like a liar who named more than exists, so a complete member lets the device answer. At first the source's heads were then forgotten. Under [the one rule](../one-rule-for-old-disks.md) they stay as a doubt: the device is not synced, and an alert names the source.
 
 **Test.** `TestAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource` in internal/testing/acceptance/catchup/stale_source_test.go. It failed before the fix. `TestAHalfFilledDiskIsNotSyncedOnAStaleMembersWord` has the source that is no superior.
+
+**An independent try at breaking it.** A half-filled device was killed, and met a stale member with an offline write, by link or first by file, and was killed again; it refused reads until the hub was back, and then had all 402 rows.

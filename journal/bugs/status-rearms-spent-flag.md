@@ -11,3 +11,5 @@
 **Fix.** No command does: see `Options.AsTool`.
 
 **Test.** `TestAnOptionThatIsLeftOnAcceptsNoLaterRestore` in internal/testing/acceptance/catchup.
+
+**An independent try at breaking it.** sync, verify, export, sql and conflicts on the restored folder before the service; the spent flag stayed spent.

@@ -22,3 +22,5 @@ No name that a mover signs can mend the second case. The mover holds the same wr
 **Fix.** The fix is a refusal. A row with a counter cannot change its key, under either of the rules, and the message says to delete it, insert it with 0 and recount. No writer signs a source any more. See [lives](../lives.md). Moves that were signed before keep their results.
 
 **Test.** `TestAThiefsInsertMakesNoRenamedCountsAddUp` in acceptance/rows/rename_test.go.
+
+**An independent try at breaking it.** Changing a counter row's key by ON UPDATE CASCADE, and by a trigger; both refused.

@@ -18,3 +18,5 @@ And when it did lapse, it could [split a row of two honest lives](lapsed-tie-spl
 **Cost.** A new field, and a refusal under rules 2. The ties that earlier builds have signed are ordinary updates, and keep their effect.
 
 **An independent try at breaking the first fix.** A thief's insert or update over two honest lives; no stolen value stayed, but it showed lapsed-tie-splits-honest-row.
+
+**An independent try at breaking it.** Three inserts of one key, a tightened CHECK, and two revocations in turn; the honest value showed after each.

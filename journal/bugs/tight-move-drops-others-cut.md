@@ -13,3 +13,5 @@
 **Test.** `TestAnotherRevokersCutOutlastsAMoveThatIsTighterStill`, in internal/core/ledger.
 
 **Cost.** To let the key back in takes a withdrawal of each revocation.
+
+**An independent try at breaking it.** The same 488; no move by a device with its own revocation undid the other's.

@@ -13,3 +13,5 @@
 **Test.** `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote`, under rules 2 and 3.
 
 **Cost.** That refusal, and a read of every settlement. As before, the write's amounts then leave the row, and the write is listed until it is applied again.
+
+**An independent try at breaking it.** A stranded write applied to another row with a replaced value, and a kill before the CHECK was tightened; the change was taken, and the row kept that value.

@@ -16,3 +16,5 @@ To pay from the grant that the member was enrolled under would have missed a res
 **Test.** `TestTheReservePaysToRevokeEveryoneAfterATopUp` and `TestATopUpRenewsASpentReserve`, in internal/core/ledger.
 
 **Cost.** A top-up enrols fewer if it has to make up for a spent reserve.
+
+**An independent try at breaking it.** top-ups from the same and from another granter, and a second grant of a wider scope; the top-ups paid to revoke all 1,338, and the wider grant only 1,283 of 1,427 (wider-grant-drains-reserve).

@@ -21,3 +21,7 @@ A link for each copy was considered, and not built. A stolen key would multiply 
 **Cost.** The copies share the time of one link, so their backlogs add up. A device whose connection dies in silence, within 18 s of opening and before it is level, waits up to 4 s for its next link.
 A copy that runs an earlier build answers no hail, so its link gives way after 4 s of silence. A thief who has the key and calls without pause can still keep its owner from a link, as before, until the key is revoked.
 Two copies that both write still find their disks old at some turns, and refuse writes until they have caught up. In one run of 100 writes, 18 were refused, where 7 were before.
+
+**An independent try at breaking it.** Three running copies, each with 300 writes of 1 kB, on lines of 40 kB a second; the hub had all 900 after 31 s.
+
+**An independent try at breaking it.** Three copies, a released copy, and one large write; the first two converged in 27 and 16 s. A write that takes over 18 s to cross does not arrive (twin-starves-large-write). A released hub keeps the old bug.

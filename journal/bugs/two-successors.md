@@ -15,3 +15,5 @@ Two inviters who each replace the key still admit one device each. They may be o
 **Test.** `TestOnlyTheFirstDeviceToJoinSucceedsAKey`, in internal/testing/acceptance/members.
 
 **Cost.** If the first device gives up in the middle of its join, a third `replace` is needed.
+
+**An independent try at breaking it.** Two tickets, with the inviter killed between the joins; the second was void.

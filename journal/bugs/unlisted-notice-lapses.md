@@ -15,3 +15,5 @@ It likewise refuses those whom the coordinator had enrolled. An honest revoker s
 **Fix.** [Membership is in the root](../membership-in-the-root.md), and notices are gone. A cut in the root keeps a revocation as it does any operation. Under rules 1 an outsider accepts no grant that was made in another group.
 
 **Test.** `TestARevokedKeyStaysOutWhenItsRevokerRetires` in internal/access/outsider_test.go.
+
+**An independent try at breaking it.** An outsider learnt of the coordinator's retirement by file, and was restarted alone; it served the coordinator's recruit, and not the revoked volunteer.

@@ -17,3 +17,5 @@ The attempt found another way, which was there before: a `DELETE` from a view th
 **Fix.** Rows were numbered twice, by the writer and again by the fold. The writer now hands its numbers to the fold, so no rowid changes when it is saved, and the analysis of statements is deleted. See [local-rowids.md](../local-rowids.md).
 
 **Test.** `TestARowIDStaysTheSameWhenItIsSaved` and `TestAStoredRowIDNamesTheRowThatItsTransactionMeant` in internal/testing/acceptance/schemas/rowid_test.go. The earlier tests asked for a refusal. These run the same queries, and ask for the same answer before and after the commit.
+
+**An independent try at breaking it.** A transaction with a rolled-back savepoint, REPLACE, a change of key and keys entered again; every rowid was the same after the commit.

@@ -11,3 +11,5 @@
 **Fix.** No partition stops being old until every keeper has been asked, as before.
 
 **Test.** `TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot` in internal/testing/acceptance/catchup demands the same refusal.
+
+**An independent try at breaking it.** Another granter widened the peer to every group, and the restored hub was killed while it waited; it refused reads and writes there until that peer was back.
