@@ -317,6 +317,19 @@ The attack on a browser, with 1,200 attacks from seed 801, had not ended when it
 A separate check forced authors' tags, operations' tags and four hashes of indexes to collide, in 120 random histories. The replicas matched the model in all. In two, under rules 1, a writer's own write gave the wrong count.
 That probably takes a tag that collides with an honest key's. It was not traced.
 
+## Under rules 3
+
+`check/all` ran twice beside other work, at load averages of 50 to 150. Each time ten of its twelve runs held.
+
+| first seed, and commit | run | what broke | cause |
+| --- | --- | --- | --- |
+| 8100, 957e019d | raise | four writes were refused | the judge did not know [a refusal of rules 1](bugs/many-keys-clock-lasts.md) |
+| | values | a sync never ended, and a restored phone waited | [killed-opener-never-whole](bugs/killed-opener-never-whole.md), and a story that gave the phone no peer |
+| 8200, 0cb4a5ea | stories | the model lacked a `copied` conflict | the model was behind the rule |
+| | floods | a replica did not show a tree of nested forks within 30 s | not shown. It had listed 39,000 of its operations after 18 s, on the overloaded machine |
+
+Before that, seed 7101 with groups broke `full-disk`, because the judge did not let an emptied replica wait for a paused peer.
+
 ## The results at the first release
 
 The manual had these when 4376b9f1 was released. Each promise's result then is in that commit's docs/promises.md.

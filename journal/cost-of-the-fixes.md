@@ -23,4 +23,24 @@ A second comparison ran in the same way, with rules 3, the lists of keepers and 
 | commit p99, ms | 21, 16, 15 | 19, 20, 18 |
 | processor time of the whole run, s | 208, 190, 184 | 200, 204, 184 |
 
-Nothing was timed on 1,000 replicas.
+A third ran with the checks for applied conflicts, handovers and late backlogs. All six runs were `ok`.
+
+| | d1b82ab3 | 235dc1c2 |
+| --- | --- | --- |
+| p99, ms | 400, 406, 419 | 419, 381, 409 |
+| commit p99, ms | 24, 16, 19 | 24, 22, 23 |
+| processor time of the whole run, s | 234, 193, 205 | 239, 212, 223 |
+
+The newer build took more processor time in each pair, by 2 to 9%.
+
+## A thousand processes on one machine
+
+    tidewatch-lab bench field --nodes 1111 --rate 30 --seconds 60 --history 10000 --liars 10 --churn 10 --partition 30 --partition-at 30 --settle 120 --seed N
+
+That has 1,000 replicas and 111 liars, with kills, and a cut that lasts until the writes stop. It ran only at 957e019d, so it shows no cost.
+
+| seed | writes saved | lost | converged in, s |
+| --- | --- | --- | --- |
+| 1 | 1,912 | 0 | 4.02 |
+| 2 | 1,954 | 0 | 3.85 |
+| 3 | 1,943 | 0 | 4.23 |
