@@ -486,3 +486,27 @@ The expected failure for that bug allowed three waits. Its successor waits until
 
 The checker's story `a restore undoes no erasure` restored a phone from an export, gave it no address, and expected it to answer while two members had never come online. The manual has such a folder wait for every member.
 The story now gives the phone its hub's address once the hub is back. Its faults and its demands are the same.
+
+## An eighth independent check
+
+It read the diffs of existing tests, judges and models from 164cc3c5 to d1f8fe95, the new tests, and check/judge/clocks.go. It did not read the models' four new files.
+So every section from [the judges of old disks](#the-judges-of-old-disks) to here has had a second reader. What neither they nor the table below name is as strict, or stricter.
+
+- **No fault test's seed, limit or timing has changed.** `TestNoStoryLosesALastCopy` draws the same steps. The new steps are in a search of their own.
+- **Fifteen `TestBug…` became ordinary tests.** Thirteen keep their stories and assertions. [The bare position](#a-bare-position) and [the author that has left](#an-author-that-has-left) differ as recorded.
+- **The excuses for a paused peer and for destroyed disks** rest on the check's own record of its faults. That for rules 1 needs a liar's anchor in the row that the refusal names.
+- **The tests of settlements, restored waits and last copies** changed as recorded.
+- **The models'** revocations of a base, overrun writes and returned applications changed together with docs/protocol/, and their diffs agree with it.
+- **The planted bug and the mutation** that were respelt break the same conditions.
+
+These are weaker:
+
+| test | what it no longer asks |
+| --- | --- |
+| check's `valid-taken`, by `followsClaimedTime` | That the refusal of rules 1 ends with a raise, or comes only once the liar's write has arrived. The judge reads the founding rules, and the operations of the whole run |
+| `TestAnAuthorThatHasLeftErasesNothingOnAPeersWord` | That an author whose own log has the write ignores the peer. With `isBehind` it lacks the write as well as the deletion. `TestAnAuthorThatHasLeftGoesByItsOwnLog` has that case, without the bound on bytes |
+| `TestACascadeThatFailsHalfwaySavesNothing` | That an aborted transaction refuses to commit. That is recorded, but no other test demands `ErrAborted` by name either |
+| testing/stories, by `doubtsWaitingMember` | That a member which answers is synced in the first play, if any device has lost its journal and any awaits an absent peer. The two need not be the same device, nor share a group with it. The second play has no such excuse |
+| testing/stories, by `kept` | That a device answers in the first play, if every follower of one of its groups has had another disk. That covers old disks and lost journals, and not only the wiped device that is recorded |
+
+It also found that a stall of 3 s could fail `TestARunningCopyDoesNotDisplaceALinkThatWorks`. That test now counts its 15 s from before the link opens. The change has had no second reader.

@@ -12,7 +12,7 @@
 
 **Rejected.** Taking a transaction that copies, drops and renames for no change. It would have to compare every row, and a mistake there would discard a table.
 
-**Cost.** None. GORM's `DropColumn` really does copy the table, and is still refused with the statement to use. Its `TranslateError` knows only the errors of mattn/go-sqlite3. docs/platforms.md says both.
+**Cost.** None. Two related faults [are open](gorm-cannot-drop-column.md).
 
 **Test.** `TestAnUnchangedDecimalColumnPassesTheSecondMigration` in e2e/gorm.
 

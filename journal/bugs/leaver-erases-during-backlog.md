@@ -13,3 +13,5 @@
 **Test.** `TestAnAuthorThatHasLeftTakesAPeersTimeOnlyOnceItIsLevel`, in internal/values.
 
 **Cost.** While a linked member has left that group too, only the author's running time counts.
+
+**An independent try at breaking it.** A killed author, a slower line, and a link that breaks in mid-backlog; the first two held for 9 s, and the last lost the photo (broken-backlog-erases-live-photo).

@@ -13,3 +13,5 @@
 **Test.** `TestALeaversValueIsUnsharedAgainOnceItsRowIsBack`, in internal/values.
 
 **Cost.** None.
+
+**An independent try at breaking it.** A row that came back by a revocation, and under another key while the author was killed; the photo counted as unshared both times.

@@ -13,3 +13,5 @@
 **Test.** `TestTwoKeepersThatLeaveAtOnceDoNotCountOnEachOther`, in internal/testing/acceptance/values.
 
 **Cost.** None.
+
+**An independent try at breaking it.** Two revokers in turn, at once and apart, and two dry runs; only the first was refused (overlapping-leavers-take-last-copies).

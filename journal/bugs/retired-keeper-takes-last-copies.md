@@ -29,3 +29,5 @@ Counting such values as the hub's unshared ones would fail every `sync` of a gro
 **An independent try at breaking the refusal** found [leavers-vouch-for-each-other](leavers-vouch-for-each-other.md) and [revoker-trusts-unread-copy](revoker-trusts-unread-copy.md).
 
 **An independent try at breaking it.** A paused keeper, a revoker with no serve, the way out by import, two keepers in turn and at once, and a damaged copy on the revoker; the first three held. A revoked keeper still vouched (leavers-vouch-for-each-other), and the revoker did not read its own copy (revoker-trusts-unread-copy).
+
+**An independent try at breaking it.** A keeper that was off, with the last copy of a current member's photo; it was lost (offline-keeper-takes-last-copy), unless the author had met the keeper again.

@@ -13,3 +13,5 @@
 **Test.** `TestARevokedDeviceFetchesNoValueOfTheRoot`, in internal/testing/acceptance/values.
 
 **Cost.** None.
+
+**An independent try at breaking it.** keep_all with a restart of the hub, and a phone that was revoked while off; neither got the photo.

@@ -13,3 +13,5 @@
 **Test.** `TestARevokerDoesNotCountOnItsDamagedCopy`, in internal/testing/acceptance/values.
 
 **Cost.** Up to 8 s for a leaver, and 1 s for a thief's dry run.
+
+**An independent try at breaking it.** A linked keeper and damage to a former member's photo, which survived, and to a current member's, which was lost (revoker-skips-members-damaged-copy).

@@ -13,3 +13,5 @@
 **Test.** `TestARowThatComesAndGoesUnseenBeginsTheWaitAfresh`, in internal/testing/acceptance/values.
 
 **Cost.** One more field in `values/erasure`, which earlier builds ignore.
+
+**An independent try at breaking it.** A killed author, one that had left the group, and a column that was cleared and set again; the photo was kept each time.
