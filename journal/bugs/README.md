@@ -22,6 +22,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
+- [gorm-cannot-drop-column](gorm-cannot-drop-column.md): GORM's `DropColumn` is refused, and its `TranslateError` translates nothing
 - [handover-beats-unsent-write](handover-beats-unsent-write.md): a handover can still wipe a row that the successor has written and not sent
 - [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
 - [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
