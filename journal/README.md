@@ -170,6 +170,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [review.md](review.md): the bugs that an independent review found
 - [one-list-of-bugs.md](one-list-of-bugs.md): what counts as an open bug, and the reports that have no entry of their own
 - [replaced-tests.md](replaced-tests.md): each fault test that was changed, and whether it is as strict
+- [attacking-the-proofs.md](attacking-the-proofs.md): twelve proofs that a bug cannot be fixed, and what each left out
+- [lost-finds.md](lost-finds.md): what is still known of the finds of a commit that never landed
 - [tests-on-two-cores.md](tests-on-two-cores.md): where the time of the tests goes, and why the long ones need `LONG_TESTS`
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): three benchmarks before and after the fixes
 - [first-benchmarks.md](first-benchmarks.md): what the first version measured, commit by commit
