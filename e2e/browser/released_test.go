@@ -6,19 +6,14 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"flag"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"testing"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
-var releasedSite = flag.String("record-from", "", "a `folder` in which a released build's package is installed, to record its fixture")
-
-const releasedFixture = "testdata/d1b82ab3.json.gz"
+var recordedFile = flag.String("record", "", "the `file` for a new fixture, which is recorded in a checkout of the release")
 
 // A fixture is the storage of a browser that ran a released build and was killed, and what that build had answered. It is never made again or edited.
 type fixture struct {
@@ -41,7 +36,13 @@ func (p *phone) admit(id string, size int) {
 func TestTheFolderOfAReleasedBuildOpensWholeInABrowser(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	file := must(os.Open(releasedFixture))
+	for _, release := range []string{"d1b82ab3", "caf34bae"} {
+		t.Run(release, func(t *testing.T) { checkOpensWhole(t, "testdata/"+release+".json.gz") })
+	}
+}
+
+func checkOpensWhole(t *testing.T, path string) {
+	file := must(os.Open(path))
 	defer file.Close()
 	var f fixture
 	must(0, json.NewDecoder(must(gzip.NewReader(file))).Decode(&f))
@@ -69,17 +70,13 @@ func TestTheFolderOfAReleasedBuildOpensWholeInABrowser(t *testing.T) {
 
 // The browser has another's small and large value, two of its own that it has shared, and two that it alone has.
 func TestRecordAReleasedBuildsFolder(t *testing.T) {
-	if *releasedSite == "" {
-		t.Skip("this records a fixture, and needs -record-from")
+	if *recordedFile == "" {
+		t.Skip("this records a fixture, and needs -record")
 	}
-	must(0, os.WriteFile(*releasedSite+"/index.html", []byte(index), 0o600))
-	site := httptest.NewServer(http.FileServer(http.Dir(*releasedSite)))
-	defer site.Close()
 	dir := t.TempDir()
-	acceptance.InitUnderRules(dir, `CREATE ROLE volunteer GRANTED BY founder; CREATE TABLE people (id TEXT PRIMARY KEY, details ERASABLE TEXT);
-		CREATE POLICY edit ON people USING (has_role('volunteer'));`, 2)
-	l := &laptop{must(tidewatch.Open(dir, tidewatch.Options{Listen: []string{"127.0.0.1:0"}, NoDialling: true})), t, site.URL}
-	must(0, l.Ready(t.Context()))
+	must(tidewatch.Init(dir, `CREATE ROLE volunteer GRANTED BY founder; CREATE TABLE people (id TEXT PRIMARY KEY, details ERASABLE TEXT);
+		CREATE POLICY edit ON people USING (has_role('volunteer'));`))
+	l := openLaptop(t, dir)
 	for id, size := range map[string]int{"other's small": 100, "other's large": 70_000} {
 		l.exec("INSERT INTO people VALUES (?, ?)", id, must(l.PutValue(t.Context(), "", make([]byte, size))))
 	}
@@ -106,7 +103,7 @@ func TestRecordAReleasedBuildsFolder(t *testing.T) {
 		await read(await navigator.storage.getDirectory(), "");
 		return JSON.stringify(files);
 	})()`)), &f.Files))
-	file := must(os.OpenFile(releasedFixture, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644))
+	file := must(os.OpenFile(*recordedFile, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644))
 	packed := gzip.NewWriter(file)
 	must(0, json.NewEncoder(packed).Encode(f))
 	must(0, packed.Close())
