@@ -146,7 +146,7 @@ type World struct {
 }
 
 // LatestRules is the rules number under which new databases begin.
-const LatestRules = 3
+const LatestRules = 4
 
 // NewWorld founds a database under the latest rules.
 func NewWorld(seed uint64, replicas int, partitioned bool) *World {

@@ -8,7 +8,7 @@ package limit
 import "math"
 
 // Rules is the highest rules number that this build implements.
-const Rules = 3
+const Rules = 4
 
 // Operations.
 const (

@@ -87,10 +87,10 @@ func TestPartitionOf(t *testing.T) {
 
 func TestARaiseHasOneSpelling(t *testing.T) {
 	flood := load(t, examples.Flood)
-	version, third := extend(t, flood, "RULES 3")
-	_, second := extend(t, flood, "RULES 2")
-	same(t, "the version", version.Raise, 3)
-	same(t, "both", join(third, second).Rules(), 3)
+	version, higher := extend(t, flood, "RULES 30")
+	_, lower := extend(t, flood, "RULES 20")
+	same(t, "the version", version.Raise, 30)
+	same(t, "both", join(higher, lower).Rules(), 30)
 	for _, text := range []string{"3", "RULES 0", "RULES 03", "rules 3", "RULES 3;", "RULES +3", "RULES 4294967296"} {
 		if _, err := tryExtend(flood, text); err == nil {
 			t.Errorf("%q compiles", text)
