@@ -132,10 +132,8 @@ func differenceOf(got, want any) string {
 		}
 		return ""
 	default:
-		if text, isText := got.(string); isText {
-			got = schema.WithoutBase(text)
-		}
-		if got == want {
+		text, isText := got.(string)
+		if got == want || isText && schema.WithoutBase(text) == want { // The first two releases printed a schema without its base.
 			return ""
 		}
 	}
