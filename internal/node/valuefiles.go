@@ -70,7 +70,7 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 	backup := values.Backup{IsLatest: report.Imported+report.Known >= int(v.node.shown.last().Position())}
 	isAhead := false // The file is the device's own backup, and is newer than the folder was.
 	err := file.Values(func(entry opfile.Value) error {
-		if entry.Absence == opfile.Erased && isOwn {
+		if entry.Absence == opfile.Erased && (isOwn || backup.IsLatest) {
 			backup.Erased = append(backup.Erased, entry.Handle)
 		}
 		if entry.Absence != opfile.Present || entry.Custody != nil && !isOwn && !backup.IsLatest {
@@ -86,7 +86,8 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 				return false, err
 			}
 			if entry.Custody != nil && !isOwn {
-				return false, keeper.NotePredecessor(file.Writer(), *entry.Custody)
+				backup.Custody = *entry.Custody
+				return false, keeper.NotePredecessor(file.Writer(), backup)
 			}
 			if entry.Custody != nil {
 				backup.Custody, isAhead = *entry.Custody, backup.IsLatest && report.Imported > 0

@@ -56,15 +56,12 @@ func (x Export) refuseLost(absent map[value.Handle]opfile.Absence) error {
 }
 
 // isLost reports whether a missing value is one that this device has stored, and not one whose handle it has only copied.
-// A handle that was later copied to a plain column may be that of a value which an earlier build has erased.
 func (k *Keeper) isLost(ctx context.Context, h value.Handle, n Naming) bool {
 	if n.Author != k.self || n.IsCopied { // Anyone can name a value again that was rightly erased.
 		return false
 	}
 	origin, err := k.origin(ctx, h)
-	_, hasFile := k.vault.Entry(h)
-	mayBeErased := n.IsPlain && n.Written != origin.Written && !hasFile
-	return err != nil || origin.Author == k.self && !mayBeErased
+	return err != nil || origin.Author == k.self
 }
 
 // listAbsent lists the values that a file is to mention and lack.

@@ -81,7 +81,7 @@ func (k *Keeper) strikeUnheld(ctx context.Context, member op.Key, atRisk map[val
 	words := map[value.Handle]word{}
 	for _, s := range *k.sessions.Load() {
 		if peer := s.currentPeer(); peer.Key == member {
-			maps.Copy(words, s.poll(ctx, peer, listByGroup(atRisk)))
+			maps.Copy(words, s.poll(ctx, peer, listNamedByGroup(atRisk)))
 		}
 	}
 	isRevoked := map[op.Key]bool{member: true}
@@ -100,7 +100,7 @@ func (k *Keeper) strikeUnheld(ctx context.Context, member op.Key, atRisk map[val
 func (k *Keeper) strikeKept(ctx context.Context, leaver op.Key, atRisk map[value.Handle]Naming) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	byGroup := listByGroup(atRisk)
+	byGroup := listNamedByGroup(atRisk)
 	var polls sync.WaitGroup
 	var striking sync.Mutex
 	for _, s := range *k.sessions.Load() {
@@ -121,7 +121,7 @@ func (k *Keeper) strikeKept(ctx context.Context, leaver op.Key, atRisk map[value
 	polls.Wait()
 }
 
-func listByGroup(named map[value.Handle]Naming) map[string][]value.Handle {
+func listNamedByGroup(named map[value.Handle]Naming) map[string][]value.Handle {
 	byGroup := map[string][]value.Handle{}
 	for h, n := range named {
 		byGroup[n.Group] = append(byGroup[n.Group], h)

@@ -87,6 +87,10 @@ func (d *device) Revisit(_ context.Context, byGroup map[string][]value.Handle) (
 	return isUnnamed, nil
 }
 
+func (d *device) Rejudged(_ context.Context, since Prefix, _ map[string][]value.Handle) ([]value.Handle, Prefix, error) {
+	return nil, since, nil
+}
+
 func (d *device) IsLevelIn(string) bool { return !d.hasBacklog.Load() }
 
 func (d *device) Changed() {}

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/opfile"
+	"tidewatch.example/tidewatch/internal/store/vault"
 	"tidewatch.example/tidewatch/internal/values/erasure"
 )
 
@@ -74,8 +76,8 @@ func (s *Settings) raise(c opfile.Custody) {
 	s.EraseAfter, s.QuotaBytes = max(s.EraseAfter, c.EraseAfter, time.Second), max(s.QuotaBytes, c.QuotaBytes)
 }
 
-// NotePredecessor remembers the settings in another key's backup that has filled the folder, since the owner may put that key in next.
-func (k *Keeper) NotePredecessor(writer op.Key, c opfile.Custody) error {
+// NotePredecessor remembers the settings and the erasures in another key's backup that has filled the folder, since the owner may put that key in next.
+func (k *Keeper) NotePredecessor(writer op.Key, b Backup) error {
 	k.sweeping.Lock()
 	defer k.sweeping.Unlock()
 	k.mu.Lock()
@@ -83,8 +85,15 @@ func (k *Keeper) NotePredecessor(writer op.Key, c opfile.Custody) error {
 	if k.sources.Predecessor != writer {
 		k.sources.Predecessor, k.sources.Left = writer, Settings{}
 	}
-	k.sources.Left.raise(c)
-	return remember(k.folder, k.state())
+	k.sources.Left.raise(b.Custody)
+	left, err := vault.OpenErased(k.folder, writer)
+	return errors.Join(err, left.Add(b.Erased), remember(k.folder, k.state()))
+}
+
+// inheritErasures takes over the list that NotePredecessor has left for this key, but for what is here again.
+func (k *Keeper) inheritErasures() error {
+	left, err := vault.OpenErased(k.folder, k.self)
+	return errors.Join(err, k.erased.Add(slices.DeleteFunc(slices.Collect(left.All), k.vault.Has)))
 }
 
 // wait is EraseAfter, for a caller that holds no lock.

@@ -33,6 +33,8 @@ type saved struct {
 	Sources *sources
 	// CountedUpTo is the position in the log up to which Countdown has taken in the writes.
 	CountedUpTo uint32 `json:",omitzero"`
+	// JudgedUpTo is the log up to which Countdown has taken in the changes of verdict. It is nil in a file of the builds that ignored those.
+	JudgedUpTo *Prefix `json:",omitempty"`
 }
 
 // sources says where a folder's settings come from. A zero stands for no word on that setting.
@@ -151,11 +153,14 @@ func (k *Keeper) load() error {
 		return err
 	}
 	if s.Sources.Predecessor == k.self {
+		if err := k.inheritErasures(); err != nil {
+			k.logger.Warn("cannot take over the list of erased values; an old backup may bring some back for another wait", "error", err)
+		}
 		s.Sources = &sources{Chosen: s.Sources.Chosen, Restored: s.Sources.Left}
 		s.Settings, isStale = s.Sources.settings(), true
 	}
 	k.Settings, k.ranBefore, k.countdown, k.handOver, k.disowning = s.Settings, s.Running, s.Countdown, s.HandOver, s.Disowning
-	k.sources, k.countedUpTo = *s.Sources, s.CountedUpTo
+	k.sources, k.countedUpTo, k.judgedUpTo = *s.Sources, s.CountedUpTo, *cmp.Or(s.JudgedUpTo, &Prefix{Length: s.CountedUpTo})
 	if k.EraseAfter == forever {
 		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
 	}
@@ -169,7 +174,7 @@ func (k *Keeper) load() error {
 
 // state is valid while the caller holds k.mu.
 func (k *Keeper) state() saved {
-	return saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true, &k.sources, k.countedUpTo}
+	return saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true, &k.sources, k.countedUpTo, &k.judgedUpTo}
 }
 
 // save leaves the save due if it fails.

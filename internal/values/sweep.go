@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/values/erasure"
 )
 
@@ -97,6 +98,9 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	if ctx.Err() != nil { // Any other failure only ends the waits in left groups.
 		return false, ctx.Err()
 	}
+	if err := k.endRejudgedWaits(ctx); err != nil {
+		return false, err
+	}
 	due, hasChanged, isWaiting := k.countDown(held, standings, isLevel, isSeenUnnamed)
 	err = errors.Join(err, k.giveUp(ctx, due))
 	k.remindPeers(isWaiting)
@@ -107,6 +111,38 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 		err = errors.Join(err, k.save())
 	}
 	return isWaiting, err
+}
+
+// endRejudgedWaits ends the wait of each value that may now be unnamed for another reason than at the last sweep.
+func (k *Keeper) endRejudgedWaits(ctx context.Context) error {
+	if err := k.reviewing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer k.reviewing.Release(1)
+	k.mu.Lock()
+	since, waiting := k.judgedUpTo, k.countdown.List()
+	k.mu.Unlock()
+	rejudged, now, err := k.host.Rejudged(ctx, since, k.listByGroup(waiting))
+	if err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.judgedUpTo = now
+	for _, h := range rejudged {
+		k.hasEndedWait = k.countdown.End(h) || k.hasEndedWait
+	}
+	return nil
+}
+
+// listByGroup sorts some held values by the groups in their labels.
+func (k *Keeper) listByGroup(handles []value.Handle) map[string][]value.Handle {
+	byGroup := map[string][]value.Handle{}
+	for _, h := range handles {
+		e, _ := k.vault.Entry(h)
+		byGroup[e.Group] = append(byGroup[e.Group], h)
+	}
+	return byGroup
 }
 
 // ReviewAll looks for every value in the rows, unless the rows are as at the last call.

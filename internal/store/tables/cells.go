@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -76,6 +77,20 @@ func (c Cells) Find(p Pos, place int, isWanted func(*schema.Column, op.Value) bo
 	}
 	return "", 0
 }
+
+// Bears reports whether one of some operations may bear on the row of a change, be that operation live or cancelled. If it cannot tell, it reports true.
+func (c Cells) Bears(p Pos, place int, isAmongThem func(Pos) bool) bool {
+	t, key := c.source.rowOfChange(p, place)
+	if t == nil {
+		return isAmongThem(p)
+	}
+	budget := mostBearingWrites
+	writes, isClosed := c.source.fold.writesBearingOn(key, func(Pos) bool { return false }, &budget)
+	return !isClosed || isAmongThem(p) || slices.ContainsFunc(writes, func(w merge.Stamp) bool { return isAmongThem(w.Pos) })
+}
+
+// mostBearingWrites bounds the search of Bears for one row.
+const mostBearingWrites = 1 << 16
 
 // mayBeRestored reports whether a row is hidden, and is listed as a conflict or descends from a hidden row that is.
 func (c Cells) mayBeRestored(t *table, key string, visited map[string]bool) bool {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
@@ -19,15 +20,20 @@ const (
 // Erased lists the values that a device has erased on purpose. It is not safe for concurrent use.
 type Erased struct {
 	folder disk.FS
+	name   string
 	// offsets has the place of each value's record, and end is that of the next record.
 	offsets map[value.Handle]int64
 	end     int64
 }
 
-// OpenErased reads a folder's list. It also returns a usable list with an error: what cannot be read counts as not erased.
-func OpenErased(folder disk.FS) (*Erased, error) {
-	l := &Erased{folder: folder, offsets: map[value.Handle]int64{}}
-	b, err := disk.ReadFile(folder, erasedFile)
+// OpenErased reads a key's list in a folder. The zero key stands for the folder's own.
+// It also returns a usable list with an error: what cannot be read counts as not erased.
+func OpenErased(folder disk.FS, of op.Key) (*Erased, error) {
+	l := &Erased{folder: folder, name: erasedFile, offsets: map[value.Handle]int64{}}
+	if of != (op.Key{}) {
+		l.name += "." + of.String()
+	}
+	b, err := disk.ReadFile(folder, l.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
 	}
@@ -84,7 +90,7 @@ func (l *Erased) write(records []byte, at int64) error {
 	if len(records) == 0 {
 		return nil
 	}
-	f, err := l.folder.Open(erasedFile)
+	f, err := l.folder.Open(l.name)
 	if err != nil {
 		return err
 	}

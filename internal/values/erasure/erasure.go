@@ -107,6 +107,14 @@ func (c *Countdown) Has(h value.Handle) bool {
 	return slices.ContainsFunc(c.Cohorts, func(each *cohort) bool { return each.Values[h] })
 }
 
+// List gives the values that have a wait.
+func (c *Countdown) List() (waiting []value.Handle) {
+	for _, each := range c.Cohorts {
+		waiting = slices.AppendSeq(waiting, maps.Keys(each.Values))
+	}
+	return waiting
+}
+
 // End ends the wait of a value that a row has come to name, and reports whether there was one.
 func (c *Countdown) End(h value.Handle) bool {
 	for i, each := range c.Cohorts {

@@ -22,6 +22,7 @@ var quickly = tidewatch.ValueOptions{EraseAfter: time.Second}
 func (d *device) outwait() {
 	stray := d.put("", nil)
 	d.camp.eventually("a stray value is erased", func() bool { return !d.has(stray) })
+	d.values() // A sweep removes its files one by one, in any order, and the status waits for the last.
 }
 
 // hurry has a device erase after a second from now on. Until then, no value is erased while a slow test has yet to name it.

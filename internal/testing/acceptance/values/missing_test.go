@@ -2,6 +2,7 @@ package values_test
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -103,10 +104,22 @@ func TestALostValueIsTheDevicesOwnIfItWasStoredForAPlainColumn(t *testing.T) {
 	hub.exec(`UPDATE people SET bed = details, details = NULL WHERE id = 'ana'`)
 	hub.exec(`INSERT INTO people (org, id, bed) VALUES ('north', 'ben', ?)`, own)
 	must(0, hub.Close())
-	must(0, os.Remove(hub.fileOf(logged))) // An earlier build would have erased it.
+	must(0, os.Remove(hub.fileOf(logged)))
 	must(0, os.Remove(hub.fileOf(own)))
 	hub.restart(tidewatch.Options{Offline: true})
-	if problems := must(hub.Verify(t.Context(), nil)).Problems; len(problems) != 1 || !strings.Contains(problems[0], own) {
+	if problems := must(hub.Verify(t.Context(), nil)).Problems; len(problems) != 2 || !strings.Contains(problems[0]+problems[1], own) || !strings.Contains(problems[0]+problems[1], logged) {
 		t.Errorf("verify reports %q", problems)
+	}
+}
+
+func TestABackupFailsForALostValueOfAPlainColumnOnceItsKeyHasChanged(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	handle := hub.put("north", []byte("Ana"))
+	hub.exec(`INSERT INTO people (org, id, bed) VALUES ('north', 'ana', ?)`, handle)
+	hub.exec(`UPDATE people SET id = 'moved' WHERE id = 'ana'`)
+	must(0, os.Remove(hub.fileOf(handle)))
+	hub.restart(tidewatch.Options{Offline: true})
+	if hub.Export(t.Context(), io.Discard, tidewatch.Holdings{}) == nil {
+		t.Error("the backup passes for a whole one")
 	}
 }

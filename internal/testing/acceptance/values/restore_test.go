@@ -145,3 +145,23 @@ func TestABackupsWaitHoldsIfItsKeyIsPutInAfterTheImport(t *testing.T) {
 	restored.DB = c.Open(restored.dir, tidewatch.Options{Offline: true})
 	c.eventually("the folder has the backup's wait", func() bool { return restored.rememberedWait() == chosen })
 }
+
+func TestAnOldBackupRevivesNoErasedValueThoughTheKeyCameLate(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	handle := c.hub.admit("north", "ana", []byte("diabetes"))
+	old := c.hub.backUp()
+	c.hub.exec(`DELETE FROM people WHERE id = 'ana'`)
+	c.hub.hurry()
+	c.eventually("the value is erased", func() bool { return !c.hub.has(handle) })
+	c.hub.restart(tidewatch.Options{Offline: true, Values: tidewatch.ValueOptions{EraseAfter: time.Hour}})
+
+	restored := &device{camp: c, dir: t.TempDir()}
+	restored.DB = c.Open(restored.dir, tidewatch.Options{Offline: true})
+	must(restored.take(c.hub.backUp()))
+	must(0, restored.Close())
+	must(0, os.WriteFile(filepath.Join(restored.dir, "key"), must(os.ReadFile(filepath.Join(c.hub.dir, "key"))), 0o600))
+	restored.DB = c.Open(restored.dir, tidewatch.Options{Offline: true})
+	if must(restored.take(old)); restored.has(handle) {
+		t.Error("the erased value is back")
+	}
+}
