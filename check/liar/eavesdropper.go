@@ -330,6 +330,6 @@ func (t *Tap) transcribe(tag byte, fields wire.Reader) {
 		return
 	}
 	start := fields.Rest
-	walk(&fields, layouts[tag], func(name ShortName) { t.heard.Names = append(t.heard.Names, name) })
+	walk(&fields, layoutOf(tag), func(name ShortName) { t.heard.Names = append(t.heard.Names, name) })
 	t.heard.Bytes = append(t.heard.Bytes, start[:len(start)-len(fields.Rest)]...)
 }

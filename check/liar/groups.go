@@ -168,7 +168,7 @@ type curiousReader struct {
 func (r *curiousReader) react(l *link, tag byte, fields wire.Reader) {
 	r.promptSender.react(l, tag, fields)
 	names := fields
-	walk(&names, layouts[tag], func(name ShortName) {
+	walk(&names, layoutOf(tag), func(name ShortName) {
 		isSecret := func(secret wire.Name) bool { return bytes.HasPrefix(secret.Tag[:], name.Prefix) }
 		r.sawSecret = r.sawSecret || slices.ContainsFunc(r.secrets, isSecret)
 	})

@@ -242,7 +242,7 @@ func (l *link) handle(frame *wire.Reader) (requested bool) {
 	defer l.mu.Unlock()
 	tag := frame.Byte()
 	fields := *frame
-	skip(frame, layouts[tag])
+	skip(frame, layoutOf(tag))
 	if tag == tagPing {
 		l.send(append(wire.Buffer{tagPong}, fields.Take(4)...))
 		return false
@@ -253,6 +253,15 @@ func (l *link) handle(frame *wire.Reader) (requested bool) {
 	requested = l.startDue
 	l.behaviour.react(l, tag, fields)
 	return requested
+}
+
+// layoutOf gives the fields of a replica's message. Every added message has only bytes, whether or not the liar knows its tag.
+func layoutOf(tag byte) string {
+	const firstAddedTag = 128
+	if tag >= firstAddedTag {
+		return "b"
+	}
+	return layouts[tag]
 }
 
 // locked runs f with the link's lock held.
