@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 // alertWait is how long a caller waits for a fresh report. Making one waits for the
@@ -40,6 +41,7 @@ type reporter struct {
 	readiness *readiness
 	trouble   *saveTrouble
 	olderPeer *olderPeer
+	crowding  *transport.Crowding
 
 	// Only the goroutine that makes a report uses these.
 	watch       alert.Watch
@@ -74,6 +76,9 @@ func (r *reporter) recent() alert.Report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	report := withDisowning(r.olderPeer.addTo(r.report, time.Now()), r.engine, r.key)
+	for _, full := range r.crowding.Full(time.Now()) {
+		report.Alerts = append(slices.Clip(report.Alerts), alert.Full(full, r.key))
+	}
 	return r.trouble.addTo(r.readiness.get().addTo(report, r.key), r.key)
 }
 

@@ -183,6 +183,9 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 		}
 	}
 	if errors.Is(err, errFull) {
+		if m.isMember(p.peer) {
+			m.noteTurnedAway(p.peer)
+		}
 		var notes []byte
 		for _, note := range m.discovery.referral(p) {
 			notes = append(message{note, true}.appendHeader(notes), note...)

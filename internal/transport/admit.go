@@ -119,6 +119,24 @@ func (m *Mesh) describe(l *Link) peering.Peer {
 	}
 }
 
+// acceptedPeers describes the open links, but for calls that the peer may yet turn away.
+func (m *Mesh) acceptedPeers() (peers []peering.Peer) {
+	for _, l := range m.Links() {
+		if !l.outbound || l.accepted.Load() {
+			peers = append(peers, m.describe(l))
+		}
+	}
+	return peers
+}
+
+// noteAccepted takes in a frame or a Hello, which a peer sends only on a link to which it has given a slot.
+func (l *Link) noteAccepted() {
+	if !l.accepted.Load() {
+		l.accepted.Store(true)
+		l.mesh.config.Crowding.noteAccepted(l.Peer())
+	}
+}
+
 // run is a link's goroutine.
 func (m *Mesh) run(l, previous *Link) {
 	if previous != nil {
@@ -142,6 +160,7 @@ func (m *Mesh) run(l, previous *Link) {
 
 	m.log.Debug("link down", "peer", l.Peer().Short(), "addr", l.Addr(), "reason", l.Err())
 	m.handler.Disconnected(l)
+	m.noteEnded(l)
 	m.discovery.unlinked(l)
 	m.mu.Lock()
 	if m.links[l.Peer()] == l {

@@ -76,6 +76,7 @@ func (d *discovery) greeted(l *Link, body []byte) error {
 	if err != nil {
 		return err
 	}
+	l.noteAccepted()
 	addrs := h.addrs.seenAt(l.pipe.remote).toldBy(ipOf(l.pipe.remote))
 	l.addrs.Store(&addrs)
 	seen := ipOf(h.observed)

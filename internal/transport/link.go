@@ -77,6 +77,7 @@ type Link struct {
 	handling   atomic.Bool  // in Handler.Received, so not listening
 	closing    atomic.Bool
 	useless    atomic.Bool
+	accepted   atomic.Bool  // see noteAccepted
 	level      atomic.Bool  // see SetLevel
 	hailedIn   atomic.Int64 // the hailGap since opened, counted from 1, in which the peer was last hailed
 	challenged atomic.Bool  // the peer has asked for our credentials
@@ -315,6 +316,9 @@ func (l *Link) read() error {
 	r := bufio.NewReaderSize(linkReader{l}, readBufferBytes)
 	for {
 		body, isNote, err := readMessage(r)
+		if err == nil && !isNote {
+			l.noteAccepted()
+		}
 		switch {
 		case err != nil:
 			return err

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log/slog"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -236,4 +239,52 @@ func TestLobbyFavoursTheAddressThatHasHadFewTurns(t *testing.T) {
 	if ctx, _ := l.enter(t.Context(), netip.MustParseAddr("198.51.100.1")); ctx == nil {
 		t.Fatal("callers from many addresses keep the lobby by hanging up and calling again")
 	}
+}
+
+func TestBothEndsSayThatThereIsNoRoom(t *testing.T) {
+	hub := start(t, Config{})
+	var last *pipe
+	for range limit.InboundLinks {
+		s := op.GenerateSigner()
+		var err error
+		if last, err = call(t.Context(), hub, s); err != nil {
+			t.Fatal(err)
+		}
+		hub.await(s.Key())
+	}
+	reports := func(r *replica, keys ...op.Key) func() bool {
+		return func() bool { return slices.Equal(r.config.Crowding.Full(time.Now()), keys) }
+	}
+	if !reports(hub)() {
+		t.Fatal("the hub says that it is full, and has turned nobody away")
+	}
+	var log lockedBuffer
+	late := start(t, Config{Peers: hub.Addrs(), Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	eventually(t, "the hub's report", reports(hub, hub.key))
+	eventually(t, "the member's report", reports(late, hub.key))
+	eventually(t, "more calls", func() bool { return late.connections() > 3 })
+	if n := strings.Count(log.String(), "no room"); n != 1 {
+		t.Errorf("the member's log has %d warnings", n)
+	}
+
+	last.close()
+	hub.await(late.key).Send([]byte("welcome"))
+	eventually(t, "the end of the member's report", reports(late))
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
 }

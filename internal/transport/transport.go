@@ -72,6 +72,8 @@ type Config struct {
 	// node always sets it. The gain was not measured. See journal/floods-and-forks.md.
 	Metered bool
 	Logger  *slog.Logger
+	// Crowding, if set, is kept up to date. It may outlast the mesh.
+	Crowding *Crowding
 	// Group says whether a key is a member, and the scope of its grant. It is
 	// called often, from any goroutine, and must be quick. Nil makes every key a member.
 	Group func(op.Key) (scope string, member bool)
@@ -166,6 +168,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 	if config.Secret != nil {
 		e.secret = config.Secret
 	}
+	config.Crowding = cmp.Or(config.Crowding, new(Crowding))
 	m := &Mesh{
 		endpoint: e, config: config, handler: handler,
 		log:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -189,7 +192,9 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 }
 
 func (m *Mesh) start() (err error) {
-	m.host, err = muxed.New(muxed.Config{Key: m.private, Member: m.isMemberID, Group: m.groupOfID, MayName: mayName, Connect: m.connectShared})
+	m.host, err = muxed.New(muxed.Config{
+		Key: m.private, Member: m.isMemberID, Group: m.groupOfID, MayName: mayName, Connect: m.connectShared, RelayFull: m.noteRelayFull,
+	})
 	if err != nil {
 		return err
 	}

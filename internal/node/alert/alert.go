@@ -37,13 +37,14 @@ const (
 	HeavyWriter     = "heavy_writer"
 	Carrier         = "carrier"
 	OlderPeer       = "older_peer"
+	NoRoom          = "no_room"
 	FailingText     = "failing_text"
 	DroppedUnique   = "dropped_unique"
 	DisarmedPolicy  = "disarmed_policy"
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, DisarmedPolicy, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NoRoom, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {
@@ -104,6 +105,15 @@ func Lacking(own op.Key, what string) apitype.Alert {
 // Doubted is the alert for a member whose unproved word keeps this replica from being synced.
 func Doubted(member op.Key, what string) apitype.Alert {
 	return apitype.Alert{Kind: Incomplete, Key: member, Message: fmt.Sprintf("keeps this replica from being synced: %s. Link the two, or revoke that key if it lies. If the operations are gone for good, give --give-up-lost-work once", what)}
+}
+
+// Full is the alert for a device that turns members away: this device, or a peer that this device needs.
+func Full(device, own op.Key) apitype.Alert {
+	message := "is full, and has no room for this device's link. Give this device another peer's address, or add a hub"
+	if device == own {
+		message = "is full, and has no room for some members' links. Add a hub"
+	}
+	return apitype.Alert{Kind: NoRoom, Key: device, Message: message}
 }
 
 // Add puts an alert among those of its kind.

@@ -49,6 +49,8 @@ type Config struct {
 	MayName func(teller, named ma.Multiaddr) bool
 	// Connect dials TCP from the port that is listened on.
 	Connect func(context.Context, ma.Multiaddr) (manet.Conn, error)
+	// RelayFull, if set, hears of each circuit that the relay has refused for lack of memory.
+	RelayFull func()
 }
 
 // A Host serves streams on multiplexed connections.

@@ -3,6 +3,9 @@ package muxed
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,5 +139,111 @@ func TestARelayWhoseClockIsBehindGivesAReservationButNoPrivateAddressToPunchFrom
 	}
 	if h.nat.puncher != nil {
 		t.Errorf("the hole puncher was given %v", h.nat.outside)
+	}
+}
+
+// listeningHost is a member that relays, and takes calls on loopback. It echoes the streams of echoProtocol.
+func listeningHost(t *testing.T, relayFull func()) (*Host, peer.AddrInfo) {
+	key, _, _ := crypto.GenerateEd25519Key(nil)
+	h, err := New(Config{
+		Key: key, Member: func(peer.ID) bool { return true }, RelayFull: relayFull,
+		Connect: func(_ context.Context, at ma.Multiaddr) (manet.Conn, error) { return manet.Dial(at) },
+	})
+	l, listenErr := manet.Listen(ma.StringCast("/ip4/127.0.0.1/tcp/0"))
+	if err := errors.Join(err, listenErr, h.EnableRelay()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close(); h.Close() })
+	h.Handle(echoProtocol, func(s network.Stream) { io.Copy(s, s) })
+	go func() {
+		for {
+			socket, err := l.Accept()
+			if err != nil {
+				return
+			}
+			if c, err := h.upgrader.Upgrade(t.Context(), h.tcp, socket, network.DirInbound, "", &network.NullScope{}); err == nil {
+				h.tcp.adopted <- c
+			}
+		}
+	}()
+	return h, peer.AddrInfo{ID: h.host.ID(), Addrs: []ma.Multiaddr{l.Multiaddr()}}
+}
+
+const echoProtocol = "/echo"
+
+func echoes(s io.ReadWriter) error {
+	if _, err := s.Write([]byte{1}); err != nil {
+		return err
+	}
+	_, err := s.Read(make([]byte, 1))
+	return err
+}
+
+// Each member calls its next four through one relay, which has memory for only some of those circuits.
+func TestAFullRelayRefusesNewCircuitsAndKeepsTheOld(t *testing.T) {
+	const members, calls = 40, 4
+	var refusals atomic.Int32
+	relay, via := listeningHost(t, func() { refusals.Add(1) })
+	var hosts []*Host
+	for range members {
+		h, _ := listeningHost(t, nil)
+		ready := make(chan error, 2)
+		go func() { ready <- h.Reserve(t.Context(), via, func() { ready <- nil }) }()
+		if err := <-ready; err != nil {
+			t.Fatal(err)
+		}
+		hosts = append(hosts, h)
+	}
+	circuit := via.Addrs[0].Encapsulate(ma.StringCast("/p2p/" + via.ID.String() + "/p2p-circuit"))
+	var open []network.Conn
+	for call := range members * calls {
+		from, to := hosts[call%members], hosts[(call+1+call/members)%members]
+		if c, err := from.DialRelayed(t.Context(), to.host.ID(), circuit); err == nil {
+			open = append(open, c)
+		}
+	}
+	if refused := members*calls - len(open); len(open) < members || refused == 0 || refused != int(refusals.Load()) {
+		t.Errorf("%d circuits were made and %d refused, of which the relay told of %d", len(open), refused, refusals.Load())
+	}
+	for _, c := range open {
+		if err := ask(t.Context(), c, echoProtocol, func(s network.Stream) error { return echoes(s) }); err != nil {
+			t.Fatalf("a circuit has been cut: %v", err)
+		}
+	}
+	if relay.Muxer.mu.Lock(); relay.Muxer.pooled > limit.MuxedPoolBytes {
+		t.Errorf("the relay has given out %d bytes", relay.Muxer.pooled)
+	}
+	relay.Muxer.mu.Unlock()
+	for _, h := range hosts {
+		if conns := h.swarm.ConnsToPeer(via.ID); len(conns) != 1 || askForReservation(t.Context(), conns[0]) != nil {
+			t.Fatal("a member cannot renew its reservation")
+		}
+	}
+}
+
+func TestAStreamTooManyIsResetAlone(t *testing.T) {
+	near, far := net.Pipe()
+	strict, _ := new(Muxer).NewConn(near, true, nil)
+	eager, _ := (&Muxer{Member: func(peer.ID) bool { return true }}).NewConn(far, false, nil)
+	defer strict.Close()
+	defer eager.Close()
+	go func() {
+		for s, err := strict.AcceptStream(); err == nil; s, err = strict.AcceptStream() {
+			go io.Copy(s, s)
+		}
+	}()
+	var open []network.MuxedStream
+	for range 3 * freeStreams {
+		if s, err := eager.OpenStream(t.Context()); err == nil && echoes(s) == nil {
+			open = append(open, s)
+		}
+	}
+	if len(open) != freeStreams {
+		t.Errorf("a stranger has %d streams", len(open))
+	}
+	for _, s := range open {
+		if err := echoes(s); err != nil {
+			t.Fatalf("an open stream has been cut: %v", err)
+		}
 	}
 }

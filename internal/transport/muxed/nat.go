@@ -101,7 +101,7 @@ func (h *Host) EnableRelay() error {
 	resources.MaxReservations = limit.MuxedConns
 	resources.MaxReservationsPerIP = limit.MuxedConns
 	resources.MaxReservationsPerASN = limit.MuxedConns
-	service, err := relay.New(h.host, relay.WithResources(resources))
+	service, err := relay.New(h.host, relay.WithResources(resources), relay.WithACL(circuitGate{h}))
 	if err != nil {
 		return fmt.Errorf("relay: %w", err)
 	}
@@ -111,6 +111,31 @@ func (h *Host) EnableRelay() error {
 		s.Close()
 	})
 	return client.AddTransport(h.host, h.upgrader)
+}
+
+// A circuitGate refuses a circuit, with an answer, before the muxer would have to refuse its streams.
+// So a member always has a stream left with which to renew its reservation.
+type circuitGate struct{ *Host }
+
+func (circuitGate) AllowReserve(peer.ID, ma.Multiaddr) bool { return true }
+
+func (g circuitGate) AllowConnect(from peer.ID, _ ma.Multiaddr, to peer.ID) bool {
+	// The caller's stream is open already.
+	leavesEachAFreeStream := g.streamsTo(from) < freeStreams && g.streamsTo(to)+1 < freeStreams
+	if leavesEachAFreeStream || g.Muxer.hasRoomForCircuit() {
+		return true
+	}
+	if g.config.RelayFull != nil {
+		g.config.RelayFull()
+	}
+	return false
+}
+
+func (h *Host) streamsTo(id peer.ID) (streams int) {
+	for _, c := range h.swarm.ConnsToPeer(id) {
+		streams += c.Stat().NumStreams
+	}
+	return streams
 }
 
 // mayUse keeps strangers from the relay and from making us dial. A circuit
