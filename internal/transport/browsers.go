@@ -5,6 +5,7 @@ package transport
 import (
 	"context"
 	"net"
+	"net/netip"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/transport/sock"
@@ -46,6 +47,17 @@ func unwrap(ctx context.Context, socket *sock.Conn) (_ *sock.Conn, err error) {
 	return sock.Tunnelled(s), err
 }
 
+// openSocket looks a host's name up first, so that a slow name server takes none of the time of a dial. It tries the host's addresses side by side.
 func (e *endpoint) openSocket(ctx context.Context, family, address string, from *net.TCPAddr) (*sock.Conn, error) {
-	return e.tuning.Dial(ctx, family, address, from)
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, strings.Replace(family, "tcp", "ip", 1), host)
+	if err != nil {
+		return nil, err
+	}
+	return first(ctx, ips, func(ctx context.Context, ip netip.Addr) (*sock.Conn, error) {
+		return e.tuning.Dial(ctx, family, net.JoinHostPort(ip.Unmap().String(), port), from)
+	}, func(late *sock.Conn) { late.Close() })
 }

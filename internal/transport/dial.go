@@ -22,6 +22,17 @@ const (
 	lastRecheck = time.Minute
 )
 
+// lookupTime is how long the look-up of a host's name may take. A resolver gives each of up to three name servers 5 seconds.
+const lookupTime = 15 * time.Second
+
+// dialTime bounds a dial of the address, up to the end of the handshake.
+func (a Addr) dialTime() time.Duration {
+	if ipOf(a.multiaddr()).IsValid() {
+		return handshakeTime
+	}
+	return lookupTime + handshakeTime
+}
+
 // An origin says how a link came to be. The zero value is an incoming one.
 type origin struct {
 	insider  bool // the caller showed its pass before it had a link
@@ -203,7 +214,7 @@ func (m *Mesh) awaitNeed(ctx context.Context, g *givenPeer) {
 
 // link dials one address and opens a link on it. It tells proved who answered.
 func (m *Mesh) link(ctx context.Context, from origin, proved func(op.Key)) (*Link, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	ctx, cancel := context.WithTimeout(ctx, from.dialled.dialTime())
 	defer cancel()
 	from.outbound = true
 	if isRelayed(from.dialled.multiaddr()) && m.discovery != nil {

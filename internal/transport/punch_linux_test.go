@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"net"
-	"os"
-	"os/exec"
 	"testing"
 	"time"
 
@@ -21,16 +19,7 @@ import (
 // A member on the internet calls a replica through its relay. When the replica proposes a hole
 // punch, the member names a port on the replica's own loopback interface. Nothing may call there.
 func TestAHolePunchCannotSendUsInwards(t *testing.T) {
-	if os.Getenv("PUNCH_INWARDS_INSIDE") == "" { // The test needs public addresses, so it runs in a network of its own.
-		if exec.Command("unshare", "--net", "ip", "link", "set", "lo", "up").Run() != nil {
-			t.Skip("needs root, unshare and ip")
-		}
-		const setUp = `ip link set lo up; for n in 1 2; do ip addr add 203.0.113.$n/32 dev lo; done; exec "$@"`
-		inside := exec.Command("unshare", "--net", "sh", "-ec", setUp, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
-		inside.Env = append(os.Environ(), "PUNCH_INWARDS_INSIDE=1")
-		if out, err := inside.CombinedOutput(); err != nil {
-			t.Fatalf("%s", out)
-		}
+	if !isIsolated(t, "for n in 1 2; do ip addr add 203.0.113.$n/32 dev lo; done") { // The test needs public addresses.
 		return
 	}
 	private, err := net.Listen("tcp", "127.0.0.1:0")

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -27,6 +28,12 @@ var quicConfig = &quic.Config{
 
 // mostHandshakes bounds the QUIC handshakes. The lobby cannot, since one that it has evicted runs on until it ends or times out.
 const mostHandshakes = 256
+
+// socketBytes is the size of the socket's buffers, which QUIC raises to 7 MB each if it can.
+const socketBytes = 256 << 10
+
+// silenceBufferWarning keeps QUIC from printing to the standard log when the system refuses it those 7 MB.
+var silenceBufferWarning = sync.OnceFunc(func() { os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true") })
 
 var errNoRoom = errors.New("no room for another handshake")
 
@@ -60,7 +67,8 @@ func ListenWebTransport(network, address string, lobby Lobby, serve func(context
 		return nil, err
 	}
 	w := &WebTransport{socket: socket}
-	w.transport.Conn = modestSocket{socket}
+	w.transport.Conn = socket // unwrapped, or QUIC could not answer from the address that was called
+	silenceBufferWarning()
 	// The lobby shares places by address, so a caller first proves its own.
 	w.transport.VerifySourceAddress = func(net.Addr) bool { return true }
 	handshakes := semaphore.NewWeighted(mostHandshakes)
@@ -83,6 +91,8 @@ func ListenWebTransport(network, address string, lobby Lobby, serve func(context
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	udp := socket.(*net.UDPConn)
+	_, _ = udp.SetReadBuffer(socketBytes), udp.SetWriteBuffer(socketBytes) // Larger buffers cost only memory.
 	return w, nil
 }
 
@@ -133,12 +143,6 @@ func (w *WebTransport) Close() error {
 	w.running.Wait()
 	return err
 }
-
-// A modestSocket keeps the system's buffers. QUIC would ask for 7 MB each way, and print a warning when it is refused.
-type modestSocket struct{ net.PacketConn }
-
-func (modestSocket) SetReadBuffer(int) error  { return nil }
-func (modestSocket) SetWriteBuffer(int) error { return nil }
 
 type webStream struct {
 	*webtransport.Stream
