@@ -395,6 +395,7 @@ paths:
       parameters:
         - {name: table, in: query, required: true, schema: {type: string}}
         - {name: update, in: query, description: Update the rows whose keys the table has., schema: {type: boolean}}
+        - {name: recount, in: query, description: "With update, take the file's counters for new counts.", schema: {type: boolean}}
         - {name: dry_run, in: query, schema: {type: boolean}}
       requestBody:
         required: true

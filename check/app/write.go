@@ -227,7 +227,7 @@ func (t *Transaction) writeStock(r Request, rng *rand.Rand) {
 	case n < 85:
 		sql = "UPDATE stock SET label = ?2" + chosen
 	case n < 93:
-		sql = "UPDATE stock SET label = ?2, quantity = length(?2)" + chosen
+		sql = "UPDATE stock SET quantity = length(?2)" + chosen
 	default:
 		sql = "DELETE FROM stock" + chosen
 	}

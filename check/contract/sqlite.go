@@ -42,8 +42,10 @@ var keysQueries = []string{
 }
 
 var keysTemplates = []string{
-	"INSERT $ INTO teams (id) VALUES (#)",
-	"INSERT $ INTO teams VALUES (#, 'n#', #, # + 2, #), (#, 'm#', 0, #, 1)",
+	// A row that is replaced must keep its count.
+	"INSERT $ INTO teams (id, score) SELECT column1, coalesce((SELECT score FROM teams WHERE id = column1), 0) FROM (VALUES (#))",
+	"INSERT $ INTO teams SELECT column1, column2, column3, column4, coalesce((SELECT score FROM teams WHERE id = column1), column5) " +
+		"FROM (VALUES (#, 'n#', #, # + 2, #), (#, 'm#', 0, #, 1))",
 	"INSERT INTO teams (id, score) VALUES (#, #) ON CONFLICT DO UPDATE SET score = score + excluded.score",
 	"UPDATE teams SET score = score - # WHERE id >= #",
 	"UPDATE teams SET score = # WHERE id = #",

@@ -30,8 +30,12 @@ func spreadsheet(s *stage) {
 	}
 	load("", "\ufeffBeds in March\r\n\r\n"+header+"Hall;007;51,5;yes;40\r\n;;;;\r\n\"Gym; east\";;2;N;3\r\n")
 	founder.expect(all, "[[Gym; east <nil> 2.0 0 3] [Hall 007 51.5 1 40]]")
-	answer := load("&update=true", header+"Hall;007;51,5;yes;40\r\n\"Gym; east\";;2;N;9\r\n")
+	const recounted = header + "Hall;007;51,5;yes;40\r\n\"Gym; east\";;2;N;9\r\n"
+	load("&update=true", recounted)
+	founder.expect("SELECT cots FROM beds ORDER BY cots", "[[3] [40]]")
+	answer := load("&update=true", header+"Hall;007;51,5;yes;40\r\n\"Gym; east\";;4;N;3\r\n")
 	require(answer.text("result", "unchanged") == "1", "an update gives %v", answer)
+	load("&update=true&recount=true", recounted)
 	founder.expect("SELECT cots FROM beds ORDER BY cots", "[[9] [40]]")
 	s.agree(founder)
 }

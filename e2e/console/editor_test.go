@@ -177,21 +177,23 @@ func TestTheEditorKeepsTheEndOfEachLineThatIsLeftAlone(t *testing.T) {
 	}
 }
 
-// A count that equals the old one, and is sent with all the other columns, is no recount.
-func TestTheEditorAndTheSQLBoxShowAWritesWarning(t *testing.T) {
+func TestTheEditorRecountsBesideOtherEditsAndTheSQLBoxDoesNot(t *testing.T) {
 	page := browser.New(t)
 	r := found(t, `CREATE TABLE supplies (item TEXT PRIMARY KEY, quantity COUNTER, place TEXT, note TEXT)`)
 	r.exec(`INSERT INTO supplies VALUES ('cots', 40, 'hall', '')`)
 	page.Open(r.link()).See("cots")
 	page.Press("Edit")
-	page.Eval(`document.querySelector("dialog select").value = "set"`)
-	page.Enter("quantity", "40")
+	page.Choose("How to change quantity", "recount to")
+	page.Enter("quantity", "35")
 	page.Enter("place", "gym")
 	page.Enter("note", "folding")
+	r.exec(`UPDATE supplies SET quantity = quantity + 4`)
 	page.Press("Save")
-	page.See("is no recount")
-	page.Press("Close")
-	page.SeeNo("is no recount")
+	page.See("quantity is now 44")
+	r.wantRows(`SELECT * FROM supplies`, `[["cots" 44 "hall" ""]]`)
+	page.Press("Save")
+	page.See("cots 35 gym folding")
 	page.Press("SQL")
-	runSQL(page, "UPDATE supplies SET quantity = 40, place = 'barn', note = 'wet'", "is no recount")
+	runSQL(page, "UPDATE supplies SET quantity = 40, place = 'barn', note = 'wet'", "holds 35")
+	runSQL(page, "UPDATE supplies SET quantity = 35, place = 'barn', note = 'wet'", "is no recount")
 }

@@ -46,7 +46,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func TestGORM(t *testing.T) {
+// withEachDriver runs a test on a new replica through each driver.
+func withEachDriver(t *testing.T, test func(*testing.T, *gorm.DB, *apitest.Replica)) {
 	for name, connect := range map[string]func(*apitest.Replica) *sql.DB{
 		"embedded": func(r *apitest.Replica) *sql.DB { return sqldriver.Wrap(r.DB) },
 		"hrana": func(r *apitest.Replica) *sql.DB {
@@ -54,24 +55,29 @@ func TestGORM(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := apitest.Found(t)
-			b := a.Enrol("observer")
-			pool := connect(a)
+			r := apitest.Found(t)
+			pool := connect(r)
 			defer pool.Close()
-			db := must(gorm.Open(sqlite.New(sqlite.Config{Conn: pool}), &gorm.Config{Logger: logger.Discard}))
-			migrate(t, db, a)
-			use(t, db)
-
-			heads := must(a.DB.Status()).Heads
-			for _, table := range []string{"authors", "posts", "tags", "post_tags"} {
-				q := tidewatch.Query{SQL: "SELECT * FROM " + table + " ORDER BY 1, 2", After: heads}
-				first, second := must(a.DB.Read(t.Context(), q)).Rows, must(b.DB.Read(t.Context(), q)).Rows
-				if len(first) == 0 || !reflect.DeepEqual(first, second) {
-					t.Errorf("%s has %v here, and %v on a second replica", table, first, second)
-				}
-			}
+			test(t, must(gorm.Open(sqlite.New(sqlite.Config{Conn: pool}), &gorm.Config{Logger: logger.Discard})), r)
 		})
 	}
+}
+
+func TestGORM(t *testing.T) {
+	withEachDriver(t, func(t *testing.T, db *gorm.DB, a *apitest.Replica) {
+		b := a.Enrol("observer")
+		migrate(t, db, a)
+		use(t, db)
+
+		heads := must(a.DB.Status()).Heads
+		for _, table := range []string{"authors", "posts", "tags", "post_tags"} {
+			q := tidewatch.Query{SQL: "SELECT * FROM " + table + " ORDER BY 1, 2", After: heads}
+			first, second := must(a.DB.Read(t.Context(), q)).Rows, must(b.DB.Read(t.Context(), q)).Rows
+			if len(first) == 0 || !reflect.DeepEqual(first, second) {
+				t.Errorf("%s has %v here, and %v on a second replica", table, first, second)
+			}
+		}
+	})
 }
 
 func migrate(t *testing.T, db *gorm.DB, r *apitest.Replica) {

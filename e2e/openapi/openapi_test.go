@@ -288,7 +288,7 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 	stranger.Start(tidewatch.Options{})
 	c.call(stranger, 400, "POST /v1/import", "%s", file)
 	c.call(a, 200, "POST /v1/export/sqlite", "")
-	c.drain(a, "POST /v1/import/csv?table=tasks&update=false&dry_run=true", "id\n1\n")
+	c.drain(a, "POST /v1/import/csv?table=tasks&update=false&recount=false&dry_run=true", "id\n1\n")
 	c.drain(a, "POST /v1/verify", "")
 }
 

@@ -76,6 +76,7 @@ function counterControl(column, old) {
   return {
     element: h("div.control", how, amount),
     adds: () => how.value === "add",
+    recounts: () => how.value === "set",
     // The field takes 1e3 too, which a cast straight from text to an integer would read as 1.
     edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(CAST(? AS NUMERIC) AS INTEGER)`, amount.value] : undefined,
   };
@@ -84,6 +85,11 @@ function counterControl(column, old) {
 function insertion(table, edits) {
   const values = edits.length ? `(${edits.map((e) => e.name)}) VALUES (${edits.map((e) => e.sql)})` : "DEFAULT VALUES";
   return { sql: `INSERT INTO ${quote(table.name)} ${values}`, params: edits.map((e) => e.value) };
+}
+
+function update(table, edits, condition) {
+  const sets = edits.map((e) => `${e.name} = ${e.sql}`);
+  return { sql: `UPDATE ${quote(table.name)} SET ${sets} WHERE ${condition.sql}`, params: [...edits.map((e) => e.value), ...condition.params] };
 }
 
 /** editRow opens a row's values, or with none, a new row. It writes only the columns that were changed, and only over values that it has shown. */
@@ -96,13 +102,13 @@ export function editRow(table, values) {
   const execute = writer("/v1/execute");
   let doubtful; // the edit whose answer was lost, as text
 
-  async function write(statement, replaced = []) {
+  async function write(statements, replaced = []) {
     // Other values would go under another request id, and repeat an addition or an insert that was saved after all.
-    const text = stringify(statement);
+    const text = stringify(statements);
     if (doubtful && doubtful !== text) {
       throw new Error("Your last try may have been saved. Repeat it unchanged, or close this and look at the row first.");
     }
-    const { rows_affected: affected, warning } = await execute({ statements: [statement] }).catch((error) => {
+    const { rows_affected: affected, warning } = await execute({ statements }).catch((error) => {
       if (mayHaveSaved.includes(error.code)) doubtful = text;
       throw error;
     });
@@ -115,20 +121,21 @@ export function editRow(table, values) {
   async function save() {
     const edits = controls.flatMap((control, i) => {
       const [sql, value] = control.edit() ?? [];
-      return sql ? { name: quote(table.columns[i].name), sql, value } : [];
+      return sql ? { name: quote(table.columns[i].name), sql, value, isRecount: control.recounts?.() } : [];
     });
-    if (!values) return write(insertion(table, edits));
+    if (!values) return write([insertion(table, edits)]);
     if (edits.length === 0) return close();
-    const sets = edits.map((e) => `${e.name} = ${e.sql}`);
     const replaced = table.columns.filter((_, i) => controls[i].edit() && !controls[i].adds?.()).map(({ name }) => name);
-    const { sql, params } = seen.unchanged(replaced);
-    return write({ sql: `UPDATE ${quote(table.name)} SET ${sets} WHERE ${sql}`, params: [...edits.map((e) => e.value), ...params] }, replaced);
+    // A recount needs a statement of its own. A second statement writes only if the first has found the row unchanged.
+    const parts = [edits.filter((e) => e.isRecount), edits.filter((e) => !e.isRecount)].filter((part) => part.length > 0);
+    const conditions = [seen.unchanged(replaced), { sql: `${where} AND changes() > 0`, params: key }];
+    return write(parts.map((part, i) => update(table, part, conditions[i])), replaced);
   }
 
   async function remove() {
     const change = !doubtful && await seen.describeChange(table.columns.map(({ name }) => name), "It is not deleted yet. Confirm again to delete it.");
     if (change) throw new Error(change);
-    return write({ sql: `DELETE FROM ${quote(table.name)} WHERE ${where}`, params: key });
+    return write([{ sql: `DELETE FROM ${quote(table.name)} WHERE ${where}`, params: key }]);
   }
 
   const askFirst = () => askToDelete(table.name, table.key.map((name, i) => `${quote(name)} = ?${i + 1}`).join(" AND "), key, remove);

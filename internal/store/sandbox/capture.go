@@ -78,7 +78,7 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 	copy(sets, named)
 	for n, kind := range sets {
 		switch {
-		case skipsEqual && old[n] == values[n]:
+		case skipsEqual && old[n] == values[n] && !t.Columns[n].Counter:
 			sets[n] = untouched
 		case kind != untouched && kind != unclear:
 		case old[n] == values[n]:

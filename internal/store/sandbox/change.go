@@ -112,7 +112,7 @@ func (c *change) set(n int, kind setKind, old, value op.Value) {
 	case kind == added && c.kinds[n] != assigned:
 		c.kinds[n] = added
 		c.values[n] = op.Int(c.values[n].Int() + value.Int() - old.Int()) // wrapping, as counters do
-	case kind == restated && value == old:
+	case kind == restated:
 		// Saving a whole row must not erase what other devices have added.
 		c.kinds[n] = cmp.Or(c.kinds[n], carried)
 		if place, found := c.findSaved(n); !found && c.kinds[n] != assigned {

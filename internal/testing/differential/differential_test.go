@@ -48,6 +48,9 @@ func TestOneDeviceBehavesAsSQLiteDoes(t *testing.T) {
 		if refused, accepted := totals.counts[refusedHere], totals.counts[acceptedBySQLite]; refused*20 > accepted {
 			t.Errorf("of %d transactions that SQLite accepts, %d were refused, which is over 5%%", accepted, refused)
 		}
+		if refused, accepted := totals.counts[refusedAsSaved], totals.counts[acceptedBySQLite]; refused*50 > accepted {
+			t.Errorf("of %d transactions that SQLite accepts, %d were refused as saved rows, which is over 2%%", accepted, refused)
+		}
 	})
 	for i := range uint64(*transactions / transactionsPerSchema) {
 		trySeed(t, *firstSeed+i, totals)
@@ -76,7 +79,12 @@ func trySeed(t *testing.T, seed uint64, totals *tally) {
 const (
 	acceptedBySQLite = "transactions that SQLite accepts"
 	refusedHere      = "transactions that SQLite accepts, and the replica refuses"
+	refusedAsSaved   = "transactions that SQLite accepts, and that save a row with another count"
 )
+
+func isSavedCount(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "saves the row")
+}
 
 type tally struct {
 	sync.Mutex
@@ -539,7 +547,9 @@ func (p *replay) count(txs []transaction, outcomes [][]outcome) {
 	for i := range txs {
 		p.totals.add("transactions")
 		failed := outcomes[i][len(outcomes[i])-1].err != nil
-		if err := p.refusals[i]; err != nil {
+		if err := p.refusals[i]; isSavedCount(err) {
+			p.totals.add(refusedAsSaved)
+		} else if err != nil {
 			p.totals.add(refusedHere)
 			p.totals.add("refused: " + particulars.ReplaceAllString(err.Error(), ""))
 		}

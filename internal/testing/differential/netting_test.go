@@ -91,7 +91,11 @@ func (n *netter) row(table, key string) string {
 	if table == "a" {
 		up = n.pick(up, "NULL", "NULL")
 	}
-	return fmt.Sprintf("%s VALUES (%s, %s, %s, %s, %s)", table, key, n.value(), n.count(table), up, n.parent())
+	value, count := n.value(), n.count(table)
+	if !n.isUncounted { // A REPLACE must give a row the count that it has.
+		count = fmt.Sprintf("coalesce((SELECT n FROM %s WHERE id = %s), %s)", table, key, count)
+	}
+	return fmt.Sprintf("%s VALUES (%s, %s, %s, %s, %s)", table, key, value, count, up, n.parent())
 }
 
 func (n *netter) noteReplace(table string) {
@@ -173,10 +177,30 @@ func (r *nettingRace) send(db *tidewatch.DB, statements ...string) bool {
 	return err == nil
 }
 
+// savesChildWithParent reports whether a statement is refused only since the earlier ones of its transaction have removed its row by a REPLACE.
+func (r *nettingRace) savesChildWithParent(db *tidewatch.DB, earlier []string, sql string) bool {
+	tx, err := db.Begin(r.t.Context())
+	r.check(err)
+	defer tx.Rollback()
+	for _, statement := range earlier {
+		if _, err := tx.Exec(r.t.Context(), statement); err != nil {
+			return false
+		}
+	}
+	_, err = tx.Exec(r.t.Context(), sql)
+	return isSavedCount(err) && strings.Contains(sql, "00000") // See netter.count.
+}
+
 // write sends statements singly to one device, and those that it takes to its twin: together, or singly too.
 func (r *nettingRace) write(who string, single, twin *tidewatch.DB, together bool, statements []string) {
 	time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
-	statements = slices.DeleteFunc(statements, func(sql string) bool { return !r.send(single, sql) })
+	var taken []string
+	for _, sql := range statements {
+		if !(together && r.savesChildWithParent(twin, taken, sql)) && r.send(single, sql) {
+			taken = append(taken, sql)
+		}
+	}
+	statements = taken
 	if len(statements) == 0 {
 		return
 	}

@@ -85,7 +85,7 @@ func (g generator) computation() client.Statement {
 func (g generator) clash() client.Statement {
 	key := pick(g, "0", "-0.0", "9007199254740993", "9007199254740992.0", "9223372036854775807", "9223372036854775808.0", "1e-320")
 	sql := pick(g,
-		fmt.Sprintf("REPLACE INTO merged VALUES (%s, %s, %s, %s)", key, g.integer(), g.real(), g.text()),
+		fmt.Sprintf("REPLACE INTO merged VALUES (%s, coalesce((SELECT total FROM merged WHERE id = %[1]s), %s), %s, %s)", key, g.integer(), g.real(), g.text()),
 		fmt.Sprintf("UPDATE merged SET total = total + %s WHERE id = %s", g.integer(), key),
 		fmt.Sprintf("UPDATE merged SET r = %s, x = %s WHERE id = %s", g.real(), g.text(), key))
 	return client.Statement{SQL: sql}

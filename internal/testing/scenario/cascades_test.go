@@ -96,7 +96,7 @@ func (f *forest) anyWrite() string {
 	case n < 10:
 		return fmt.Sprintf("INSERT INTO %s VALUES (%d, %s, 1)", table, id, up)
 	case n < 11:
-		return fmt.Sprintf("INSERT OR REPLACE INTO %s VALUES (%d, %s, %d)", table, id, up, 100+f.rng.IntN(900))
+		return fmt.Sprintf("INSERT OR REPLACE INTO %s VALUES (%d, %s, coalesce((SELECT n FROM %[1]s WHERE id = %[2]d), %[4]d))", table, id, up, 100+f.rng.IntN(900))
 	case n < 17:
 		return fmt.Sprintf("UPDATE %s SET up = %s WHERE id = %d", table, up, id)
 	case n < 18:

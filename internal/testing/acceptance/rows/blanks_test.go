@@ -25,7 +25,7 @@ func TestABlankInAnInsertClearsNoValueThatItHasNotSeen(t *testing.T) {
 	}
 	p.write(p.founder, `UPDATE t SET note = ''`)
 	p.want(`[["" "Ann"]]`, `SELECT note, contact FROM t`)
-	p.write(p.founder, `REPLACE INTO t (id) VALUES ('gym')`)
+	p.write(p.founder, `REPLACE INTO t (id, people) VALUES ('gym', 4)`)
 	p.want(`[["" NULL]]`, `SELECT note, contact FROM t`)
 }
 

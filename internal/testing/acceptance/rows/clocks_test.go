@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -71,7 +72,7 @@ func TestARevocationPutsHonestWritesBackInTheOrderOfTheirClocks(t *testing.T) {
 	thief.Time = math.MaxInt64 - 1
 	w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
 	stream := newOpenStream(t, w.hq)
-	early := *must(w.hq.Exec(t.Context(), `UPDATE shelters SET occupancy = 40, note = 'Plenty of room'`)).Op
+	early := *must(w.hq.Write(t.Context(), TransactionOf(`UPDATE shelters SET occupancy = 40; UPDATE shelters SET note = 'Plenty of room'`))).Op
 	time.Sleep(2 * time.Millisecond)
 	late := *must(vera.Exec(t.Context(), `UPDATE shelters SET occupancy = occupancy + 60, note = 'Full'`)).Op
 	w.carry(vera, w.hq)

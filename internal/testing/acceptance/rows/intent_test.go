@@ -70,7 +70,7 @@ func TestAnAdditionIsNeverTakenForARecount(t *testing.T) {
 		{`UPDATE t SET id = id`, refused},
 		{`UPDATE t SET guests = other.copy + 1 FROM t AS other WHERE other.id = t.id`, refused},
 		{`REPLACE INTO t (id, guests) SELECT id, guests FROM t`, `[[110]]`},
-		{`REPLACE INTO t (id, guests) SELECT id, 40 FROM t`, `[[40]]`},
+		{`REPLACE INTO t (id, guests) SELECT id, 40 FROM t`, refused},
 		{`INSERT INTO t (id, guests) SELECT id, guests / 100 FROM t WHERE 1 ON CONFLICT DO UPDATE SET guests = guests + excluded.guests`, `[[111]]`},
 		{`REPLACE INTO t (id, guests) VALUES ('gym', coalesce((SELECT guests FROM t WHERE id = 'gym'), 0) + 1)`, refused},
 		{`WITH v AS (SELECT id, guests FROM plain) REPLACE INTO t (id, guests) SELECT id, guests + 1 FROM v`, refused},
@@ -85,13 +85,15 @@ func TestARecountCountsEvenIfItConfirmsTheValue(t *testing.T) {
 	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40, '', '', '')`, `UPDATE t SET quantity = quantity + 4`, `SELECT quantity FROM t`, []race{
 		{`UPDATE t SET quantity = 41`, `[[41]]`},
 		{`UPDATE t SET quantity = 40`, `[[40]]`},
-		{`UPDATE t SET quantity = 40, note = 'counted'`, `[[40]]`},
+		{`UPDATE t SET quantity = 40; UPDATE t SET note = 'counted'`, `[[40]]`},
 		{`INSERT INTO t (id, quantity) VALUES ('cots', 40) ON CONFLICT DO UPDATE SET quantity = excluded.quantity`, `[[40]]`},
 
 		// These save a row back.
 		{`UPDATE t SET quantity = 40, name = 'Cots', unit = '', note = ''`, `[[44]]`},
 		{`UPDATE t SET quantity = 40, name = 'Cots', unit = ''`, `[[44]]`},
-		{`UPDATE t SET quantity = 41, name = 'Cots', unit = '', note = ''`, `[[41]]`},
+		{`UPDATE t SET quantity = 40, note = 'counted'`, `[[44]]`},
+		{`UPDATE t SET quantity = 41, name = 'Cots', unit = '', note = ''`, refused},
+		{`UPDATE t SET quantity = 41, note = 'counted'`, refused},
 		{`REPLACE INTO t VALUES ('cots', 40, 'Cots', '', '')`, `[[44]]`},
 	})
 }
@@ -188,10 +190,10 @@ func TestATransactionIsRefusedIfWhatArrivesClashesWithIt(t *testing.T) {
 		"a delete":                {`DELETE FROM t`, `UPDATE t SET n = n + 4`, refused},
 		"a deleted row":           {`UPDATE t SET n = n + 1`, `DELETE FROM t`, refused},
 		"two inserts":             {`INSERT INTO t (id, note) VALUES ('8', 'mine')`, `INSERT INTO t (id, note) VALUES ('8', 'theirs')`, refused},
-		"two replacements":        {`REPLACE INTO t (id) VALUES ('7')`, `REPLACE INTO t (id) VALUES ('7')`, refused},
+		"two replacements":        {`REPLACE INTO t (id, n) VALUES ('7', 40)`, `REPLACE INTO t (id, n) VALUES ('7', 40)`, refused},
 		"a UNIQUE value":          {`UPDATE t SET tag = 'x'`, `INSERT INTO t (id, tag) VALUES ('8', 'x')`, refused},
 		"a new parent":            {`INSERT INTO doses SELECT 'insulin', id FROM t WHERE note = 'Ann'`, reuse, refused},
-		"a replaced parent":       {`INSERT INTO doses VALUES ('insulin', '7')`, `REPLACE INTO t (id) VALUES ('7')`, refused},
+		"a replaced parent":       {`INSERT INTO doses VALUES ('insulin', '7')`, `REPLACE INTO t (id, n) VALUES ('7', 40)`, refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -470,8 +472,8 @@ func TestAnAnswerSaysThatACounterWasNotRecounted(t *testing.T) {
 	for sql, warns := range map[string]bool{
 		`UPDATE t SET quantity = 40, note = 'counted'`:            true,
 		`REPLACE INTO t VALUES ('cots', 40, 'counted')`:           true,
-		`UPDATE t SET quantity = 41, note = 'counted'`:            false,
-		`REPLACE INTO t VALUES ('cots', 41, 'counted')`:           false,
+		`UPDATE t SET quantity = 41`:                              false,
+		`REPLACE INTO t VALUES ('mats', 41, 'counted')`:           false,
 		`UPDATE t SET quantity = 40`:                              false,
 		`UPDATE t SET quantity = quantity + 0, note = 'the same'`: false,
 		`UPDATE t SET note = 'counted'`:                           false,

@@ -121,6 +121,6 @@ func TestANewRowUnderALineThatWasSavedBackInheritsNothing(t *testing.T) {
 	p.write(p.founder, `REPLACE INTO t VALUES (1, 5)`)
 	p.write(p.member, `INSERT INTO t VALUES (1, 400); INSERT INTO pallets VALUES (1, 1, 40); INSERT INTO labels VALUES (1, 1)`)
 	Carry(t, p.member, p.founder)
-	p.write(p.founder, `REPLACE INTO pallets VALUES (1, 1, 2)`)
+	p.write(p.founder, `REPLACE INTO pallets VALUES (1, 1, coalesce((SELECT n FROM pallets), 2)); UPDATE pallets SET n = 2 WHERE n = 40`)
 	p.want(`[[2 0]]`, `SELECT n, (SELECT count(*) FROM labels) FROM pallets`)
 }

@@ -1,0 +1,50 @@
+package rows_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+)
+
+const wideStock = `CREATE TABLE halls (id TEXT PRIMARY KEY);
+	CREATE TABLE t (id TEXT PRIMARY KEY, hall TEXT REFERENCES halls ON DELETE CASCADE, note TEXT, donor TEXT, size TEXT, n COUNTER, m COUNTER);
+	CREATE VIEW v AS SELECT id, note, n FROM t;
+	CREATE TRIGGER v_update INSTEAD OF UPDATE ON v BEGIN UPDATE t SET note = new.note, n = new.n WHERE id = old.id; END;`
+
+func TestARowThatWasReadBeforeAnAdditionCannotEraseIt(t *testing.T) {
+	const row = ` INTO t VALUES ('cots', 'gym', 'new', NULL, NULL, COUNT, 0)`
+	for name, save := range map[string]string{
+		"every column":    `UPDATE t SET hall = 'gym', note = 'new', donor = NULL, size = NULL, n = COUNT, m = 0`,
+		"one column":      `UPDATE t SET note = 'new', n = COUNT`,
+		"the key":         `UPDATE t SET id = 'cots', n = COUNT`,
+		"a view":          `UPDATE v SET note = 'new', n = COUNT`,
+		"a REPLACE":       `REPLACE` + row,
+		"an upsert":       `INSERT` + row + ` ON CONFLICT DO UPDATE SET note = excluded.note, n = excluded.n`,
+		"with its parent": `REPLACE INTO halls VALUES ('gym'); INSERT` + row,
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, wideStock, "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall, n) VALUES ('cots', 'gym', 40)")
+			p.write(p.member, `UPDATE t SET n = n + 4`)
+			Carry(t, p.member, p.founder)
+			p.write(p.member, `UPDATE t SET n = n + 100`)
+			_, err := p.founder.Write(t.Context(), TransactionOf(strings.ReplaceAll(save, "COUNT", "40")))
+			if !errors.Is(err, tidewatch.ErrConstraint) || !strings.Contains(err.Error(), "holds 44") {
+				t.Errorf("saving the old count gives %v", err)
+			}
+			p.write(p.founder, strings.ReplaceAll(save, "COUNT", "44"))
+			p.want(`[[144]]`, `SELECT n FROM t`)
+		})
+	}
+}
+
+// An app that saves a row of only a key and counters sends the same statement as one that recounts.
+func TestAStatementThatSetsOnlyCountersIsARecount(t *testing.T) {
+	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER, m COUNTER);`, `INSERT INTO t VALUES ('cots', 40, 1)`)
+	p.write(p.member, `UPDATE t SET n = n + 4`)
+	Carry(t, p.member, p.founder)
+	p.write(p.founder, `UPDATE t SET n = 40, m = 2`)
+	p.want(`[[40 2]]`, `SELECT n, m FROM t`)
+}
