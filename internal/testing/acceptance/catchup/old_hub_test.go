@@ -19,9 +19,17 @@ const sheltersAndTasks = `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk
 	CREATE TABLE tallies (org TEXT NOT NULL PRIMARY KEY, n INTEGER) PARTITION BY (org);
 	CREATE VIEW busy AS SELECT shelter FROM tasks;`
 
+// SQLite's authorizer is not told that these views and this trigger read tasks, and a statement that uses them need not name that table.
+const hiddenJoins = `CREATE VIEW joined AS SELECT shelters.id FROM shelters JOIN tasks USING (id);
+	CREATE VIEW natural_joined AS SELECT shelters.id FROM shelters NATURAL JOIN tasks;
+	CREATE TABLE chores (id TEXT PRIMARY KEY);
+	CREATE TRIGGER tidy AFTER INSERT ON chores BEGIN
+		DELETE FROM shelters WHERE id = new.id AND id NOT IN (SELECT shelters.id FROM shelters JOIN tasks USING (id));
+	END;`
+
 // The hub comes back with only its key, while the south's only member, who trades by files, is away. Only a query can say that the south is unsynced.
 func TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
-	c, ctx := newHub(t, sheltersAndTasks), t.Context()
+	c, ctx := newHub(t, sheltersAndTasks+hiddenJoins), t.Context()
 	north, _ := c.Enrol("clerk", "north")
 	south := OpenOffline(t, newClerk(c, "south"))
 	Await(t, north, must(c.Hub.Exec(ctx, `INSERT INTO shelters VALUES ('hall')`)))
@@ -37,6 +45,8 @@ func TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
 		`SELECT count(*) FROM tasks`, `SELECT * FROM busy`, `SELECT 1 FROM shelters JOIN tasks USING (id)`,
 		`UPDATE tasks SET shelter = 'hall' WHERE id = 'insulin'`, `DELETE FROM shelters WHERE id NOT IN (SELECT shelter FROM tasks)`,
 		`DELETE FROM tallies`, `UPDATE tallies SET n = 0`,
+		`DELETE FROM shelters WHERE id = 'gym' AND id NOT IN (SELECT id FROM joined)`,
+		`DELETE FROM shelters WHERE id = 'gym' AND id NOT IN natural_joined`, `INSERT INTO chores VALUES ('gym')`,
 	}
 	for _, sql := range statements {
 		WantCode(t, tidewatch.ErrCatchingUp, second(hub.Exec(ctx, sql)))
