@@ -13,7 +13,8 @@
 //
 // The folder's own evidence, or a superior's word, stops answers until the operations arrive or the owner accepts the loss.
 // So does being old, until every keeper has been asked. No timer and no third party ends those waits. Any other member's word
-// becomes a doubt once a whole follower is level with the replica. A doubt only keeps the replica from saying that it is synced.
+// becomes a doubt once a whole follower is level with the replica, and so do the heads of a backlog that comes after the first download.
+// A doubt only keeps the replica from saying that it is synced in that partition. No timer and no broken link ends a doubt.
 //
 // # Where to look
 //

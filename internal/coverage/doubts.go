@@ -47,6 +47,23 @@ func (f *Floor) hearDoubts(partition string, k kind, source op.Key, ids []op.ID,
 	return len(ids)
 }
 
+// HearBacklog takes in the statement of a member whose list the replica has yet to read. The heads that the log lacks become doubts,
+// so that a broken link leaves their names. A partition that is listening has entries for those heads already.
+func (f *Floor) HearBacklog(source op.Key, parts []Part) {
+	count := f.countEntries()
+	share := min(max(mostNamedDoubts/2/max(len(parts), 1), 1), mostDoubtsOfSource)
+	for _, p := range parts {
+		isFollowed := f.following.Has(p.Partition)
+		if isFollowed && f.IsListening(p.Partition) || !isFollowed && !f.log.Holds(p.Partition) {
+			continue
+		}
+		known := f.absent(f.rowOf(p.Partition).entriesOf(origin{kind: doubted, source: source}))
+		heads := slices.DeleteFunc(f.absent(p.Heads), func(id op.ID) bool { return f.cancelled[id] })
+		room := min(max(share-len(known), 0), len(heads))
+		count += f.hearDoubts(p.Partition, doubted, source, heads[len(heads)-room:], count) // The latest heads are the last to arrive.
+	}
+}
+
 // retractDoubts takes in that the replica is level with a source that is whole. What that source still doubts is another member's word.
 func (f *Floor) retractDoubts(source op.Key, p Part) {
 	r := f.rows[p.Partition]
@@ -71,12 +88,22 @@ func (f *Floor) dropDoubtsOfFormerMembers() {
 // IsDoubted reports whether a partition has a doubt.
 func (f *Floor) IsDoubted(partition string) bool { return f.rowOf(partition).misses(doubts) }
 
-// FirstDoubt is a doubt of the first followed partition that has any.
-func (f *Floor) FirstDoubt() Obstacle {
+// Doubts has the source of each doubt in the followed partitions, the root's first.
+func (f *Floor) Doubts() (all []Obstacle) {
 	for _, partition := range f.following.Partitions() {
-		if o := f.obstacleIn(partition, ofKind(doubts), Old); o.Cause != None {
-			return o
+		for _, c := range f.rowOf(partition).claims {
+			switch c.kind {
+			case doubted:
+				all = append(all, Obstacle{Doubted, partition, c.source})
+			case relayed:
+				all = append(all, Obstacle{Relayed, partition, c.source})
+			}
 		}
 	}
-	return Obstacle{}
+	return all
+}
+
+// IsArriving reports whether an obstacle is a doubt of one of some members, whose lists are still bringing their backlogs.
+func (o Obstacle) IsArriving(delivering []op.Key) bool {
+	return o.Cause == Doubted && slices.Contains(delivering, o.Source)
 }

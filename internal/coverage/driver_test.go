@@ -107,6 +107,7 @@ func (driver) start(w *world, d *device, how start) {
 		}
 	case floorLost:
 		r.floor.MarkLost()
+		r.floor.RecallKeepers(nil) // These stories have no keepers.
 	case copied, wiped:
 		r.floor.MarkCopied()
 	case cut, cutWithoutIndex:

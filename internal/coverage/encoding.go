@@ -12,7 +12,7 @@ import (
 )
 
 // version is the first byte of a floor's encoding. Version 1 ends after the rows. Version 3 has only more values and flags.
-// Version 4 adds the recollection, and what was given up.
+// Version 4 adds whether a list of keepers has come back, and what was given up.
 const version = 4
 
 const (
@@ -27,6 +27,9 @@ const (
 	flagSkipped
 	flagStalled
 )
+
+// listIsBack is the byte for Floor.isListBack. A saved 1 means the same as a 0.
+const listIsBack = 2
 
 // Encode gives the floor's durable state. Equal floors give equal bytes.
 func (f *Floor) Encode() []byte {
@@ -43,7 +46,7 @@ func (f *Floor) Encode() []byte {
 	for _, k := range f.meetings {
 		b = append(append(b, k[:]...), byte(f.keepers[k].saved()))
 	}
-	return appendIDs(append(b, byte(f.recollection)), f.givenUp.toSave())
+	return appendIDs(append(b, flagIf(f.isListBack, listIsBack)), f.givenUp.toSave())
 }
 
 func (r *row) append(b []byte) []byte {
@@ -114,7 +117,7 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 		f.readWordsAndKeepers(r)
 	}
 	if found >= 4 {
-		f.recollection = recollection(r.AtMost(uint64(listed), "a recollection"))
+		f.isListBack = r.AtMost(listIsBack, "the mark of a list of keepers") == listIsBack
 		f.givenUp.add(readIDs(r, mostGivenUp), false)
 	}
 	if err := r.Finish(); err != nil {

@@ -73,8 +73,8 @@ type Floor struct {
 	meetings []op.Key
 	// hasLostKeepers is set from when the folder is found to have lost that list, until it answers again.
 	hasLostKeepers bool
-	// recollection only rises while hasLostKeepers is set, and is otherwise unknown.
-	recollection recollection
+	// isListBack is set once a peer has handed back a list of keepers, for as long as hasLostKeepers is set.
+	isListBack bool
 	// spent is the owner's words that have been acted on, and given at every start since.
 	spent Words
 	// givenUp only grows, as the owner gives up lost work.
@@ -204,7 +204,7 @@ func (f *Floor) MarkCopied() { f.markOld() }
 // MarkEmptied takes in that the folder began empty with a key that was made elsewhere.
 func (f *Floor) MarkEmptied() {
 	f.markOld()
-	f.hasLostKeepers, f.recollection = true, unknown
+	f.hasLostKeepers, f.isListBack = true, false
 }
 
 func (f *Floor) markOld() {
@@ -302,8 +302,11 @@ func (f *Floor) Accept() {
 
 // GiveUp is the owner's word that what is missing in the followed partitions is gone for good. So are the whole followers of
 // a stalled partition. A hub has many groups, so its owner is taken to mean that only if there is nothing else to give up.
-func (f *Floor) GiveUp() {
-	meansStalled := !f.following.IsHub || !f.MissesAny()
+// The doubts of some members do not count as something else, since those members are delivering them, and a hub nearly always has such.
+func (f *Floor) GiveUp(delivering ...op.Key) {
+	isStuck := func(doubt Obstacle) bool { return !doubt.IsArriving(delivering) }
+	hasOther := f.anyFollowed(func(r *row) bool { return r.misses(lacked) }) || slices.ContainsFunc(f.Doubts(), isStuck)
+	meansStalled := !f.following.IsHub || !hasOther
 	f.hasGivenUp = true
 	for _, partition := range f.following.Partitions() {
 		r := f.editRow(partition)

@@ -32,5 +32,10 @@ func (w *waiver) has(id op.ID) bool {
 
 func (w *waiver) toSave() []op.ID { return w.ids[max(len(w.ids)-mostGivenUp, 0):] }
 
+// HasAccountOf reports whether the folder knows why it lacks an operation: it has dropped or lost the operation, or the owner has accepted or given up the loss.
+func (f *Floor) HasAccountOf(partition string, id op.ID) bool {
+	return f.IsGivenUp(id) || f.IsOpen() && f.rowOf(partition).names(had|accepted, id)
+}
+
 // IsGivenUp reports whether the owner has given up an operation.
 func (f *Floor) IsGivenUp(id op.ID) bool { return f.givenUp.has(id) }

@@ -10,6 +10,7 @@ import (
 // A keeper is a member that has ever been linked to this device, and so may be the only one to have a later write
 // of the device's. An old folder stays old until it has asked each keeper. No timer and no other member stands in for one.
 // The device leaves its list of keepers with its peers, since an old folder lacks the keepers that came later.
+// A folder that has lost its list asks every member, until a peer hands the list back.
 
 // Unlisted stands for the keepers that the list lacks. Any member may be among those, so the folder asks every member.
 var Unlisted = op.Key{}
@@ -35,29 +36,6 @@ func (i inquiry) saved() inquiry {
 	}
 	return i
 }
-
-// A recollection says what the peers have shown of a key's past to a folder that has lost its list of keepers. The values are saved.
-type recollection uint8
-
-const (
-	// unknown means that the key may never have had a peer.
-	unknown recollection = iota
-	// hadPeers means that the key has had peers, and that none has handed back a list. Earlier builds neither leave nor keep one.
-	hadPeers
-	// listed means that a list has come back.
-	listed
-)
-
-func (f *Floor) recollect(r recollection) {
-	if f.hasLostKeepers && f.recollection < r {
-		f.recollection = r
-		f.revision++
-	}
-}
-
-// NoteEarlierDisk takes in that a peer has shown a note which this device signed on another disk. Until a list
-// of keepers comes back too, a folder that has lost its own asks every member.
-func (f *Floor) NoteEarlierDisk() { f.recollect(hadPeers) }
 
 // NoteKeeper takes in that a member is linked.
 func (f *Floor) NoteKeeper(member op.Key) {
@@ -97,7 +75,8 @@ func (f *Floor) InheritKeepers(members []op.Key) {
 
 // RecallKeepers takes in a list that Keepers has provably given on this device.
 func (f *Floor) RecallKeepers(members []op.Key) {
-	f.recollect(listed)
+	f.noteChange(f.hasLostKeepers && !f.isListBack)
+	f.isListBack = f.hasLostKeepers
 	f.addKeepers(members)
 }
 
@@ -142,7 +121,7 @@ func (f *Floor) setInquiries(to inquiry) {
 	}
 	clear(f.consulted)
 	if to != unasked {
-		f.hasLostKeepers, f.recollection = false, unknown
+		f.hasLostKeepers, f.isListBack = false, false
 	}
 }
 
@@ -172,7 +151,7 @@ func (f *Floor) Unasked() (keys []op.Key) {
 			keys = append(keys, k)
 		}
 	}
-	if f.keepers[Unlisted] == unasked || f.hasLostKeepers && f.isOnlyCalled || f.recollection == hadPeers {
+	if f.keepers[Unlisted] == unasked || f.hasLostKeepers && (f.isOnlyCalled || !f.isListBack) {
 		for k := range f.log.Readers(Root) {
 			if len(keys) >= limit.AwaitedPeers {
 				break

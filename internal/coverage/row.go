@@ -101,6 +101,14 @@ func (r *row) names(kinds kind, id op.ID) bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.kind&kinds != 0 && slices.Contains(c.ids, id) })
 }
 
+// entriesOf is the entries of one origin. The caller must not modify them.
+func (r *row) entriesOf(o origin) []op.ID {
+	if at := slices.IndexFunc(r.claims, func(c claim) bool { return c.origin == o }); at >= 0 {
+		return r.claims[at].ids
+	}
+	return nil
+}
+
 func (r *row) isUnfinished() bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.origin == unfinished })
 }

@@ -149,11 +149,17 @@ type Wanted struct {
 	IsOwed bool
 }
 
-// Wants lists the missing operations of a partition.
-func (f *Floor) Wants(partition string) (wanted []Wanted) {
+// Wants lists the missing operations of a partition. It leaves out the doubts of the sources whose lists are still bringing them.
+func (f *Floor) Wants(partition string, delivering ...op.Key) (wanted []Wanted) {
 	r := f.rowOf(partition)
 	owed := f.missing(r, had|accepted|proved)
-	for _, id := range f.missing(r, anyKind) {
+	var ids []op.ID
+	for _, c := range r.claims {
+		if c.kind != doubted || !slices.Contains(delivering, c.source) {
+			ids = append(ids, c.ids...)
+		}
+	}
+	for _, id := range f.absent(sorted(ids)) {
 		if _, isOwed := slices.BinarySearchFunc(owed, id, op.ID.Compare); id != Unnamed {
 			wanted = append(wanted, Wanted{id, isOwed})
 		}

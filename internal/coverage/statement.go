@@ -41,6 +41,21 @@ func (s Statement) Part(partition string) Part {
 	return s.Parts[at]
 }
 
+// IsNewsAfter reports whether a reader needs a statement, if it has been told an earlier one. New heads are no news, since the list
+// has those operations. The sender's new doubts matter only to a reader that waits. Has reports whether the sender holds an operation.
+func (s Statement) IsNewsAfter(told Statement, readerWaits bool, has func(op.ID) bool) bool {
+	return !slices.EqualFunc(s.Parts, told.Parts, func(p, was Part) bool {
+		switch {
+		case p.Partition != was.Partition || p.Follows != was.Follows || p.IsWhole != was.IsWhole || p.WasFilled != was.WasFilled:
+			return false
+		case !p.IsWhole || readerWaits:
+			return slices.Equal(p.Lacks, was.Lacks)
+		}
+		isWithdrawn := func(id op.ID) bool { return !slices.Contains(p.Lacks, id) && !has(id) }
+		return !slices.ContainsFunc(was.Lacks, isWithdrawn)
+	})
+}
+
 // WithoutWasFilled is the statement for a file, or for a link that lacks that flag's feature.
 func (s Statement) WithoutWasFilled() Statement {
 	parts := slices.Clone(s.Parts)

@@ -58,7 +58,7 @@ func (c *catchUp) accept() {
 }
 
 func (c *catchUp) giveUp() {
-	c.floor.GiveUp()
+	c.floor.GiveUp(c.arrears.delivering...)
 	c.node.replica.Author.WaiveMarks()
 	c.node.replica.GiveUpExpelled()
 }

@@ -1,58 +1,98 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-// arrears finds the members that are delivering a backlog to a replica which has been synced before. It reads no clock.
+// arrears finds the members that have a backlog for the replica, and says when their statements are needed. It reads no clock.
 //
-// A member delivers a backlog if it keeps bringing operations, and the replica lacks some that the member listed more than arrearsAfter ago.
-// That rests on the member's word, so it changes only what users are told. The replica still vouches for others.
-type arrears map[engine.LinkID]arrear
+// A member has a backlog from when its link opens until the replica is level, and later while the replica lacks operations
+// that the member listed more than arrearsAfter ago. A list has only short names, so the floor goes by the heads of a statement.
+type arrears struct {
+	// links has the members of whose lists something is missing.
+	links map[engine.LinkID]arrear
 
-// An arrear is how far a member's list went at some time.
+	// The other fields are what the last review has found.
+
+	// stated has the members with a backlog whose statements the floor has yet to hear.
+	stated []engine.PeerStatus
+	// unstated has those with a backlog that no statement covers, and toAsk the links on which to ask for one now.
+	unstated []engine.PeerStatus
+	toAsk    []engine.LinkID
+	// delivering has the members with a backlog that has begun or moved within limit.CatchUpOvertime, ascending.
+	delivering []op.Key
+}
+
+// An arrear is how far the replica has come with one member's list.
 type arrear struct {
+	// end is how far the list went at listedAt.
 	end      uint64
 	listedAt time.Time
 	// isOverdue is set from when an end has taken too long to reach, until another has not.
 	isOverdue bool
-	delivery  backlog
+	// fetched is how many operations the link had brought at movedAt, when the last of them was noticed.
+	fetched uint64
+	movedAt time.Time
+	// heard is the number of the last statement that the floor has heard, and askedAt is when another was last asked for.
+	heard   uint64
+	askedAt time.Time
 }
 
 const arrearsAfter = 2 * limit.BehindAfter
 
-// review returns a member that is delivering a backlog, or zero.
-func (a *arrears) review(now time.Time, peers []engine.PeerStatus) (deliverer op.Key) {
-	before := *a
-	*a = nil
+// review takes in how the links stand. The history is saved up to some index.
+func (a *arrears) review(now time.Time, peers []engine.PeerStatus, saved history.Index) {
+	before := a.links
+	*a = arrears{}
 	for _, p := range peers {
-		if !p.Member || p.Behind == 0 {
+		if !p.Member || p.CaughtUp && p.Behind == 0 {
 			continue
 		}
-		end := p.Settled + uint64(p.Behind)
 		r, isKnown := before[p.Link]
-		if !isKnown {
-			r = arrear{end: end, listedAt: now, delivery: backlog{fetched: p.Fetched}}
+		if !isKnown || p.Fetched > r.fetched {
+			r.fetched, r.movedAt = p.Fetched, now
 		}
-		if p.Fetched > r.delivery.fetched {
-			r.delivery = backlog{p.Fetched, now.Add(limit.CatchUpPatience)}
+		r.follow(now, p, isKnown)
+		if !p.CaughtUp || r.isOverdue {
+			a.noteBacklog(now, p, &r, saved)
 		}
-		isLate := now.Sub(r.listedAt) > arrearsAfter
-		if p.Settled >= r.end {
-			r.end, r.listedAt, r.isOverdue = end, now, r.isOverdue && isLate
-		} else {
-			r.end, r.isOverdue = min(r.end, end), r.isOverdue || isLate
+		if a.links == nil {
+			a.links = map[engine.LinkID]arrear{}
 		}
-		if *a == nil {
-			*a = arrears{}
-		}
-		if (*a)[p.Link] = r; r.isOverdue && r.delivery.until.After(now) {
-			deliverer = p.Key
+		a.links[p.Link] = r
+	}
+	slices.SortFunc(a.delivering, op.Key.Compare)
+}
+
+// follow works out whether the list is overdue.
+func (r *arrear) follow(now time.Time, p engine.PeerStatus, isKnown bool) {
+	end, isLate := p.Settled+uint64(p.Behind), now.Sub(r.listedAt) > arrearsAfter
+	if !isKnown || p.Settled >= r.end {
+		r.end, r.listedAt, r.isOverdue = end, now, r.isOverdue && isLate
+	} else {
+		r.end, r.isOverdue = min(r.end, end), r.isOverdue || isLate
+	}
+}
+
+func (a *arrears) noteBacklog(now time.Time, p engine.PeerStatus, r *arrear, saved history.Index) {
+	if now.Sub(r.movedAt) < limit.CatchUpOvertime {
+		a.delivering = append(a.delivering, p.Key)
+	}
+	isCovered := len(p.Statement.Parts) > 0 && p.StatedUpTo == 0
+	switch {
+	case isCovered && r.heard != p.Statements:
+		r.heard, a.stated = p.Statements, append(a.stated, p)
+	case !isCovered && r.isOverdue:
+		a.unstated = append(a.unstated, p)
+		// The floor can settle with the last statement only once all that came with it is saved, so that statement is kept until then.
+		if p.StatedUpTo <= saved && now.Sub(r.askedAt) > arrearsAfter {
+			r.askedAt, a.toAsk = now, append(a.toAsk, p.Link)
 		}
 	}
-	return deliverer
 }

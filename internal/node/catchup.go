@@ -45,6 +45,9 @@ type catchUp struct {
 	carriersBy time.Time
 
 	// These are as of the last review.
+	// listening has the partitions in which a statement could make the replica wait, ascending. It is nil before the first review.
+	listening []string
+	wasOpen   bool
 	fence     replica.Fence
 	revision  uint64
 	couldSave bool
@@ -133,6 +136,28 @@ func (c *catchUp) hear(peers []engine.PeerStatus) {
 		}
 		c.hearOfDroppedWrites(p)
 	}
+}
+
+// hearBacklogs has the floor remember the heads of each member that the replica is behind, since the link may break before they come.
+// A member's word counts only in the partitions that the member may read. It reports whether a peer is to be asked for its heads.
+func (c *catchUp) hearBacklogs(now time.Time, peers []engine.PeerStatus) (isAsking bool) {
+	n := c.node
+	c.arrears.review(now, peers, n.history.Saved())
+	for _, p := range c.arrears.stated {
+		membership := n.replica.Ledger.Membership(p.Key)
+		var parts []coverage.Part
+		for _, part := range p.Statement.Parts {
+			if part.Partition == schema.Root || membership.Has(part.Partition) {
+				part.Heads = slices.DeleteFunc(slices.Clone(part.Heads), func(id op.ID) bool { return n.history.Find(id) != 0 })
+				parts = append(parts, part)
+			}
+		}
+		c.floor.HearBacklog(p.Key, parts)
+	}
+	for _, link := range c.arrears.toAsk {
+		n.engine.AskForStatement(link)
+	}
+	return len(c.arrears.toAsk) > 0
 }
 
 // noteOwnWrite takes in that a link or a file has brought an operation of the device's own that the log lacked.
@@ -233,6 +258,7 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyState) (next readyState, again time.Time) {
 	n, k, roll := c.node, c.floor, c.roll
 	c.hear(peers)
+	isAsking := c.hearBacklogs(now, peers)
 	c.voidTicketsIfOld()
 	unreached := c.callRoll(peers)
 	due := roll.review(now, peers, unreached, k.following.Groups)
@@ -240,7 +266,7 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	c.deliveries.review(now, peers, k.following.Groups)
 	deliveringUntil := c.deliveries.until(now)
 	isQuiet, isSure := !roll.isStarting() && deliveringUntil.IsZero(), !roll.holdsBack()
-	c.seeker.review(peers, isQuiet, isSure)
+	c.seeker.review(peers, c.arrears.delivering, isQuiet, isSure)
 	mayGiveWay := isQuiet && isSure && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
 
 	isPending := c.settle(peers, mayGiveWay)
@@ -260,11 +286,8 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	}
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
-	if deliverer := c.arrears.review(now, peers); deliverer != (op.Key{}) && was.caughtUp && next.waited {
-		next.hasBacklog, next.awaited = true, cmp.Or(next.awaited, deliverer.Short()+" is still delivering a backlog")
-	}
 	next.answersInPart = c.moveFence(next)
-	if c.tellPeers(isLagging) || isPending {
+	if c.tellPeers(isLagging) || isPending || isAsking {
 		again = now
 	}
 	c.revision, c.couldSave = k.Revision(), c.canSave()
@@ -275,12 +298,16 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 // something, or end a first download that others may have more of, counts only if mayExcuse is set. It reports whether a save is awaited.
 func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending bool) {
 	n, k := c.node, c.floor
+	// A member can make a doubt at will, so no doubt hurries a save.
+	isAwaited := func(part coverage.Part) bool {
+		return !k.IsOpen() || k.following.Has(part.Partition) && k.IsListening(part.Partition)
+	}
 	for _, p := range peers {
 		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) {
 			continue
 		}
 		if p.StatedUpTo > n.history.Saved() {
-			if !p.IsBusy {
+			if !p.IsBusy && slices.ContainsFunc(p.Statement.Parts, isAwaited) {
 				n.history.Hurry(p.StatedUpTo)
 				isPending = isPending || !n.saves.failing
 			}
@@ -362,7 +389,7 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 		if o := k.SureLack(); o.Cause != coverage.None {
 			s.sureLack = describe(o)
 		}
-		s.doubt = k.FirstDoubt()
+		s.doubt = c.stuckDoubt()
 		return s
 	}
 	s.refusal, s.awaited = errBehind, c.whyWaiting(peers)+c.whyWordIsStale()
@@ -376,6 +403,16 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	}
 	s.ownChain = n.history.Logged() > 0 && s.refusal == errBehind && c.roll.knowsOwnChain(peers, unreached)
 	return s
+}
+
+// stuckDoubt is the first doubt that is not of a backlog which is arriving, or zero.
+func (c *catchUp) stuckDoubt() coverage.Obstacle {
+	for _, doubt := range c.floor.Doubts() {
+		if !doubt.IsArriving(c.arrears.delivering) {
+			return doubt
+		}
+	}
+	return coverage.Obstacle{}
 }
 
 // upgraded leaves out the peers that a raise has cut off. Those hear of no more writes, so to be level with one is not to be synced.
@@ -409,19 +446,27 @@ func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 		isBusy, absence = true, wire.MaxAbsence
 	}
 	waitsIn := slices.DeleteFunc(slices.Clone(k.following.Groups), func(group string) bool { return k.ToSyncing(group).Cause == coverage.None })
-	listen := wire.Listen{IsOn: true, Scope: wire.Everything}
-	if k.IsOpen() {
-		// To be whole, or rid of a doubt, is all that a statement can lead to. Only the owner's word or an arrival ends a loss that is no longer waited for.
-		isDeaf := func(partition string) bool { return !k.IsListening(partition) && !k.IsDoubted(partition) }
-		listen.Scope = wire.Scope{Groups: slices.DeleteFunc(slices.Clone(k.following.Groups), isDeaf)}
-		listen.Scope.Groups = listen.Scope.Groups[:min(len(listen.Scope.Groups), wire.MaxGroups)]
-		listen.IsOn = !isDeaf(schema.Root) || !listen.Scope.IsRoot()
-	}
 	changes := []bool{
-		e.SetRollCall(isBusy, absence), e.SetWaiting(c.waits(), waitsIn), e.SetListening(listen),
+		e.SetRollCall(isBusy, absence), e.SetWaiting(c.waits(), waitsIn), c.listen(),
 		e.Restate(2*k.Revision() + uint64(oneIf(c.canSave()))),
 	}
 	return slices.Contains(changes, true)
+}
+
+// listen asks every peer for a new statement when the floor closes, or begins to listen in a partition.
+// The floor has made no entries of the earlier statements there. It reports whether it has asked.
+func (c *catchUp) listen() (hasAsked bool) {
+	k, was := c.floor, c.listening
+	c.listening = slices.DeleteFunc(k.following.Partitions(), func(partition string) bool { return !k.IsListening(partition) })
+	isNew := func(partition string) bool {
+		_, found := slices.BinarySearch(was, partition)
+		return !found
+	}
+	hasAsked = was == nil || c.wasOpen && !k.IsOpen() || slices.ContainsFunc(c.listening, isNew)
+	if c.wasOpen = k.IsOpen(); hasAsked {
+		c.node.engine.AskForStatements()
+	}
+	return hasAsked
 }
 
 // whyUnsynced says what a replica that answers is known to lack, or is empty. A hub only names the groups whose members are away.
@@ -436,13 +481,28 @@ func (c *catchUp) whyUnsynced(peers []engine.PeerStatus) string {
 			return describe(o)
 		}
 		if !k.IsSynced(partition) && hasOnlyPartialFollowers(peers, partition) {
-			return fmt.Sprintf("it has met no member who is known to have all of %s; if none is left, give --give-up-lost-work once", ledger.DescribePartition(partition))
+			return c.whyStalled(partition)
 		}
 	}
-	if o := k.FirstDoubt(); o.Cause != coverage.None {
-		return describe(o)
+	const delivers = " is still delivering a backlog"
+	switch stuck, doubts := c.stuckDoubt(), k.Doubts(); {
+	case stuck.Cause != coverage.None:
+		return describe(stuck)
+	case len(doubts) > 0:
+		return doubts[0].Source.Short() + delivers
+	case len(c.arrears.unstated) > 0:
+		return c.arrears.unstated[0].Key.Short() + delivers
 	}
 	return ""
+}
+
+// whyStalled is for a partition that no follower can fill. On a hub the owner's word covers that only if nothing else is missing: see coverage.Floor.GiveUp.
+func (c *catchUp) whyStalled(partition string) string {
+	why := fmt.Sprintf("it has met no member who is known to have all of %s; if none is left, give --give-up-lost-work", ledger.DescribePartition(partition))
+	if other := cmp.Or(c.floor.SureLack(), c.stuckDoubt()); other.Cause != coverage.None && c.floor.following.IsHub {
+		return why + " twice, since the first covers only that " + describe(other)
+	}
+	return why + " once"
 }
 
 // hasOnlyPartialFollowers reports whether some peers follow a partition, and none of those is whole there.

@@ -23,6 +23,8 @@ type playedStart struct {
 	state readyState
 }
 
+func (h *host) synced() bool { return h.syncing().everywhere() }
+
 // hubAndPhone are a founder, and a clerk of the north who has all that the founder has.
 func hubAndPhone(t *testing.T) (hub, phone *host) {
 	hub = foundWith(t, groupedNotes)

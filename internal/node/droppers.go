@@ -12,14 +12,14 @@ import (
 // This file has how a folder that waits asks a peer that has dropped one of its groups. Such a peer cannot bring the
 // device's writes, but it shows the device's signature on the last ones that it had. The folder then waits for those from anyone.
 
-// hearOfDroppedWrites stops no replica that answers. The peer shows the same writes on every link, even once their loss has been accepted.
+// hearOfDroppedWrites takes the device's own signature for proof, as on any other write. The peer shows the same writes on every link, even once their loss has been accepted.
 func (c *catchUp) hearOfDroppedWrites(p engine.PeerStatus) {
 	n, k := c.node, c.floor
-	if len(p.DroppedOwn) == 0 || k.IsOpen() || !p.Member || n.isRevoked(n.key) {
+	if len(p.DroppedOwn) == 0 || c.acceptance == accepted || !p.Member || n.isRevoked(n.key) {
 		return
 	}
 	for _, h := range p.DroppedOwn {
-		if id := h.ID(); k.wantsOwn(h) && !k.IsGivenUp(id) {
+		if id := h.ID(); k.wantsOwn(h) && !k.HasAccountOf(h.Partition, id) {
 			k.Prove(p.Key, h.Partition, id)
 		}
 	}

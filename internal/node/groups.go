@@ -1,10 +1,8 @@
 package node
 
 import (
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,15 +20,15 @@ import (
 )
 
 // following is which groups the replica follows, and which of them are synced. It is
-// immutable. The zero value is that of a database without groups.
+// immutable. A database without groups has only the last two fields.
 type following struct {
 	peering.Interest
 	// groups is the followed groups by name, ascending, also if the replica follows all.
 	groups []string
 	// unsynced is those of them that no linked peer has brought up to date.
 	unsynced []string
-	// doubted is those in which a member has told of operations that have not come. Only what users are told goes by that.
-	doubted []string
+	// lacking is what lackWatch has last found. It may rest on a member's bare word, so it changes only what is called synced.
+	lacking map[string]bool
 	// mayLackGroups is set while a hub may lack a group of which it has not even heard: see hubGrants.
 	mayLackGroups bool
 }
@@ -47,6 +45,7 @@ type groupWatch struct {
 
 	stranded []string // the groups in which salvaged operations wait for a parent
 	ended    hubGrants
+	lacks    lackWatch
 }
 
 // noteGroups lists the followed groups again, if the grants have changed or a save has brought
@@ -62,7 +61,7 @@ func (n *Node) noteGroups(l *ledger.Ledger, saved []ledger.Applied) bool {
 		return false
 	}
 	n.groups.generation = l.Generation()
-	next := &following{Interest: peering.Interest{Partitioned: true}, doubted: was.doubted, mayLackGroups: was.mayLackGroups}
+	next := &following{Interest: peering.Interest{Partitioned: true}, lacking: was.lacking, mayLackGroups: was.mayLackGroups}
 	next.Groups, next.All = l.Followed()
 	next.groups = next.Groups
 	if next.All { // The log may know nothing any more of a group that it has lost whole.
@@ -82,10 +81,6 @@ func (f *following) has(partition string) bool {
 func (f *following) isSynced(group string) bool {
 	_, unsynced := slices.BinarySearch(f.unsynced, group)
 	return f.has(group) && !unsynced
-}
-
-func (f *following) isSyncedBeyondDoubt(group string) bool {
-	return f.isSynced(group) && !slices.Contains(f.doubted, group)
 }
 
 // lacksCarrier reports whether a followed group is on no peer's list.
@@ -120,7 +115,6 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 	next.unsynced = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool {
 		return isFed(group) && (was.isSynced(group) || slices.Contains(shown, group))
 	})
-	next.doubted = slices.DeleteFunc(slices.Clone(was.groups), func(group string) bool { return !n.floor.IsDoubted(group) })
 	isHub := func(p engine.PeerStatus) bool { return isCaughtUp(p) && p.CaughtUpIn.All }
 	next.mayLackGroups = was.All && !slices.ContainsFunc(peers, isHub) && w.ended.anyIn(n.replica.Ledger)
 	n.following.Store(&next)
@@ -193,70 +187,6 @@ func (n *Node) reviewLingering() {
 
 func (n *Node) interest() peering.Interest { return n.following.Load().Interest }
 
-// A Coverage says which groups an answer covers. It is empty in a database without groups.
-type Coverage struct {
-	// Groups is the followed groups, or just "*" if all are.
-	Groups []string
-	// Unsynced is those whose rows may be out of date or missing.
-	Unsynced []string
-	// Synced is true if the replica is in touch, and none of its own groups is unsynced.
-	// One that follows all groups is not held to those whose members are all away.
-	Synced bool
-}
-
-// lack says in words which groups' rows may be missing. It is empty if none may.
-func (c Coverage) lack() string {
-	var reasons []string
-	if c.Groups != nil && !slices.Contains(c.Groups, schema.EveryScope) {
-		reasons = append(reasons, fmt.Sprintf("of the groups, this device follows only %q", c.Groups))
-	}
-	if len(c.Unsynced) > 0 {
-		reasons = append(reasons, fmt.Sprintf("the groups %q are not synced, so their rows may be out of date or missing", c.Unsynced))
-	}
-	return strings.Join(reasons, "; ")
-}
-
-func (n *Node) coverage() Coverage {
-	f := n.following.Load()
-	c := Coverage{Groups: f.Groups, Unsynced: f.unsynced, Synced: n.rootSynced() && !n.readiness.get().doubtsRoot()}
-	if !c.Synced {
-		c.Unsynced = f.groups
-	} else if len(f.doubted) > 0 {
-		c.Unsynced = slices.DeleteFunc(slices.Clone(f.groups), f.isSyncedBeyondDoubt)
-	}
-	switch {
-	case f.All:
-		c.Groups = []string{schema.EveryScope}
-		if f.mayLackGroups {
-			c.Unsynced = append([]string{schema.EveryScope}, c.Unsynced...)
-		}
-	case f.Partitioned:
-		c.Groups = append([]string{}, f.Groups...)
-		c.Synced = c.Synced && len(c.Unsynced) == 0
-	}
-	return c
-}
-
-// of fits a coverage to a snapshot that was taken after it, and so may follow other groups.
-func (c Coverage) of(shown ledger.Following) Coverage {
-	wasAll := slices.Equal(c.Groups, []string{schema.EveryScope})
-	switch {
-	case !shown.Limited && (wasAll || c.Groups == nil):
-		return c
-	case !shown.Limited:
-		return Coverage{Groups: []string{schema.EveryScope}, Unsynced: c.Unsynced}
-	}
-	fitted := Coverage{Groups: append([]string{}, shown.Groups...)}
-	for _, group := range shown.Groups {
-		wasFollowed := wasAll || slices.Contains(c.Groups, group)
-		if !wasFollowed || slices.Contains(c.Unsynced, group) {
-			fitted.Unsynced = append(fitted.Unsynced, group)
-		}
-	}
-	fitted.Synced = c.Synced && len(fitted.Unsynced) == 0
-	return fitted
-}
-
 // partitions describes the followed partitions of a snapshot. A database without groups has none to describe.
 func (n *Node) partitions(s *replica.Snapshot) (partitions []apitype.Partition) {
 	f := n.following.Load()
@@ -268,11 +198,11 @@ func (n *Node) partitions(s *replica.Snapshot) (partitions []apitype.Partition) 
 		groups = shown.Groups
 	}
 	names := append([]string{schema.Root}, groups...)
-	sizes, synced := n.sizes.of(s.Log(), names), n.rootSynced() && !n.readiness.get().doubtsRoot()
+	sizes, synced := n.sizes.of(s.Log(), names), n.syncing()
 	for i, name := range names {
-		p := apitype.Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced}
+		p := apitype.Partition{StateHash: s.HashOf(name), Position: sizes[i], Synced: synced.in(name)}
 		if name != schema.Root {
-			p.Group, p.Synced = &name, synced && f.isSyncedBeyondDoubt(name)
+			p.Group = &name
 		}
 		partitions = append(partitions, p)
 	}

@@ -69,7 +69,7 @@ func (n *Node) hasHadInviters(now time.Time, peers []engine.PeerStatus) bool {
 	case n.isRevoked(n.key):
 		return true
 	case i < 0: // Other members may stand in for an inviter that has gone.
-		return n.synced() && len(unsynced) == 0
+		return n.syncing().isLevel() && len(unsynced) == 0
 	case peers[i].Probed < j.probe && peers[i].Refusal == "":
 		return false
 	}

@@ -54,7 +54,7 @@ func (b *notary) Returned(note wire.Note) {
 	if !note.IsAhead(own) && !isOfFirstDisk || !b.hasSigned(note) {
 		return
 	}
-	b.noteEarlierDisk()
+	b.node.catchUp.noteRestored()
 	if wasOld := n.floor.IsOld(); n.floor.NoteProgress(note.Progress, saved) && !wasOld {
 		n.logger.Warn("a peer has a later note of this device's progress, so the disk has been rolled back; catching up", "had", note.Saved, "has", saved)
 	}
@@ -70,14 +70,9 @@ func (b *notary) checkEarly() {
 		return
 	}
 	if slices.ContainsFunc(b.early, b.hasSigned) {
-		b.noteEarlierDisk()
+		b.node.catchUp.noteRestored()
 	}
 	b.early = nil
-}
-
-func (b *notary) noteEarlierDisk() {
-	b.node.floor.NoteEarlierDisk()
-	b.node.catchUp.noteRestored()
 }
 
 // Keep does not check the signature. Only the member can have sent the note, and only the member is ever shown it.

@@ -165,7 +165,7 @@ func (w *peerWatch) toSave() savedPeers {
 func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w, was := &n.peers, n.readiness.get()
 	w.changed = n.engine.TakeNews() || w.changed || n.catchUp.hasNews()
-	if due := w.reviewed.Add(time.Second); n.synced() && !was.hasBacklog && !w.changed && !w.join.isFetching && now.Before(due) {
+	if due := w.reviewed.Add(time.Second); n.syncing().isLevel() && !w.changed && !w.join.isFetching && now.Before(due) {
 		return due
 	}
 	peers := n.linkedPeers()
@@ -178,6 +178,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	next, again := n.catchUp.review(now, peers, was)
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
 	shown := n.shown.position()
+	again = earlier(again, n.groups.lacks.review(now, n, n.catchUp.lacks(), shown))
 	groupsShown := n.reviewGroups(peers, shown)
 	n.reviewDropped(now)
 	again = earlier(again, n.reviewJoin(now, peers, shown))
@@ -228,17 +229,17 @@ func isCaughtUp(p engine.PeerStatus) bool {
 // it has what a peer had only once the tables show all that was admitted by then.
 func (n *Node) changeReadiness(now time.Time, was, next readyState, shown history.Pos) bool {
 	w := &n.peers
-	if n.synced() && !was.hasBacklog {
+	if n.syncing().everywhere() {
 		w.lastSyncMs = now.UnixMilli()
 	}
-	improves := next.waited && !was.waited || next.inTouch && (!was.inTouch || was.hasBacklog && !next.hasBacklog)
+	improves := next.waited && !was.waited || next.inTouch && !was.inTouch
 	done := !improves || w.showing.reached(n, next, shown)
 	if done {
 		w.showing = milestone{}
 	} else {
 		// A replica that has given up on its peers need not show what they have brought. With a disk that fails, it cannot.
 		next.waited = next.waited && (was.waited || n.catchUp.hasGivenUp() || n.saves.failing)
-		next.inTouch, next.hasBacklog = next.inTouch && was.inTouch, next.hasBacklog || was.hasBacklog
+		next.inTouch = next.inTouch && was.inTouch
 	}
 	next.caughtUp = was.caughtUp || next.inTouch
 	if next != was {
@@ -246,7 +247,7 @@ func (n *Node) changeReadiness(now time.Time, was, next readyState, shown histor
 		n.readiness.set(next)
 	}
 	if next.waited && !was.waited {
-		n.logger.Info("ready", "position", n.history.Logged(), "synced", n.synced())
+		n.logger.Info("ready", "position", n.history.Logged(), "synced", n.syncing().everywhere())
 	}
 	return done
 }
@@ -265,10 +266,15 @@ func (m *milestone) reached(n *Node, state readyState, shown history.Pos) bool {
 		*m = milestone{state: state, admitted: n.history.Len()}
 		n.history.Hurry(m.admitted)
 	}
-	if n.history.Saved() < m.admitted {
+	return m.isShown(n.history, shown)
+}
+
+// isShown reports whether the log up to shown has all that was admitted.
+func (m *milestone) isShown(h *history.History, shown history.Pos) bool {
+	if h.Saved() < m.admitted {
 		return false
 	}
-	m.logged = cmp.Or(m.logged, n.history.Logged())
+	m.logged = cmp.Or(m.logged, h.Logged())
 	return shown >= m.logged
 }
 
@@ -359,7 +365,7 @@ func (n *Node) savePeers(again bool) error {
 	n.noteAdded()
 	now := time.Now()
 	n.noteAcks(now, n.engine.Peers())
-	synced := n.synced() && !n.readiness.get().hasBacklog
+	synced := n.syncing().everywhere()
 	if synced {
 		w.lastSyncMs = now.UnixMilli()
 	}

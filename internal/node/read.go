@@ -72,18 +72,6 @@ func (s *shown) checkFence(ctx context.Context, st sandbox.Statement) error {
 	return draft.CheckFence(ctx, st)
 }
 
-// synced is Coverage.Synced by the links alone, so no member's unproved word changes it.
-func (n *Node) synced() bool {
-	f := n.following.Load()
-	return n.rootSynced() && (f.All || len(f.unsynced) == 0)
-}
-
-// rootSynced is synced for the root alone, which is all of a database without groups.
-func (n *Node) rootSynced() bool {
-	s := n.readiness.get()
-	return s.inTouch && s.waited && !n.shown.upgradeNeeded()
-}
-
 // Schema is the schema's text.
 func (n *Node) Schema(ctx context.Context) (string, error) {
 	return reading(ctx, n, func(_ context.Context, s *replica.Snapshot) (string, error) { return s.View().Catalog.Editable(), nil })

@@ -39,10 +39,8 @@ type readyState struct {
 	awaited string
 	// sureLack says what a replica that answers lacks beyond doubt, or is empty.
 	sureLack string
-	// doubt is a member's unproved word that a replica which answers lacks something, or zero.
+	// doubt is a member's unproved word that a replica which answers lacks something, or zero. It is not of a backlog that is arriving.
 	doubt coverage.Obstacle
-	// hasBacklog is set while a member delivers a backlog to a replica that has been in touch: see arrears.
-	hasBacklog bool
 
 	ownChain bool // The replica holds all that its peers have of its own key, so a write will not fork that.
 	inTouch  bool // It is level with a linked member, and neither of the two waits.
@@ -60,11 +58,6 @@ func (s readyState) waitsForWhatItHad() bool {
 
 // isCut reports whether the log lacks something that it had, and that a backup may be the only one to have.
 func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
-
-// doubtsRoot reports whether a member has told of operations that have not come, and that may be in the root.
-func (s readyState) doubtsRoot() bool {
-	return s.hasBacklog || s.doubt.Cause != coverage.None && s.doubt.Partition == coverage.Root
-}
 
 // addTo returns a report that also has the alerts for a sure lack and for a doubt, if there are any. It does not change the report that it is given.
 func (s readyState) addTo(report alert.Report, own op.Key) alert.Report {

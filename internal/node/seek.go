@@ -24,6 +24,8 @@ type seeker struct {
 	// The step's lock guards these.
 	repair *repair // nil unless the folder has a salvage file
 	seen   outlook // at the last review
+	// delivering has the members whose doubts are not sought, since their lists are bringing those operations.
+	delivering []op.Key
 	// hasSought is set once a round has ended that began when the replica was sure, and level with a member.
 	hasSought bool
 
@@ -74,17 +76,18 @@ func (s *seeker) strandedOwn() (count int, isSpoilt bool) {
 func (s *seeker) wake() { nudge(s.news) }
 
 // review has a round made if the outlook has changed, and there is something to seek.
-func (s *seeker) review(peers []engine.PeerStatus, isQuiet, isSure bool) {
+func (s *seeker) review(peers []engine.PeerStatus, delivering []op.Key, isQuiet, isSure bool) {
 	next := outlook{isSure: isSure, revision: s.node.floor.Revision()}
 	for _, p := range peers {
 		if isQuiet && p.Member && isLevel(p) {
 			next.levelLinks += 1 + p.Link
 		}
 	}
-	if next != s.seen && (s.repair != nil || next.levelLinks != 0 && s.node.floor.MissesAny()) {
+	isNews := next != s.seen || !slices.Equal(delivering, s.delivering)
+	if isNews && (s.repair != nil || next.levelLinks != 0 && s.node.floor.MissesAny()) {
 		s.wake()
 	}
-	s.seen = next
+	s.seen, s.delivering = next, delivering
 }
 
 func (s *seeker) run() {
@@ -165,10 +168,10 @@ func (s *seeker) ask(owed []op.ID) (isFurther, isAsking bool, err error) {
 	owed = slices.Clone(owed)
 	n.mu.Lock()
 	for _, partition := range slices.Concat(n.floor.following.Partitions(), n.replica.Ledger.Lingering()) {
-		for _, wanted := range n.floor.Wants(partition) {
+		for _, wanted := range n.floor.Wants(partition, s.delivering...) {
 			if wanted.IsOwed {
 				owed = append(owed, wanted.ID)
-			} else {
+			} else if n.history.Find(wanted.ID) == 0 { // What is admitted is saved in its turn.
 				told[wanted.ID] = partition
 			}
 		}

@@ -31,7 +31,7 @@ func (n *Node) Status() (apitype.Status, error) {
 		now := time.Now()
 		peers := n.engine.Peers()
 		n.noteAcks(now, peers)
-		s.Synced, s.Unacknowledged = n.coverage().Synced, n.unacknowledged()
+		s.Synced, s.Unacknowledged = n.syncing().everywhere(), n.unacknowledged()
 		if s.Synced {
 			n.peers.lastSyncMs = now.UnixMilli()
 		}
@@ -150,7 +150,7 @@ func (n *Node) Metrics() []apitype.Metric {
 	}
 	shown := n.shown.position()
 	gauge("ready", oneIf(n.CatchingUp() == nil), "1 if the replica answers, 0 while it is catching up.")
-	gauge("synced", oneIf(n.coverage().Synced), "1 while it has a link to a member that it has caught up with.")
+	gauge("synced", oneIf(n.syncing().everywhere()), "1 while it is level with a linked member, and is not known to lack anything.")
 	gauge("unacknowledged_ops", n.unacknowledged(), "This device's operations that no peer has saved.")
 	gauge("position", int(shown), "Visible operations.")
 	gauge("waiting_ops", int(n.history.Logged()-shown), "Operations that are saved and not visible yet.")

@@ -70,6 +70,7 @@ func TestAHubThatCannotSaveVouchesForNobody(t *testing.T) {
 		}
 	}
 	hub.fs.SetHook(nil)
+	must(0, phone.AddPeer(must(hq.Status()).Addrs[0])) // Only that peer has the phone's list of peers.
 	must(0, phone.WaitReady(phone.ctx()))
 	phone.wantNotes("abown")
 }

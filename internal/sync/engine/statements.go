@@ -14,27 +14,27 @@ import (
 
 // This file carries statements, which package coverage makes and judges.
 //
-// A replica that is not complete listens. Each sender then states its heads and its missing operations ahead of
-// each list, so the reader knows what it lacks even if the list is cut off. A complete replica listens only to a peer that says that it waits.
+// Each sender states its heads and its missing operations ahead of each list, so the reader knows what it lacks even if the
+// list is cut off. The sender states them again when the reader asks, and when the sender's floor has changed in a way that matters to the reader.
 
 // restateGap is the least time between two statements that the reader has not asked for.
 const restateGap = 200 * time.Millisecond
 
 // telling is a sender's part.
 type telling struct {
-	listened       wire.Listen // the reader's latest
-	isListenNew    bool        // no statement has been sent since that came
+	isListening    bool // The reader has asked for statements.
+	isAsked        bool // The reader has asked anew since the last statement.
 	statementsSent uint64
-	statedRevision uint64 // the Engine's, when the last was sent
-	statedAt       time.Time
+	told           coverage.Statement // the last that was sent
+	statedRevision uint64             // the Engine's, when told was last known to be up to date
+	statedAt       time.Time          // the time of that
 }
 
 // listening is a reader's part.
 type listening struct {
-	listenSent     wire.Listen
-	hasWaited      bool // The peer has said on this link that it waits, so we listen to all that it states.
+	hasAsked       bool // We have asked for the latest statement that we want.
 	statementsSeen uint64
-	statement      coverage.Statement // the latest, unless we have asked for another since
+	statement      coverage.Statement // the latest, unless we have since asked every peer for another
 	unheeded       []coverage.Part    // those of its parts that TakeHeard has yet to give
 	statedUpTo     dag.Index          // see PeerStatus
 }
@@ -45,23 +45,23 @@ type Heard struct {
 	Parts  []coverage.Part
 }
 
-// SetListening says of which partitions this replica wants statements. An Engine starts with none.
-// It reports whether that is a change, which the next Flush sends.
-func (e *Engine) SetListening(listen wire.Listen) (changed bool) {
-	if listen.Equal(e.listen) {
-		return false
-	}
-	e.listen = listen
+// AskForStatements forgets the peers' statements, and has the next Flush ask for new ones, as every later link will.
+// An Engine asks for none until the first call.
+func (e *Engine) AskForStatements() {
+	e.isListening = true
 	for _, l := range e.links {
-		l.statement, l.statedUpTo = coverage.Statement{}, 0
-		if l.hasWaited {
-			l.listenSent = wire.Listen{} // so that it is asked anew
-		}
+		l.statement, l.statedUpTo, l.hasAsked = coverage.Statement{}, 0, false
 	}
-	return true
 }
 
-// Restate has the listening peers sent a new statement, unless the last was made at the same revision.
+// AskForStatement has the next Flush ask one peer for a new statement.
+func (e *Engine) AskForStatement(id LinkID) {
+	if l := e.byID[id]; l != nil {
+		l.hasAsked = false
+	}
+}
+
+// Restate has a new statement sent to each peer for which it is news, unless the last was made at the same revision.
 // It reports whether the revision has changed.
 func (e *Engine) Restate(revision uint64) (changed bool) {
 	changed = revision != e.revision
@@ -107,21 +107,16 @@ func (l *link) maySpeakOf(partition string) bool {
 }
 
 func (l *link) sendListen() {
-	listen := l.engine.listen
-	l.hasWaited = l.hasWaited || l.permit.member && (l.believed.Waits || !l.believed.WaitsIn.IsRoot())
-	if l.hasWaited {
-		listen = wire.Listen{IsOn: true, Scope: wire.Everything}
-	}
-	if !listen.Equal(l.listenSent) {
-		l.listenSent = listen
-		l.out.add(&l.listenSent)
+	if l.engine.isListening && !l.hasAsked {
+		l.hasAsked = true
+		l.out.add(&wire.Listen{IsOn: true, Scope: wire.Everything})
 	}
 }
 
 func (l *link) onStatement(m *wire.Statement) {
 	l.statementsSeen++
-	if !l.listenSent.IsOn {
-		return // It may have crossed our word that we have stopped listening.
+	if !l.engine.isListening {
+		return
 	}
 	ids := len(m.Parts)
 	for _, p := range m.Parts {
@@ -143,40 +138,52 @@ func (l *link) reviewStatement() {
 	}
 }
 
-func (l *link) onListen(m *wire.Listen) { l.listened, l.isListenNew = *m, true }
+func (l *link) onListen(m *wire.Listen) { l.isListening, l.isAsked = m.IsOn, true }
 
-// restate sends another statement if the reader has asked anew, or this replica's floor has changed.
+// restate sends another statement if the reader has asked anew, or this replica's floor has news for the reader.
 func (l *link) restate(now time.Time, queued int) {
-	isOutdated := l.isListenNew || l.statedRevision != l.engine.revision
-	if !isOutdated || !l.isListenedTo() {
+	e := l.engine
+	if !l.isAsked && l.statedRevision == e.revision || !l.isListenedTo() {
 		return
 	}
 	switch due := l.statedAt.Add(restateGap); {
-	case due.After(now) && !l.isListenNew:
-		l.engine.wakeBy(due)
+	case due.After(now) && !l.isAsked:
+		e.wakeBy(due)
 	case queued >= limit.SendQueueBytes:
-		l.engine.wakeBy(now.Add(tick))
-	default:
+		e.wakeBy(now.Add(tick))
+	case l.isAsked || l.hasNewsToState():
 		l.sendStatement(now)
+	default:
+		l.statedRevision, l.statedAt = e.revision, now
 	}
+}
+
+func (l *link) hasNewsToState() bool {
+	readerWaits := l.believed.Waits || !l.believed.WaitsIn.IsRoot()
+	return l.state().IsNewsAfter(l.told, readerWaits, func(id op.ID) bool { return l.engine.history.Find(id) != 0 })
 }
 
 // isListenedTo reports whether the peer is to be sent statements. A former member is not, since heads may be later than its revocation.
 func (l *link) isListenedTo() bool {
-	return l.listened.IsOn && l.permit.member && l.permit.until == 0 && l.engine.config.State != nil
+	return l.isListening && l.permit.member && l.permit.until == 0 && l.engine.config.State != nil
+}
+
+// state is this replica's statement for the peer, as of now.
+func (l *link) state() coverage.Statement {
+	stated := l.engine.config.State(l.view().Scope()).Bounded()
+	if l.hello.Features&wire.StatesWasFilled == 0 {
+		stated = stated.WithoutWasFilled()
+	}
+	return stated
 }
 
 func (l *link) sendStatement(now time.Time) {
 	if !l.isListenedTo() {
 		return
 	}
-	e := l.engine
 	l.spendReads(now, openingReads/4)
-	stated := e.config.State(l.view().Scope().Intersect(l.listened.Scope)).Bounded()
-	if l.hello.Features&wire.StatesWasFilled == 0 {
-		stated = stated.WithoutWasFilled()
-	}
-	l.out.add(&wire.Statement{Statement: stated})
+	l.told = l.state()
+	l.out.add(&wire.Statement{Statement: l.told})
 	l.statementsSent++
-	l.isListenNew, l.statedRevision, l.statedAt = false, e.revision, now
+	l.isAsked, l.statedRevision, l.statedAt = false, l.engine.revision, now
 }

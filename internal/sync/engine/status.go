@@ -61,6 +61,8 @@ type PeerStatus struct {
 
 	// Statement is the peer's latest, if we listen. The caller must not modify it.
 	Statement coverage.Statement
+	// Statements counts the peer's statements on this link.
+	Statements uint64
 	// StatedUpTo is zero until all that the peer had when it made that statement is admitted. It is then the history's length at that time.
 	StatedUpTo dag.Index
 
@@ -99,7 +101,7 @@ func (l *link) status() PeerStatus {
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
 		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
-		Statement: l.statement, StatedUpTo: l.statedUpTo, DroppedOwn: l.droppedOwn, UnexplainedDrops: l.unexplainedDrops,
+		Statement: l.statement, Statements: l.statementsSeen, StatedUpTo: l.statedUpTo, DroppedOwn: l.droppedOwn, UnexplainedDrops: l.unexplainedDrops,
 	}
 	status.NeedsUpgrade = l.permit.reason == ledger.ErrUpgradeNeeded.Error()
 	if l.permit.member {

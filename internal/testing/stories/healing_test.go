@@ -185,8 +185,12 @@ func (w *world) giveUpWhereStuck() {
 	for _, d := range w.members() {
 		if w.tally("needs its owner", w.isStuck(d)) {
 			w.narrate("== %s gives up", deviceNames[d.id])
+			isAskedTwice := strings.Contains(d.view.reason, "--give-up-lost-work twice")
 			w.accept(d, true)
-			w.awaitRecovery(convergence)
+			if w.awaitRecovery(convergence); w.tally("asks its owner for two words", isAskedTwice) {
+				w.accept(d, true)
+				w.awaitRecovery(convergence)
+			}
 			w.restart(d) // The way out must outlast the run that was accepted.
 			w.awaitRecovery(convergence)
 		}

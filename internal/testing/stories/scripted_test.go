@@ -31,6 +31,7 @@ func TestScriptedStories(t *testing.T) {
 		"a folder is rolled back, forks, and meets a peer who has the other branch": draw(248754),
 		"an empty folder is given the address of a peer that has left":              draw(119),
 		"a damaged peer with no list of peers has dropped nothing":                  draw(1673),
+		"a liar's word uses up the owner's on a hub with a stalled group":           draw(821),
 	} {
 		for _, f := range playIn(t, b, s, *narrates).findings {
 			t.Errorf("%s: %v", name, f)

@@ -505,7 +505,7 @@ func TestASyncIsNotDoneWhileOwnWritesAreCutFromTheLog(t *testing.T) {
 	var state tidewatch.SyncState
 	Eventually(t, "the phone is level with the hub", func() bool {
 		s, err := phone.Status()
-		if err != nil || len(s.Peers) == 0 || phone.AcceptOldDisk(t.Context()) != nil || !s.Synced {
+		if err != nil || len(s.Peers) == 0 || phone.AcceptOldDisk(t.Context()) != nil || !isRootSynced(phone) {
 			return false
 		}
 		state = must(phone.CheckSync(t.Context(), state.Since))

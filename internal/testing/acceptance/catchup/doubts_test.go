@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,13 @@ func TestAMembersWordOfALossClearsSyncedAndStopsNothing(t *testing.T) {
 				}
 			}
 
+			since := must(c.Hub.CheckSync(t.Context(), 0)).Since
+			for range 20 {
+				if time.Sleep(50 * time.Millisecond); must(c.Hub.CheckSync(t.Context(), since)).Done {
+					t.Fatal("a sync is done on a replica that has heard of the loss")
+				}
+			}
+
 			switch end {
 			case "the member gives the write up":
 				must(0, member.GiveUpLostWork(t.Context()))
@@ -52,6 +60,40 @@ func TestAMembersWordOfALossClearsSyncedAndStopsNothing(t *testing.T) {
 			Eventually(t, "both are synced", func() bool { return must(c.Hub.Status()).Synced && must(newcomer.Status()).Synced })
 		})
 	}
+}
+
+// The phone has been level with the hub, and stays level with a neighbour that gets nothing but through the phone.
+func TestALaterBacklogIsNotForgottenWhenItsLinkBreaks(t *testing.T) {
+	const notes = 200
+	c := newHub(t, clerksNotes)
+	phoneDir, neighbourDir := newClerk(c, "*"), newClerk(c, "*")
+	phone := c.Open(phoneDir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 50_000)}})
+	Eventually(t, "the phone is synced", func() bool { return must(phone.Status()).Synced })
+	neighbour := c.Open(neighbourDir, tidewatch.Options{Peers: must(phone.Status()).Addrs})
+	wantAnswer(t, neighbour)
+	for i := range notes {
+		addNote(t, c.Hub, i, strings.Repeat("x", 10_000))
+	}
+	notesOf := func() tidewatch.Rows { return must(phone.Query(t.Context(), `SELECT id FROM notes`)) }
+	Within(t, 5*time.Minute, "half has come", func() bool { return len(notesOf().Rows) >= notes/2 })
+	must(0, c.Hub.Pause())
+	Within(t, 5*time.Minute, "the phone names the hub", func() bool { return doubts(phone, c.Hub.Key()) })
+
+	must(0, phone.Close())
+	phone = c.Open(phoneDir, tidewatch.Options{Peers: must(neighbour.Status()).Addrs})
+	Eventually(t, "the phone names the hub after a restart", func() bool { return doubts(phone, c.Hub.Key()) })
+	if notesOf().Synced {
+		t.Error("the phone says that it is synced")
+	}
+	must(0, c.Hub.Resume())
+	Link(c.Hub, neighbour)
+	Eventually(t, "the phone is synced with all", func() bool {
+		rows := notesOf()
+		if rows.Synced && len(rows.Rows) < notes {
+			t.Fatalf("the phone says that it is synced with %d notes", len(rows.Rows))
+		}
+		return rows.Synced
+	})
 }
 
 // The source of the first download is no superior, and leaves half-way. The only other member was switched off before the bulk.

@@ -288,7 +288,7 @@ func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.
 				awaitAllButSouth := func() {
 					Eventually(t, "only the south is unsynced", func() bool {
 						rows := TasksOf(t, founder)
-						return rows.Synced && slices.Equal(rows.UnsyncedGroups, []string{"south"})
+						return isRootSynced(founder) && slices.Equal(rows.UnsyncedGroups, []string{"south"})
 					})
 				}
 				awaitAllButSouth()
@@ -589,7 +589,7 @@ func TestAStalePeerDoesNotSyncADroppedGroup(t *testing.T) {
 	var rows tidewatch.Rows
 	Eventually(t, "the laptop has caught up with the stale peer", func() bool {
 		rows = TasksOf(t, laptop)
-		return rows.Synced && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
+		return isRootSynced(laptop) && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
 	})
 	if !slices.Contains(rows.UnsyncedGroups, "south") {
 		t.Error("the south counts as synced without the laptop's own write")
@@ -628,7 +628,7 @@ func TestAMissingGrantDoesNotExcuseADroppedHead(t *testing.T) {
 	var rows tidewatch.Rows
 	Eventually(t, "the laptop has caught up with the stale peer", func() bool {
 		rows = TasksOf(t, laptop)
-		return rows.Synced && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
+		return isRootSynced(laptop) && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
 	})
 	// A final source counts only from a later review, which may be a second away.
 	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
@@ -814,7 +814,7 @@ func TestARevokedHeadDoesNotExcuseTheWritesThatAreKept(t *testing.T) {
 	Link(laptop, c.Open(staleDir, tidewatch.Options{Offline: true}))
 	Eventually(t, "the laptop has caught up with the stale peer", func() bool {
 		rows := TasksOf(t, laptop)
-		return rows.Synced && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
+		return isRootSynced(laptop) && !slices.Contains(rows.UnsyncedGroups, "north") && len(rows.Rows) == 2
 	})
 	// A final source counts only from a later review, which may be a second away.
 	for until := time.Now().Add(3 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
@@ -852,4 +852,10 @@ func reopenWith(c *County, dir string, backup *bytes.Buffer, isRestored bool) *t
 	must(db.Import(c.T.Context(), backup, 0, nil))
 	must(0, db.Close())
 	return c.Open(dir, tidewatch.Options{Offline: true})
+}
+
+// isRootSynced is for a hub that is known to lack something in a group, and so is not synced as a whole.
+func isRootSynced(db *tidewatch.DB) bool {
+	s, err := db.Status()
+	return err == nil && len(s.Partitions) > 0 && s.Partitions[0].Synced
 }

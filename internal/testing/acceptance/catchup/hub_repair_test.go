@@ -9,7 +9,6 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // These tests are of when the repair of a hub's log may end.
@@ -150,8 +149,7 @@ func TestANarrowedRunDoesNotEndTheRepairOfAnotherGroup(t *testing.T) {
 }
 
 // The linked member is of the north, so nobody brings back the south's last row.
-func TestBugAHubThatKnowsOfALossInOneGroupIsSynced(t *testing.T) {
-	knownbug.Expect(t, "incomplete-hub-says-synced")
+func TestAHubThatKnowsOfALossInOneGroupIsNotSynced(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir := newClerk(c, "south")
 	north, _ := c.Enrol("clerk", "north")

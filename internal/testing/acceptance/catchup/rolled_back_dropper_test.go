@@ -8,12 +8,10 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The phone's later write reaches the laptop through a relay, so the laptop has no later note of the phone's progress.
-func TestBugARolledBackDiskIgnoresTheWriteThatItsPeerHasDropped(t *testing.T) {
-	knownbug.Expect(t, "rolled-back-disk-ignores-dropper")
+func TestARolledBackDiskWaitsForTheWriteThatItsPeerHasDropped(t *testing.T) {
 	c, ctx := newHub(t, sheltersAndTasks), t.Context()
 	newClerk(c, "north")
 	dir, relayDir := newClerk(c, "south"), newClerk(c, "south")
@@ -37,7 +35,7 @@ func TestBugARolledBackDiskIgnoresTheWriteThatItsPeerHasDropped(t *testing.T) {
 
 	phone = c.Open(snapshot, tidewatch.Options{Peers: must(laptop.Status()).Addrs})
 	Link(phone, c.Hub)
-	// An answer before the laptop has spoken would be rollback-unnoticed.
+	// Until the laptop has spoken, nothing tells the snapshot from a restart.
 	Eventually(t, "the phone has heard from the laptop", func() bool {
 		for _, p := range must(phone.Status()).Peers {
 			if p.Key == laptop.Key() {

@@ -9,13 +9,11 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The hub has an earlier write of the phone's, but neither its note nor its list of keepers,
-// as when an earlier build is killed before it first saves its notes.
-func TestBugAnEmptiedFolderThatIsHandedNoNoteAnswersWithoutItsOwnWrite(t *testing.T) {
-	knownbug.Expect(t, "killed-old-peer-ends-wait")
+// as when the hub is killed before it first saves those.
+func TestAnEmptiedFolderThatIsHandedNoListWaitsForEveryMember(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	dir, keeperDir := newClerk(c, "*"), newClerk(c, "*")
 	open := func(dir string, peer *tidewatch.DB) *tidewatch.DB {
