@@ -28,10 +28,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 - [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
-- [incomplete-hub-says-synced](incomplete-hub-says-synced.md): a hub that had lost a group's write said that it was synced
-- [killed-old-peer-ends-wait](killed-old-peer-ends-wait.md): beside an earlier build that was killed, an emptied device answers without its own write
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
-- [large-writes-backlog-says-synced](large-writes-backlog-says-synced.md): a backlog of large writes on a slow line is called synced most of the time
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
@@ -51,7 +48,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoker-skips-members-damaged-copy](revoker-skips-members-damaged-copy.md): a revoker counts on its damaged copy of a current member's photo
 - [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
-- [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
 - [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
@@ -1189,5 +1185,10 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 ## Fixed since caf34bae
 
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
+- [incomplete-hub-says-synced](incomplete-hub-says-synced.md): a hub that had lost a group's write said that it was synced
+- [killed-old-peer-ends-wait](killed-old-peer-ends-wait.md): beside an earlier build that was killed, an emptied device answers without its own write
+- [large-writes-backlog-says-synced](large-writes-backlog-says-synced.md): a backlog of large writes on a slow line is called synced most of the time
 - [late-key-revives-erased-value](late-key-revives-erased-value.md): an old backup brings an erased value back, if the key was put in after the restore †
 - [rekeyed-plain-value-passes-verify](rekeyed-plain-value-passes-verify.md): `verify` and `export` miss a lost value of a plain column, once its row has changed its key †
+- [restored-hub-deletes-through-view](restored-hub-deletes-through-view.md): a hub that lacked a group deleted a shelter that had tasks there
+- [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped

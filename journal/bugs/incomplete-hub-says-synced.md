@@ -1,6 +1,6 @@
 # incomplete-hub-says-synced: a hub that had lost a group's write said that it was synced
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of damaged logs, on real processes.
 
@@ -10,4 +10,6 @@
 
 **What was tried.** To clear a hub's `synced` in `coverage` while the floor has a sure lack. That ends the bug, but tests in acceptance/catchup wait for such a hub to be synced. Left to try: the same, with those tests waiting for the root's `synced`.
 
-**Test.** `TestBugAHubThatKnowsOfALossInOneGroupIsSynced` in internal/testing/acceptance/catchup is expected to fail.
+**Fix.** That. See [one meaning of synced](../one-meaning-of-synced.md).
+
+**Test.** `TestAHubThatKnowsOfALossInOneGroupIsNotSynced` in internal/testing/acceptance/catchup.

@@ -1,6 +1,6 @@
 # killed-old-peer-ends-wait: beside an earlier build that was killed, an emptied device answers without its own write
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking the fix of [old-peer-ends-restore-wait](old-peer-ends-restore-wait.md), on real processes. It is a gap in that fix.
 
@@ -11,4 +11,8 @@ It did so in 2 runs of 2 where the hub had an earlier write of the phone's, and 
 
 **What is left to try.** Have `noteOwnWrite` also call `NoteEarlierDisk` for a write that a link has brought, which equally proves that the key has had peers. That would not cover a hub with no write of the device's. No fix has been tried yet.
 
-**Test.** `TestBugAnEmptiedFolderThatIsHandedNoNoteAnswersWithoutItsOwnWrite` in internal/testing/acceptance/catchup/bug_killed_old_peer_test.go. It stands in for the killed build by clearing the hub's notes and lists of keepers.
+**Fix.** A folder that has lost its list of past peers asks every member, until a peer hands a list back. Silence no longer counts as proof that the key never had a peer, so the state `hadPeers` is gone.
+
+**Cost.** A restore through a peer that never met the device waits for a peer that did, or for the owner. So does a key that was made elsewhere and has no `new-key` file.
+
+**Test.** `TestAnEmptiedFolderThatIsHandedNoListWaitsForEveryMember` in internal/testing/acceptance/catchup.

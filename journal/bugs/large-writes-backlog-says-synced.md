@@ -1,6 +1,6 @@
 # large-writes-backlog-says-synced: a backlog of large writes on a slow line is called synced most of the time
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent check of the fix of [late-backlog-says-synced](late-backlog-says-synced.md), on real processes.
 
@@ -12,4 +12,6 @@ Arrears are also kept by link, so each reconnection in a backlog says `synced` f
 
 **Fix left to try.** Also count the bytes received of a pulled operation as delivering. For reconnections, keep arrears by member.
 
-**Test.** `TestBugABacklogOfLargeWritesIsCalledSynced` in internal/cli.
+**Fix.** Neither of those. A backlog counts however slowly it comes, and its heads are saved as doubts, which outlast the link. See [one meaning of synced](../one-meaning-of-synced.md).
+
+**Tests.** `TestABacklogOfLargeWritesIsNotCalledSynced` in internal/cli, and `TestALaterBacklogIsNotForgottenWhenItsLinkBreaks` in internal/testing/acceptance/catchup.

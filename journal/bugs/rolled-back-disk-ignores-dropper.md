@@ -1,6 +1,6 @@
 # rolled-back-disk-ignores-dropper: a rolled-back disk ignores its own signature on a write that its peer has dropped
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking the fix of [dropped-keeper-holds-copy](dropped-keeper-holds-copy.md), on real processes. It is a gap in that fix, and was there before it.
 
@@ -11,4 +11,6 @@ The phone said that it was synced without its write, and its next write forked i
 
 **What is left to try.** Take the header as proof in an open folder too, unless its loss was accepted or given up, or the device has dropped that group itself. Save the accepted ids, as the given-up ones are. No fix has been tried yet.
 
-**Test.** `TestBugARolledBackDiskIgnoresTheWriteThatItsPeerHasDropped` in internal/testing/acceptance/catchup/bug_rolled_back_dropper_test.go.
+**Fix.** The header is proof in an open folder too, unless the folder has an account of that write: it has dropped or lost the write, or its owner has accepted or given up the loss.
+
+**Test.** `TestARolledBackDiskWaitsForTheWriteThatItsPeerHasDropped` in internal/testing/acceptance/catchup.

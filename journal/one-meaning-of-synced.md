@@ -1,0 +1,34 @@
+# One meaning of `synced`
+
+## The problem
+
+At caf34bae four pieces of code said whether a replica was synced: one for answers, one for `sync`, one for `last_sync_ms` and one for erasure. Each knew of different evidence.
+A backlog was remembered only by its link, and only while it moved. So a slow line, a broken link or a restart each made a replica say `synced` though it had been offered more.
+Four open bugs were of that kind: evidence was ignored or forgotten, or silence counted as evidence.
+
+## The rule
+
+The floor is the one set of operations that are known to exist and are missing. A replica is synced in a partition if it is level there with a linked member, and the set has nothing there or in the root.
+Every list begins with its sender's heads, and a list that falls two seconds behind is asked for them again. Those heads join the set as doubts. `node/synced.go` has the only definition.
+
+A member's bare word concerns only the partition that it names, and only if the member may read that partition. A hub's flag goes by the root, by what the hub surely lacks, and by another hub's word.
+A claim in one group by that group's member shows only in `unsynced_groups`, as that member's absence does.
+
+## What was tried
+
+| option | outcome |
+| --- | --- |
+| Count bytes as delivering, and keep arrears by member | Not built. It adds two cases, and still forgets at a restart |
+| Any doubt in any group clears a hub's flag | The first trial. One liar or one phone on a slow line, among 600 groups, would clear the flag for good |
+| While any member is behind, raise no alert and seek nothing by id | The first trial. A liar who stayed behind would have stopped every repair. Now only that member's doubts are spared, and only while its list moves |
+| Restate to every peer whenever the floor changes | The first trial. Each passing doubt on a hub would cost a statement on every link. Now a statement is sent only if it is news for that reader |
+| Save an unnamed doubt as soon as a list is overdue | Rejected. A phone that loses its signal just after listing a write would keep the hub unsynced until that very phone came back, though the write had come from another |
+| Hurry a save whenever a doubt may end, and seek by id whatever is not saved | A costly operation was fetched again and saved without its speculation. A member could also have lifted the frontier's hold at will |
+| Delete `node/lag.go` | Rejected. Doubts clear the replica's own flag, but the lag also keeps a restarted hub from vouching to its phones during a long download, and bounds how long a liar can prolong that. `TestEndlessBacklog` needs both |
+
+**What is left.** A list names operations only in short. So a backlog that begins on a level link is forgotten if the link breaks before the asked heads come. The next link to that member begins with them.
+
+## Story 821
+
+It failed at caf34bae. A hub had a stalled group, and its status said to give `--give-up-lost-work` once. But on a hub that word fills a stalled group only if nothing else is missing, and a liar's doubt, which the status did not mention, used the word up.
+To let one word do both was rejected: an owner who ends a departed phone's doubt would also allow cuts that cancel unseen work in a stalled group. Now the status asks for the word twice, and says why. A backlog that is arriving uses up no word.
