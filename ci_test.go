@@ -2,6 +2,7 @@ package tidewatch_test
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -12,8 +13,9 @@ func TestCIKeepsTheRaceDetectorOutOfSQLite(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	raceFlag := regexp.MustCompile(`[ (]-race\b`)
 	for line := range strings.Lines(string(script)) {
-		if strings.Contains(line, "go test -race") && !strings.Contains(line, "go-sqlite3-wasm/...=-race=false") {
+		if raceFlag.MatchString(line) && !strings.Contains(line, "go-sqlite3-wasm/...=-race=false") {
 			t.Errorf("this line of .ci/run should use race_test: %s", line)
 		}
 	}

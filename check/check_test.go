@@ -5,6 +5,7 @@ package check
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,18 @@ func wantsLongTests() bool { return os.Getenv("LONG_TESTS") != "" }
 
 // The sample has one story in this many.
 const sampleStride = 16
+
+// program returns the binary under test. That is the one which .ci/run has built for all tests, or else a new one.
+func program(t *testing.T) string {
+	if built := os.Getenv("TEST_PROGRAM"); built != "" {
+		return built
+	}
+	binary, err := replica.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
 
 func TestImportsNoneOfTheEngine(t *testing.T) {
 	const module = "tidewatch.example/tidewatch"
@@ -68,13 +81,10 @@ func TestScenarios(t *testing.T) {
 // Each story once.
 func TestStories(t *testing.T) {
 	t.Parallel()
-	binary, err := replica.Build(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	// Most of their time is spent waiting, so a few are played at once whatever the number of cores.
+	binary := program(t)
+	// Most of their time is spent waiting, so at least three are played at once, however few cores there are.
 	var all sync.WaitGroup
-	slots := make(chan struct{}, 3)
+	slots := make(chan struct{}, max(3, runtime.GOMAXPROCS(0)/4))
 	for i, s := range story.All {
 		if i%sampleStride != 0 && !wantsLongTests() {
 			continue
@@ -105,11 +115,7 @@ func run(t *testing.T, c local.Config) {
 		t.Skip("this test is long; set LONG_TESTS=1 to run it, as .ci/run does")
 	}
 	t.Parallel()
-	binary, err := replica.Build(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Binary = binary
+	c.Binary = program(t)
 	c.Out = t.ArtifactDir()
 	c.Log = t.Output()
 	report, err := local.Run(t.Context(), c)

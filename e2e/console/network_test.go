@@ -4,21 +4,17 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 	"tidewatch.example/tidewatch/internal/cli/demo"
+	"tidewatch.example/tidewatch/internal/testing/program"
 )
 
 // showDemo plays a network's story, and serves its picture until the test ends.
 func showDemo(t *testing.T, start func(context.Context, string) (*demo.Network, error)) *demo.Picture {
-	binary := filepath.Join(t.TempDir(), "tidewatch.exe")
-	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	binary := program.Path(t)
 	network := must(start(t.Context(), binary))
 	t.Cleanup(func() { network.Close() })
 	must(demo.Story(t.Context(), network, io.Discard, 0))

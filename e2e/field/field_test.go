@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
-	"tidewatch.example/tidewatch/e2e/internal/program"
+	"tidewatch.example/tidewatch/e2e/internal/commands"
 )
 
-func TestMain(m *testing.M) { program.Main(m, "cmd/tidewatch", "examples/field") }
+func TestMain(m *testing.M) { commands.Main(m, "examples/field") }
 
 func must[T any](v T, err error) T {
 	if err != nil {

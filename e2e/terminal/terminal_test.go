@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/e2e/internal/program"
+	"tidewatch.example/tidewatch/e2e/internal/commands"
 
 	"github.com/creack/pty"
 
@@ -26,7 +26,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
-func TestMain(m *testing.M) { program.Main(m, "cmd/tidewatch") }
+func TestMain(m *testing.M) { commands.Main(m) }
 
 // eventually waits for what should take a moment, on a machine that may be very busy.
 func eventually(holds func() bool) bool {

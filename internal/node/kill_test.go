@@ -21,6 +21,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/program"
 )
 
 const killSchema = `
@@ -208,10 +209,7 @@ func startNetwork(t *testing.T, binary string, size int) (network []*process) {
 // Each round kills a write's origin, and the first peer to acknowledge it, the
 // moment that it does.
 func TestKillUnderLoad(t *testing.T) {
-	binary := filepath.Join(t.TempDir(), "tidewatch.exe")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/tidewatch").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	binary := program.Path(t)
 	t.Parallel()
 	network := startNetwork(t, binary, 5)
 	if out, err := exec.Command(binary, "serve", "--dir", network[0].dir).CombinedOutput(); err == nil || !strings.Contains(string(out), "in use") {

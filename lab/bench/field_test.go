@@ -4,21 +4,18 @@ package bench
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/testing/long"
+	"tidewatch.example/tidewatch/internal/testing/program"
 )
 
 func TestFieldOnRealReplicas(t *testing.T) {
 	long.Test(t)
 	dir := t.TempDir()
-	binary := filepath.Join(dir, "tidewatch")
-	if out, err := exec.Command("go", "build", "-o", binary, "tidewatch.example/tidewatch/cmd/tidewatch").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	binary := program.Path(t)
 	f := Field{
 		Common:   Common{Seed: 1, Link: "none", Binary: binary, Cache: dir, Dir: filepath.Join(dir, "run")},
 		Scenario: Scenario{Nodes: 4, Liars: 1, Rate: 100, Churn: 1, Length: 2 * time.Second, Settle: time.Minute},
