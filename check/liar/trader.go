@@ -182,6 +182,7 @@ func (t *Trader) dismiss(l *link, h Handle) {
 func (t *Trader) Get(h Handle, group string, patience time.Duration) ([]byte, error) {
 	t.link.locked(func() {
 		t.asked++
+		t.answers = make(chan []byte, 1) // The answer to an earlier request may have come after its caller gave up.
 		t.link.sendValue(valueNote{kind: valueOffer, handle: h, data: []byte(group)})
 		t.link.sendValue(valueNote{kind: valueGet, number: t.asked, length: uint64(min(h.size, largestData)), handle: h})
 	})
