@@ -21,8 +21,8 @@ type Change struct {
 	Op       op.ID            `json:"op"`
 	Author   op.Key           `json:"author"`
 	Status   apitype.OpStatus `json:"status"`
-	// Overwritten says that Op is this device's, and that By, the operation at Position,
-	// was concurrent with it and has beaten some of what it wrote.
+	// Overwritten says that Op is this device's, and that By, whose writer
+	// had not seen Op, has beaten some of what Op wrote.
 	Overwritten bool  `json:"overwritten,omitempty"`
 	By          op.ID `json:"by,omitzero"`
 	// Conflict is the id of a conflict of that Kind, which a change of Op, this device's, has become.
@@ -41,29 +41,19 @@ type Cursor struct {
 	to   *replica.Snapshot // what the reader is being told of; nil at first. Its tables are not held
 	told replica.Pos
 	// The reader has yet to hear that the earlier operations in rejudged have another status in
-	// to, and the news of what that has overwritten. Both follow the operation at newsAt.
+	// to. Their lines follow the operation at newsAt.
 	rejudged []replica.Pos
-	news     []Change
 	newsAt   replica.Pos
-	// revivals is those that lie between told and the goal, in order.
-	revivals   []revival
+	// overwrites has those that the reader has yet to hear of, in order.
+	overwrites []overwrite
 	batch      []Change
 	watch      *overwriteWatch
 	conflicts  *conflictWatch
-	cancelled  bitmap.Set // as the reader will have it, on reaching to
-	generation uint64     // of the verdicts, when turning points were last looked for
-}
-
-// A revival is a place in the log at which some operations that had been cancelled became live. What they
-// overwrite is told there, since a stream that is resumed from any later place does not look for it.
-type revival struct {
-	at  replica.Pos
-	ops []replica.Pos
 }
 
 // NewCursor makes a cursor that starts after a bookmark.
 func NewCursor(s Source, after Bookmark) *Cursor {
-	return &Cursor{source: s, after: after, conflicts: newConflictWatch(s), watch: newOverwriteWatch(s.Key(), newAnchorFinder(s), insertFinder{s})}
+	return &Cursor{source: s, after: after, conflicts: newConflictWatch(s), watch: newOverwriteWatch(s.Key())}
 }
 
 // Next waits for more changes, except at the first call. The batch is valid
@@ -74,7 +64,7 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 			if err := c.begin(ctx); err != nil {
 				return nil, err
 			}
-		} else if c.told >= c.to.Position() && len(c.rejudged)+len(c.news) == 0 {
+		} else if c.told >= c.to.Position() && !c.owesNews() {
 			if err := c.source.Follow(ctx, func(s *replica.Snapshot) bool { return s.Position() > c.told }); err != nil {
 				return nil, err
 			}
@@ -82,11 +72,7 @@ func (c *Cursor) Next(ctx context.Context) ([]Change, error) {
 				return nil, err
 			}
 		}
-		from := c.told + 1
 		c.fill()
-		if err := c.addOverwrites(from); err != nil {
-			return nil, err
-		}
 		lines, err := c.conflicts.advance(ctx, c.to, min(c.told, c.to.Position()))
 		if err != nil {
 			return nil, err
@@ -106,30 +92,24 @@ func (c *Cursor) begin(ctx context.Context) error {
 	}
 	c.to = c.source.Latest()
 	c.to.Release()
-	c.told, c.cancelled = replica.Pos(c.after.Position), c.to.View().Cancelled
-	var rejudged []replica.Pos
-	rejudged, c.revivals, err = c.rejudgedSince(ctx)
-	c.noteFetched()
-	if err != nil || c.told == 0 {
+	c.told = replica.Pos(c.after.Position)
+	rejudged, err := c.rejudgedSince(ctx)
+	if err != nil {
 		return err
 	}
-	if err := c.conflicts.recall(c.to, c.ownTips(), c.told); err != nil {
+	if c.told > 0 {
+		if err := c.conflicts.recall(c.to, c.ownTips(), c.told); err != nil {
+			return err
+		}
+	}
+	if err := c.watch.recall(c.to, c.ownTips()); err != nil {
 		return err
 	}
-	c.watch.earlierRevivals = c.revivalsUpTo(c.told)
-	if err := c.watch.recall(c.to.Log(), c.to.View(), c.ownTips(), c.told); err != nil {
-		return err
+	if c.told < c.to.Position() {
+		c.watch.suspectAll()
 	}
-	return c.noteRejudged(rejudged)
-}
-
-// revivalsUpTo returns a function that gives the revivals which a replay from the start would meet up to a position.
-func (c *Cursor) revivalsUpTo(last replica.Pos) func() ([]revival, error) {
-	return func() (revivals []revival, err error) {
-		replay := Cursor{source: c.source, to: c.to}
-		_, revivals, err = replay.rejudgedSince(c.source.Life())
-		return slices.DeleteFunc(revivals, func(r revival) bool { return r.at > last }), err
-	}
+	c.rejudged = rejudged
+	return c.prepareNews(ctx)
 }
 
 // ownTips is the last operation of the goal's on each of this device's branches, in every partition.
@@ -154,95 +134,58 @@ func (c *Cursor) ownTips() []replica.Pos {
 	})
 }
 
-// noteRejudged makes the news of some operations, up to told, that have another status in the goal.
-//
-// The news goes right after the first new operation that can have caused the change, so that a reader who resumes from before that
-// operation hears the news again.
-func (c *Cursor) noteRejudged(rejudged []replica.Pos) error {
-	if len(rejudged) == 0 {
-		return nil
+// aim moves the goal to the latest snapshot.
+func (c *Cursor) aim(ctx context.Context) error {
+	latest := c.source.Latest()
+	latest.Release()
+	if err := c.moveGoal(latest); err != nil {
+		return err
 	}
-	points := turningPointsAfter(c.source, c.told)
-	c.newsAt = slices.Min(append(points, c.to.Position()))
-	c.rejudged = rejudged
-	c.conflicts.suspectAll()
+	return c.prepareNews(ctx)
+}
 
-	rewound, found, err := c.watch.reconsider(c.to.Log(), c.to.View(), rejudged, c.ownTips, c.told)
-	c.watch = rewound
-	for _, o := range found {
-		c.news = append(c.news, c.lineOf(o, c.newsAt))
+// moveGoal adds what a later snapshot changes to what the reader has yet to hear.
+func (c *Cursor) moveGoal(to *replica.Snapshot) error {
+	before, generation := c.to.View().Cancelled, c.to.View().Generation
+	c.to = to
+	if differ := differing(before, to.View().Cancelled, c.told); len(differ) > 0 {
+		c.rejudged = slices.Compact(slices.Sorted(slices.Values(append(c.rejudged, differ...))))
+	}
+	err := c.watch.scan(to, c.ownTips)
+	if to.View().Generation != generation { // A new change may have been made under verdicts that neither snapshot has.
+		c.watch.suspectAll()
 	}
 	return err
 }
 
-func (c *Cursor) lineOf(o overwrite, at replica.Pos) Change {
-	log := c.to.Log()
-	return Change{Position: int64(at), Op: log.ID(o.own), Author: c.source.Key(), Status: c.to.Status(o.own), Overwritten: true, By: log.ID(o.by)}
-}
-
-// addOverwrites puts a line for each overwritten write after that of the operation
-// which beat it. The batch's new operations start at from.
-func (c *Cursor) addOverwrites(from replica.Pos) error {
-	log := c.to.Log()
-	watch, found, err := c.watch.advance(log, c.to.View(), from, min(c.told, c.to.Position()), c.ownTips)
-	c.watch = watch
-	for _, o := range found {
-		at := o.by
-		if at < from { // An earlier insert, whose cause has just come.
-			at = c.told
+// prepareNews finds the overwrites up to the goal, which it moves to a flushed snapshot if it has to ask the tables.
+//
+// The news of changed verdicts goes right after the first new operation that can have caused the change, so that a reader
+// who resumes from before that operation hears the news again.
+func (c *Cursor) prepareNews(ctx context.Context) (err error) {
+	if len(c.rejudged) > 0 {
+		c.watch.suspectAll()
+	}
+	mustAsk := c.watch.hasSuspects
+	if mustAsk {
+		flushed, err := c.source.Flushed()
+		if err != nil {
+			return err
 		}
-		c.batch = append(c.batch, c.lineOf(o, at))
-	}
-	if err == nil {
-		var recaused []overwrite
-		c.watch, recaused, err = c.watch.takeAwaited(from, c.to.LastCause(), c.ownTips, min(c.told, c.to.Position()))
-		for _, o := range recaused {
-			c.batch = append(c.batch, c.lineOf(o, c.told))
-		}
-	}
-	if err == nil && c.isAtRevival() && !c.owesNews() {
-		var late []overwrite
-		c.watch, late, err = c.watch.takeRevived(c.revivals[0].ops, c.ownTips)
-		for _, o := range late {
-			c.batch = append(c.batch, c.lineOf(o, c.told))
-		}
-		c.revivals = c.revivals[1:]
-	}
-	if len(found) > 0 {
-		slices.SortStableFunc(c.batch, func(a, b Change) int { return cmp.Compare(a.Position, b.Position) })
-	}
-	return cmp.Or(err, log.Err())
-}
-
-// aim moves the goal to the latest snapshot.
-func (c *Cursor) aim(ctx context.Context) (err error) {
-	c.to = c.source.Latest()
-	c.to.Release()
-	before := c.cancelled
-	c.cancelled = c.to.View().Cancelled
-	rejudged := differing(before, c.cancelled, c.told)
-	if slices.ContainsFunc(rejudged, before.Has) || c.wroteBeforeTurningPoint() {
-		if _, c.revivals, err = c.rejudgedSince(ctx); err != nil {
+		defer flushed.Release()
+		if err := c.moveGoal(flushed); err != nil {
 			return err
 		}
 	}
-	c.noteFetched()
-	return c.noteRejudged(rejudged)
-}
-
-// wroteBeforeTurningPoint reports whether, between told and the goal, a turning point follows one of this device's
-// operations. That may have been made while another was cancelled, though both ends show the other as live.
-func (c *Cursor) wroteBeforeTurningPoint() bool {
-	if c.to.View().Generation == c.generation {
-		return false
+	if len(c.rejudged) > 0 {
+		c.newsAt = slices.Min(append(c.turningPoints(), c.to.Position()))
+		c.conflicts.suspectAll()
+		c.watch.suspectAll()
 	}
-	c.generation = c.to.View().Generation
-	points := c.turningPoints()
-	if len(points) == 0 {
-		return false
+	if mustAsk {
+		c.overwrites, err = c.watch.examine(ctx, c.to, c.told, c.rejudged, c.newsAt)
 	}
-	own := latestOwn(c.to.Log(), c.ownTips(), points[len(points)-1])
-	return len(own) > 0 && own[len(own)-1] > c.told
+	return err
 }
 
 // turningPoints lists those that lie between told and the goal.
@@ -251,122 +194,56 @@ func (c *Cursor) turningPoints() []replica.Pos {
 	return slices.DeleteFunc(points, func(p replica.Pos) bool { return p > c.to.Position() })
 }
 
-// noteFetched is for this device's writes between told and the goal that were fetched, as after a restore. Unlike a write
-// that was made here, such a one need not have seen what precedes it in the log. So all of that counts as revived after the last in its partition.
-func (c *Cursor) noteFetched() {
-	log := c.to.Log()
-	byPartition := map[string]*revival{}
-	var last replica.Pos
-	for p, e := range log.Entries(c.told+1, c.to.Position()) {
-		isFetched := !ledger.IsWrittenHere(e.Mark) && log.KeyOf(e.Author) == c.source.Key()
-		if isFetched && e.Kind.MayHaveRows() && !c.cancelled.Has(p) {
-			byPartition[log.PartitionOf(e.Author)], last = &revival{at: p}, p
-		}
-	}
-	if last == 0 {
-		return
-	}
-	for p, e := range log.Entries(1, last) {
-		if r := byPartition[log.PartitionOf(e.Author)]; r != nil && p < r.at && e.Kind.MayHaveRows() {
-			r.ops = append(r.ops, p)
-		}
-	}
-	for _, fetched := range byPartition {
-		place, isTaken := slices.BinarySearchFunc(c.revivals, fetched.at, func(r revival, at replica.Pos) int { return cmp.Compare(r.at, at) })
-		if isTaken {
-			c.revivals[place].ops = append(c.revivals[place].ops, fetched.ops...)
-		} else {
-			c.revivals = slices.Insert(c.revivals, place, *fetched)
-		}
-	}
+// owesNews reports whether lines with the position told are still to come from rejudged or overwrites.
+func (c *Cursor) owesNews() bool { return c.owesStatus() || c.owesOverwrite() }
+
+func (c *Cursor) owesStatus() bool { return len(c.rejudged) > 0 && c.told >= c.newsAt }
+
+func (c *Cursor) owesOverwrite() bool {
+	return len(c.overwrites) > 0 && c.told >= c.overwrites[0].since
 }
 
-// isAtRevival reports whether the reader has been told of the place of the next revival.
-func (c *Cursor) isAtRevival() bool { return len(c.revivals) > 0 && c.told >= c.revivals[0].at }
-
-// owesNews reports whether lines with the position told are still to come from rejudged or news.
-func (c *Cursor) owesNews() bool {
-	return c.told >= c.newsAt && len(c.rejudged)+len(c.news) > 0
-}
-
-// fill makes the next batch, but for the overwrites among its new operations.
+// fill makes the next batch, but for the lines of conflicts.
 func (c *Cursor) fill() {
 	log := c.to.Log()
 	c.batch = c.batch[:0]
 	for len(c.batch) < limit.ChangeBatch {
 		var p replica.Pos
-		switch isDue := c.told >= c.newsAt; {
-		case isDue && len(c.rejudged) > 0:
+		var by op.ID
+		switch {
+		case c.owesStatus():
 			p, c.rejudged = c.rejudged[0], c.rejudged[1:]
-		case isDue && len(c.news) > 0:
-			c.batch, c.news = append(c.batch, c.news[0]), c.news[1:]
-			continue
-		case c.told >= c.to.Position() || c.isAtRevival():
+		case c.owesOverwrite():
+			p, by, c.overwrites = c.overwrites[0].own, log.ID(c.overwrites[0].by), c.overwrites[1:]
+		case c.told >= c.to.Position():
 			return
 		default:
 			c.told++
 			p = c.told
 		}
 		e := log.Entry(p)
-		c.batch = append(c.batch, Change{Position: int64(c.told), Op: e.ID, Author: log.KeyOf(e.Author), Status: c.to.Status(p)})
+		line := Change{Position: int64(c.told), Op: e.ID, Author: log.KeyOf(e.Author), Status: c.to.Status(p)}
+		line.Overwritten, line.By = by != op.ID{}, by
+		c.batch = append(c.batch, line)
 	}
 }
 
 // rejudgedSince gives the operations up to told that have had another status than they
 // have in the goal, at any time since the log ended there. The net difference would not do:
 // a reader who resumes there may have been told of a change that was undone later.
-//
-// It also gives the revivals of the operations that are live in the goal. A replay from the start has no earlier
-// operations to tell of. It needs only the states in which this device wrote, and the revivals of what was then cancelled.
-func (c *Cursor) rejudgedSince(ctx context.Context) (rejudged []replica.Pos, revivals []revival, err error) {
-	points := c.turningPoints()
-	if len(points) == 0 {
-		return nil, nil, nil
+func (c *Cursor) rejudgedSince(ctx context.Context) ([]replica.Pos, error) {
+	if c.told == 0 {
+		return nil, nil
 	}
-	followsOwnWrite := c.pointsAfterOwnWrites(points)
-	cancelled := c.to.View().Cancelled
 	var changed bitmap.Set
-	var dormant []replica.Pos // These are live in the goal, and were cancelled just before the previous point.
-	for i, point := range points {
-		if c.told == 0 && !followsOwnWrite[point] && len(dormant) == 0 {
-			continue
-		}
+	for _, point := range c.turningPoints() {
 		before, err := cancelledAt(ctx, c.source, point-1)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if revived := slices.DeleteFunc(dormant, before.Has); len(revived) > 0 {
-			revivals = append(revivals, revival{points[i-1], revived})
-		}
-		differ := differing(before, cancelled, point-1)
-		changed = changed.With(differ, nil)
-		dormant = slices.DeleteFunc(slices.Clone(differ), cancelled.Has)
+		changed = changed.With(differing(before, c.to.View().Cancelled, c.told), nil)
 	}
-	if len(dormant) > 0 {
-		revivals = append(revivals, revival{points[len(points)-1], dormant})
-	}
-	for p := range changed.All() {
-		if p <= c.told {
-			rejudged = append(rejudged, p)
-		}
-	}
-	return rejudged, revivals, c.to.Log().Err()
-}
-
-// pointsAfterOwnWrites finds the turning points that are the first after a watched write of this device's.
-// Only a replay from the start needs them.
-func (c *Cursor) pointsAfterOwnWrites(points []replica.Pos) map[replica.Pos]bool {
-	if c.told > 0 {
-		return nil
-	}
-	found := map[replica.Pos]bool{}
-	for _, own := range latestOwn(c.to.Log(), c.ownTips(), c.to.Position()) {
-		next, _ := slices.BinarySearch(points, own)
-		if next < len(points) && c.to.Log().Entry(own).Kind.MayHaveRows() {
-			found[points[next]] = true
-		}
-	}
-	return found
+	return slices.Collect(changed.All()), c.to.Log().Err()
 }
 
 // cancelledAt is what was cancelled, of the operations that it then had, when the log had a length.

@@ -2,240 +2,247 @@ package watch
 
 import (
 	"cmp"
+	"context"
+	"maps"
+	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-// An overwriteWatch finds out when a concurrent write beats one of this device's.
+// An overwriteWatch finds out when a concurrent write beats one of this device's latest changes.
 //
-// It reads the log, in order, and remembers what this device's latest changes
-// wrote. So it costs the fold nothing, stores nothing, and tells a reader who resumes
-// from a position the same as one who was there.
+// The tables decide that, but asking them takes a flush. So the watch asks about a change only if a writer who had not
+// seen the change has touched its row or its UNIQUE value, the fold has disturbed the row, or a verdict has changed.
+// Asking needlessly costs only time.
 type overwriteWatch struct {
-	self  op.Key
-	log   *oplog.Reader
-	view  *ledger.View
-	byKey map[string][]*ownChange // by the row's encoded primary key
-	queue []*ownChange            // the same, oldest first
-	// byClaim has the UNIQUE values that those wrote, and that no later write has taken.
-	byClaim map[merge.Claim]ownClaim
-
-	// unaware is operations whose past holds none of this device's from the position
-	// unawareFrom on. It spares a backlog from being searched again for each conflict.
-	unaware     map[oplog.Pos]bool
-	unawareFrom oplog.Pos
-
-	anchors *anchorFinder
-	inserts insertFinder
-	clashes clashes
-	err     error // the first failure of inserts, or of the finder of clashes
-
-	// taken is the position up to which the watch knows the log.
-	taken oplog.Pos
-	// recalled is the position at which the watch was resumed, or zero. Up to there it has read only this
-	// device's operations, so it does not know what is left of them. Other devices' writes take nothing from
-	// those, and whatever seems to beat one must be confirmed.
-	recalled oplog.Pos
-	// earlierRevivals lists those up to where the stream was resumed, if it was. They are worked out only for a rereading.
-	earlierRevivals func() ([]revival, error)
-
-	// These serve the causes of inserts, whose operations may be rejudged or come late. See recaused.go.
-	mentioned map[oplog.Pos]bool   // those in the causes of inserts of watched rows
-	awaited   map[op.ID]bool       // the same, if they had not come
-	unread    bool                 // the watch was resumed, and has not read the inserts that came before
-	isStale   bool                 // the last scan may have brought an operation that a cause awaits
-	isNews    func(oplog.Pos) bool // set while the log is read again
-	recaused  map[overwrite]bool   // the overwrites found then, by writes whose causes or lives rest on news
-
-	awareness awarenessIndex  // it spares nearly every search
-	changes   [4]op.RawChange // scratch space
+	self    op.Key
+	scanned oplog.Pos
+	changes []*ownChange // oldest first
+	// byKey and byClaim index the changes, in the same order, by their encoded primary keys and their UNIQUE values.
+	byKey   map[string][]*ownChange
+	byClaim map[merge.Claim][]*ownChange
+	// runs counts the operations that did not follow the last of their chain's, as after a fork. Tips has those last ones.
+	runs int
+	tips map[oplog.Author]oplog.Pos
+	// hasSuspects is false if none of the changes is suspected.
+	hasSuspects  bool
+	disturbances tables.Disturbances // as of the last scan
+	ancestry     oplog.Ancestry
+	pasts        tables.KnownPasts
+	// told has the overwrites of watched changes that examine has returned, so that an open stream tells of each once.
+	told map[oplog.Pos][]oplog.Pos
 }
 
-// An overwrite says that the operation by has beaten some of the operation own.
-type overwrite struct{ own, by oplog.Pos }
-
-func newOverwriteWatch(self op.Key, anchors *anchorFinder, inserts insertFinder) *overwriteWatch {
-	return &overwriteWatch{
-		self: self, anchors: anchors, inserts: inserts, awareness: awarenessIndex{remembered: rememberedOps},
-		byKey: map[string][]*ownChange{}, byClaim: map[merge.Claim]ownClaim{},
-		mentioned: map[oplog.Pos]bool{}, awaited: map[op.ID]bool{},
-	}
+type ownChange struct {
+	conflict.Spot
+	key    string
+	claims []merge.Claim
+	// A change descends from the earlier ones that have the same chain and run.
+	chain     oplog.Author
+	run       int
+	timeMs    int64 // the earliest time that the change can have in the order of writes
+	isSuspect bool
+	isSpent   bool // by the last answer, nothing of the change is left to beat
 }
 
-// recall takes in this device's latest operations up to a position, given the tips of its chains.
-func (w *overwriteWatch) recall(log *oplog.Reader, view *ledger.View, tips []oplog.Pos, upto oplog.Pos) error {
-	w.log, w.view = log, view
-	if len(tips) > 0 {
-		w.awareness.forgotten, w.unread = upto, true
-	}
-	for _, p := range latestOwn(log, tips, upto) {
-		for _, record := range log.Skim(p, p) {
-			if _, err := w.take(p, &record); err != nil {
-				return err
-			}
+// An overwrite says that the operation by has beaten some of the operation own. Its line follows the operation at since.
+type overwrite struct{ own, by, since oplog.Pos }
+
+// longestScan is the most operations that are worth reading to spare a question about every change.
+const longestScan = 8 * limit.WatchedChanges
+
+func newOverwriteWatch(self op.Key) *overwriteWatch {
+	return &overwriteWatch{self: self, tips: map[oplog.Author]oplog.Pos{}, pasts: tables.KnownPasts{}, told: map[oplog.Pos][]oplog.Pos{}}
+}
+
+// recall begins again with this device's latest changes in a snapshot, given the tips of its chains.
+func (w *overwriteWatch) recall(s *replica.Snapshot, tips []oplog.Pos) error {
+	w.changes, w.byKey, w.byClaim = nil, map[string][]*ownChange{}, map[merge.Claim][]*ownChange{}
+	w.scanned, w.disturbances = s.Position(), s.Disturbances()
+	for _, p := range latestOwn(s.Log(), tips, s.Position()) {
+		if err := w.readOwn(s, p, false); err != nil {
+			return err
 		}
 	}
-	w.isStale, w.taken, w.recalled = false, upto, upto
-	return cmp.Or(w.recallClashes(), log.Err())
+	maps.DeleteFunc(w.told, func(own oplog.Pos, _ []oplog.Pos) bool { return len(w.changes) == 0 || own < w.changes[0].Pos })
+	return nil
 }
 
-// isTentative reports whether a write only seems to beat one of this device's changes, and so must leave it watched.
-func (w *overwriteWatch) isTentative(write merge.Stamp, own *ownChange) bool {
-	return own.stamp.Pos <= w.recalled && !w.isOwn(write.Pos)
-}
-
-// needsConfirming reports whether any of some overwrites is of a write that was only recalled.
-func (w *overwriteWatch) needsConfirming(found []overwrite) bool {
-	return slices.ContainsFunc(found, func(o overwrite) bool { return o.own <= w.recalled })
-}
-
-// advance is scan, with the findings confirmed. It returns the watch to go on with.
-//
-// Confirming reads the log from the oldest watched write, which is too much for each stream that is resumed. So confirming waits for
-// the first conflict.
-func (w *overwriteWatch) advance(log *oplog.Reader, view *ledger.View, from, to oplog.Pos, tips func() []oplog.Pos) (*overwriteWatch, []overwrite, error) {
-	found, err := w.scan(log, view, from, to)
-	if err != nil || !w.needsConfirming(found) {
-		return w, found, err
+// scan takes in the operations of a snapshot that are new to the watch.
+func (w *overwriteWatch) scan(s *replica.Snapshot, tips func() []oplog.Pos) error {
+	if s.Position()-w.scanned > longestScan {
+		defer w.suspectAll()
+		return w.recall(s, tips())
 	}
-	isNews := func(p oplog.Pos) bool { return p >= from }
-	again, found, err := w.reread(tips(), from-1, to, isNews)
-	return again, slices.DeleteFunc(found, func(o overwrite) bool { return !isNews(o.by) && !again.recaused[o] }), err
+	log := s.Log()
+	for p, e := range log.Entries(w.scanned+1, s.Position()) {
+		var err error
+		switch {
+		case log.KeyOf(e.Author) == w.self:
+			isFetched := !ledger.IsWrittenHere(e.Mark) // It need not have seen what precedes it in the log.
+			err = w.readOwn(s, p, isFetched)
+		case len(w.changes) > 0 && !s.View().Cancelled.Has(p):
+			err = visitWrites(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) { w.compare(log, table, c, at) })
+		}
+		if err != nil {
+			return err
+		}
+		if e.Kind == op.KindSchema {
+			w.suspectAll()
+		}
+	}
+	w.scanned = s.Position()
+	keys, isKnown := s.Disturbances().Since(w.disturbances)
+	w.disturbances = s.Disturbances()
+	if !isKnown {
+		w.suspectAll()
+	}
+	for _, key := range keys {
+		w.suspect(w.byKey[key]...)
+	}
+	return log.Err()
 }
 
-// readChanges visits the row changes of the operation at p, unless nothing is watched.
-func (w *overwriteWatch) readChanges(p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
-	if len(w.queue) == 0 {
-		return w.log.Err()
+// compare suspects the changes that another device's change may have beaten.
+func (w *overwriteWatch) compare(log *oplog.Reader, table *schema.Table, c *op.RawChange, at merge.Stamp) {
+	if len(w.byClaim) > 0 {
+		for _, claim := range merge.Claims(table, c) {
+			w.suspectUnseen(log, w.byClaim[claim], at.Pos, math.MaxInt64)
+		}
 	}
-	return visitWrites(w.log, w.view, p, func(table *schema.Table, raw *op.RawChange, at merge.Stamp) {
-		if raw.Tie == nil {
-			visit(table, raw, w.stampOf(table, raw, at))
+	rivals := w.byKey[string(c.Key)]
+	if len(rivals) == 0 {
+		return
+	}
+	if c.Verb != op.Update {
+		w.suspectUnseen(log, rivals, at.Pos, math.MaxInt64)
+		return
+	}
+	latestMs := at.Time + c.Lift
+	for _, anchor := range c.Anchors {
+		latestMs = max(latestMs, anchor.To)
+	}
+	for set := range c.Sets.All() {
+		if !set.Add {
+			w.suspectUnseen(log, rivals, at.Pos, latestMs)
+			return
+		}
+	}
+}
+
+// suspectUnseen suspects those of some changes that the operation at p had not seen, and that may not be later than a time.
+func (w *overwriteWatch) suspectUnseen(log *oplog.Reader, changes []*ownChange, p oplog.Pos, latestMs int64) {
+	var seen *ownChange // the latest that the operation had seen
+	for _, own := range slices.Backward(changes) {
+		switch {
+		case own.isSuspect || own.isSpent || own.timeMs > latestMs:
+		case seen != nil && seen.run == own.run && seen.chain == own.chain:
+		case w.ancestry.HasSeen(log, p, own.Pos):
+			seen = own
+		default:
+			w.suspect(own)
+		}
+	}
+}
+
+func (w *overwriteWatch) suspect(changes ...*ownChange) {
+	for _, own := range changes {
+		own.isSuspect, w.hasSuspects = true, true
+	}
+}
+
+func (w *overwriteWatch) suspectAll() { w.suspect(w.changes...) }
+
+// readOwn starts watching the changes of one of this device's operations.
+func (w *overwriteWatch) readOwn(s *replica.Snapshot, p oplog.Pos, isSuspect bool) error {
+	e := s.Log().Entry(p)
+	if w.tips[e.Author] != e.Prev {
+		w.runs++
+	}
+	w.tips[e.Author] = p
+	return visitWrites(s.Log(), s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
+		if c.Tie != nil {
+			return
+		}
+		own := &ownChange{Spot: conflict.Spot{Pos: p, Place: at.Place}, key: string(c.Key), chain: e.Author, run: w.runs, timeMs: at.Time + c.Lift}
+		for _, claim := range merge.Claims(table, c) {
+			own.claims = append(own.claims, claim)
+		}
+		w.remember(own)
+		if isSuspect {
+			w.suspect(own)
 		}
 	})
 }
 
-// visitWrites visits the row changes of the operation at p, but for a marker. Each stamp has the operation's time.
-func visitWrites(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
-	if !log.Entry(p).Kind.MayHaveRows() {
-		return log.Err()
+func (w *overwriteWatch) remember(own *ownChange) {
+	for _, claim := range own.claims {
+		w.byClaim[claim] = append(w.byClaim[claim], own)
 	}
-	record, err := log.Read(p)
-	if err != nil {
-		return err
+	w.byKey[own.key] = append(w.byKey[own.key], own)
+	w.changes = append(w.changes, own)
+	if len(w.changes) <= limit.WatchedChanges {
+		return
 	}
-	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
-	if err != nil {
-		return err
+	oldest := w.changes[0]
+	w.changes = w.changes[1:]
+	dropFirst(w.byKey, oldest.key)
+	for _, claim := range oldest.claims {
+		dropFirst(w.byClaim, claim)
 	}
-	catalog, err := view.CatalogOf(log, p)
-	if err != nil {
-		return err
+	if w.changes[0].Pos != oldest.Pos {
+		delete(w.told, oldest.Pos)
 	}
-	for place := range changes {
-		if raw := &changes[place]; raw.Settles == 0 {
-			visit(catalog.TableByNumber(raw.Table), raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place})
-		}
-	}
-	return nil
 }
 
-// stampOf gives a change the time that it has under the present verdicts. Write has its operation's time.
-func (w *overwriteWatch) stampOf(table *schema.Table, raw *op.RawChange, write merge.Stamp) merge.Stamp {
-	write.Time += raw.Lift
-	if slices.ContainsFunc(raw.Anchors, op.Anchor.NamesAuthor) {
-		if len(w.byKey[string(raw.Key)]) == 0 && !w.isOwn(write.Pos) {
-			return write // Only its claims matter, in which time plays no part.
-		}
-		return w.placed(write, table.ID, raw.Key)
+func dropFirst[K comparable](index map[K][]*ownChange, key K) {
+	if index[key] = index[key][1:]; len(index[key]) == 0 {
+		delete(index, key)
 	}
-	for _, anchor := range raw.Anchors {
-		if anchor.To > write.Time && w.anchors.holds(w.log, w.view, anchor, table.ID, raw.Key) {
-			write.Time = anchor.To
-		}
-	}
-	return write
 }
 
-// scan takes in the next operations of the log, and returns what they overwrite, in order.
-func (w *overwriteWatch) scan(log *oplog.Reader, view *ledger.View, from, to oplog.Pos) (found []overwrite, err error) {
-	w.log, w.view = log, view
-	defer w.clashes.closeFinder()
-	for from <= to && len(w.queue) == 0 && !w.isOwn(from) {
-		from++ // a device that only reads need not decode anything
-	}
-	if from > to {
-		return nil, log.Err()
-	}
-	for p, record := range log.Skim(from, to) {
-		beaten, err := w.take(p, &record)
-		if err != nil {
-			return nil, err
-		}
-		for _, own := range beaten {
-			found = append(found, overwrite{own, p})
-		}
-		returned, err := w.takeReturned(p, &record)
-		if found = append(found, returned...); err != nil {
-			return nil, err
+// examine asks a flushed snapshot about the suspected changes. It returns, in order, the overwrites that a reader may not have heard
+// of, who has been told of the log up to a position but not of the new verdicts on some operations. Those go after newsAt.
+func (w *overwriteWatch) examine(ctx context.Context, s *replica.Snapshot, told oplog.Pos, rejudged []oplog.Pos, newsAt oplog.Pos) ([]overwrite, error) {
+	var suspects []*ownChange
+	var spots []conflict.Spot
+	for _, own := range w.changes {
+		if own.isSuspect {
+			suspects, spots = append(suspects, own), append(spots, own.Spot)
 		}
 	}
-	return found, cmp.Or(w.err, log.Err())
-}
-
-// take returns the operations of this device's that the one at p beats without having seen them.
-func (w *overwriteWatch) take(p oplog.Pos, record *oplog.Skimmed) (beaten []oplog.Pos, err error) {
-	isOwn := w.log.KeyOf(record.Author) == w.self
-	w.taken = p
-	seen := w.noteAwareness(p, record, isOwn)
-	w.noteArrival(p)
-	if !w.log.Entry(p).Kind.MayHaveRows() || w.view.Cancelled.Has(p) {
-		return nil, nil
+	isNews := func(p oplog.Pos) bool {
+		_, found := slices.BinarySearch(rejudged, p)
+		return found
 	}
-	timeMs, changes, err := op.AppendSplit(w.changes[:0], record.Seq, record.Rest)
+	losses, err := s.Losses(ctx, spots, isNews, w.pasts)
 	if err != nil {
 		return nil, err
 	}
-	for place := range changes {
-		raw := &changes[place]
-		if raw.Settles != 0 || raw.Tie != nil || !isOwn && len(w.byClaim) == 0 && len(w.byKey[string(raw.Key)]) == 0 {
-			continue
-		}
-		catalog, err := w.view.CatalogOf(w.log, p)
-		if err != nil {
-			return nil, err
-		}
-		table := catalog.TableByNumber(raw.Table)
-		stamp := w.stampOf(table, raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place})
-		beaten = w.appendOverwritten(beaten, table, raw, stamp)
-		beaten = w.appendDispossessed(beaten, table, raw, stamp)
-		if isOwn {
-			w.remember(table, raw, stamp)
+	var found []overwrite
+	for i, own := range suspects {
+		own.isSuspect, own.isSpent = false, losses[i].IsTotal
+		for _, o := range losses[i].Overwrites {
+			isOld := o.Since <= told
+			if isOld && !losses[i].RestsOnNews || slices.Contains(w.told[own.Pos], o.By) {
+				continue
+			}
+			if isOld {
+				o.Since = newsAt
+			}
+			found, w.told[own.Pos] = append(found, overwrite{own.Pos, o.By, o.Since}), append(w.told[own.Pos], o.By)
 		}
 	}
-	if isOwn {
-		return nil, nil
-	}
-	slices.Sort(beaten)
-	return slices.DeleteFunc(slices.Compact(beaten), func(own oplog.Pos) bool {
-		// A later write of this device's descends from own only if it is in the same partition.
-		isSurelySeen := own <= seen.least && w.partitionAt(seen.least) == w.partitionAt(own)
-		return w.view.Cancelled.Has(own) || isSurelySeen || own <= seen.most && w.hadSeen(p, own)
-	}), nil
-}
-
-func (w *overwriteWatch) isOwn(p oplog.Pos) bool { return w.log.KeyOf(w.log.Entry(p).Author) == w.self }
-
-func (w *overwriteWatch) originAt(p oplog.Pos) op.Origin {
-	e := w.log.Entry(p)
-	return op.OriginOf(w.log.KeyOf(e.Author), e.ID, e.Depth)
-}
-
-func (w *overwriteWatch) partitionAt(p oplog.Pos) string {
-	return w.log.PartitionOf(w.log.Entry(p).Author)
+	w.hasSuspects = false
+	slices.SortStableFunc(found, func(a, b overwrite) int { return cmp.Compare(a.since, b.since) })
+	return found, nil
 }

@@ -6,8 +6,7 @@ import (
 )
 
 // Divide sorts those of some lives of a key that exist into the shown and the hidden, in the tables that some operations make under a catalog.
-// It also gives the encoded primary keys of the rows that it has asked about.
-func (s *Scan) Divide(catalog *schema.Catalog, held Knowledge, table schema.TableID, key []op.Value, names []op.Life) (shown, hidden op.Lives, asked map[string]bool) {
+func (s *Scan) Divide(catalog *schema.Catalog, held Knowledge, table schema.TableID, key []op.Value, names []op.Life) (shown, hidden op.Lives) {
 	v := &view{scan: s, catalog: catalog, held: held}
 	k := v.at(table, key)
 	byShowing := map[bool][]op.Life{}
@@ -16,9 +15,5 @@ func (s *Scan) Divide(catalog *schema.Catalog, held Knowledge, table schema.Tabl
 			byShowing[l.shows()] = append(byShowing[l.shows()], l.name)
 		}
 	}
-	asked = map[string]bool{}
-	for t := range v.keys {
-		asked[encode(t.key)] = true
-	}
-	return op.MakeLives(byShowing[true]...), op.MakeLives(byShowing[false]...), asked
+	return op.MakeLives(byShowing[true]...), op.MakeLives(byShowing[false]...)
 }

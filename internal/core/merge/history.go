@@ -292,9 +292,22 @@ type Entry struct {
 }
 
 // Entries returns all the writes that had an effect on a slot, live or not, in no order.
-func (r *Row) Entries(a Archive, log Log, slot int, e Effect) (entries []Entry, err error) {
-	err = r.walk(a, log, laneOf(slot, e), &Stamp{}, func(write Stamp, it Item) { entries = append(entries, Entry{write, it}) })
+func (r *Row) Entries(a Archive, log Log, slot int, e Effect) ([]Entry, error) {
+	return r.EntriesSince(Stamp{}, a, log, slot, e)
+}
+
+// EntriesSince is Entries, but may leave out the writes that precede a stamp.
+func (r *Row) EntriesSince(since Stamp, a Archive, log Log, slot int, e Effect) (entries []Entry, err error) {
+	err = r.walk(a, log, laneOf(slot, e), &since, func(write Stamp, it Item) { entries = append(entries, Entry{write, it}) })
 	return entries, err
+}
+
+// LivesOf gives the lives that one of the row's entries names.
+func (r *Row) LivesOf(e Entry) op.Lives { return r.livesOf(e.Item) }
+
+// Place gives a recorded write, which has its signed time, the time that its anchors give it under the present verdicts.
+func (r *Row) Place(write Stamp, anchors []op.Anchor, a Archive, log Log) (Stamp, error) {
+	return r.place(&entry{write, anchors}, a, log)
 }
 
 // LastLive is the greatest live write that the row takes, or zero.

@@ -70,24 +70,6 @@ func (r *Row) IsMadeOf(insert Insert, log Log) bool {
 	return log.Live(insert.Pos) && insert.After(r.Winner(deletes), log) && slices.ContainsFunc(slices.Collect(insert.Lives.All()), r.IsMember)
 }
 
-// Rivals lists the live writes, from some time on, that set or recount something and name none of some lives.
-func (r *Row) Rivals(lives op.Lives, timeMs int64, a Archive, log Log) (rivals []Stamp, err error) {
-	floor := &Stamp{Time: max(timeMs, r.Winner(deletes).Time)}
-	for slot := FirstSlot; slot < len(r.slots) && r.divided && err == nil; slot++ {
-		effect := Set
-		if r.slots[slot].counted {
-			effect = Recount
-		}
-		err = r.walk(a, log, laneOf(slot, effect), floor, func(write Stamp, it Item) {
-			if write.Time >= floor.Time && log.Live(write.Pos) && !r.livesOf(it).Meets(lives) {
-				rivals = append(rivals, write)
-			}
-		})
-	}
-	slices.SortFunc(rivals, func(x, y Stamp) int { return x.Compare(y, log) })
-	return slices.Compact(rivals), err
-}
-
 func (r *Row) member(name op.Life) *member {
 	place, found := slices.BinarySearchFunc(r.members, name, member.compareName)
 	if !found {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -123,14 +123,9 @@ func (s *Snapshot) NewWriteFinder() (*tables.WriteFinder, error) {
 	return tables.NewWriteFinder(s.state, s.log)
 }
 
-// Inserts lists the operations that insert a row, given its encoded primary key. S must come from Flush.
-func (s *Snapshot) Inserts(ctx context.Context, table schema.TableID, key []byte) ([]Pos, error) {
-	return tables.Inserts(ctx, s.state, s.log, table, key)
-}
-
-// Stamps lists the writes to a row with their times, given its encoded primary key. S must come from Flush.
-func (s *Snapshot) Stamps(ctx context.Context, table schema.TableID, key []byte) ([]merge.Stamp, error) {
-	return tables.Stamps(ctx, s.state, s.log, table, key)
+// Losses says what other devices have taken from some changes. See tables.Losses. S must come from Flush.
+func (s *Snapshot) Losses(ctx context.Context, changes []conflict.Spot, isNews func(Pos) bool, known tables.KnownPasts) ([]tables.Loss, error) {
+	return tables.Losses(ctx, s.state, s.log, changes, isNews, known)
 }
 
 // History lists the latest writes to a row, in the order in which they take

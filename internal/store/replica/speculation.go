@@ -75,9 +75,6 @@ func (s *Snapshot) Awaits() bool { return s.state.Awaits() }
 // Rereads are those that showing the snapshot's last batch took.
 func (s *Snapshot) Rereads() []tables.Reread { return s.state.Rereads }
 
-// LastCause is the position of the last operation that any cause mentions, or 0.
-func (s *Snapshot) LastCause() Pos { return s.state.LastCause() }
-
 // Cascade counts those rows, as s has them.
 func (e *Estimator) Cascade(s *Snapshot, c *schema.Catalog, o *op.Op, most int) int {
 	return e.Estimator.Cascade(s.state, c, o, most)

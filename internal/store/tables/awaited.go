@@ -21,7 +21,6 @@ const (
 	addCause  literal = `INSERT OR IGNORE INTO _tw_causes VALUES (?, ?)`
 	getCaused literal = `SELECT key FROM _tw_causes CROSS JOIN _tw_retyped USING (number) WHERE cause = ?`
 	nextCause literal = `SELECT cause FROM _tw_causes WHERE cause > ? LIMIT 1`
-	lastCause literal = `SELECT cause FROM _tw_causes WHERE cause < ? ORDER BY cause DESC LIMIT 1`
 
 	addAwaited  literal = `INSERT OR IGNORE INTO _tw_awaited VALUES (?, ?)`
 	getAwaiting literal = `SELECT key, partition, number FROM _tw_awaited CROSS JOIN _tw_retyped USING (number) WHERE id = ?`
@@ -73,17 +72,7 @@ func (f *fold) watchCause(o *rowsOp, cause op.Cause, row []byte) merge.Cause {
 // addCause notes that the row with that number has a cause which mentions the operation at p.
 func (f *fold) addCause(p Pos, number op.Value) {
 	f.db.exec(addCause, op.Int(int64(p)), number)
-	if p < firstProvisional {
-		f.lastCause = max(f.lastCause, p)
-	}
 }
-
-func (f *fold) loadLastCause() {
-	f.db.each(lastCause, func(s *sqlite3.Stmt) { f.lastCause = Pos(s.ColumnInt64(0)) }, op.Int(int64(firstProvisional)))
-}
-
-// LastCause is the position of the last operation that any cause mentions, or 0.
-func (s *State) LastCause() Pos { return s.lastCause }
 
 func (f *fold) partitionOfOp(p Pos) string {
 	if p >= firstProvisional {

@@ -2,7 +2,6 @@ package tables
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -55,45 +54,6 @@ func History(ctx context.Context, s *State, log *oplog.Reader, table schema.Tabl
 		return RowHistory{}, fmt.Errorf("read a row's history: %w", err)
 	}
 	return h, nil
-}
-
-// ErrNoTable says that a table has been dropped, and the histories of its rows with it.
-var ErrNoTable = errors.New("the table has been dropped")
-
-// Inserts lists the operations that insert a row, live or not, given its encoded primary key. S must be flushed.
-func Inserts(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (found []Pos, err error) {
-	err = onRow(ctx, s, log, table, key, func(f *fold, row *merge.Row) {
-		inserts, err := row.Inserts(&f.own.archive, f.own)
-		f.db.ok(asDamage(err))
-		for _, insert := range inserts {
-			found = append(found, insert.Pos)
-		}
-	})
-	return found, err
-}
-
-// Stamps lists the writes to a row, with the times that the present verdicts give them. Its arguments are those of Inserts.
-func Stamps(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte) (stamps []merge.Stamp, err error) {
-	err = onRow(ctx, s, log, table, key, func(f *fold, row *merge.Row) {
-		var err error
-		stamps, err = row.History(&f.own.archive, f.own, math.MaxInt)
-		f.db.ok(asDamage(err))
-	})
-	return stamps, err
-}
-
-// onRow is onFork for work on one row, given its encoded primary key.
-func onRow(ctx context.Context, s *State, log *oplog.Reader, table schema.TableID, key []byte, work func(*fold, *merge.Row)) error {
-	if s.Catalog == nil || s.Catalog.TableByID(table) == nil {
-		return ErrNoTable
-	}
-	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		work(f, f.own.decode(f.stateOf(merge.RowKey{Table: table, Key: string(key)})))
-	})
-	if err != nil {
-		return fmt.Errorf("read a row's history: %w", err)
-	}
-	return nil
 }
 
 func (f *fold) history(t *table, key []op.Value, most int) RowHistory {

@@ -13,9 +13,8 @@ import (
 
 // A WriteFinder answers questions about the writes to single rows of one state. It is for one goroutine at a time.
 type WriteFinder struct {
-	conn   *pages.Conn
-	fold   *fold
-	source *conflictSource // nil until it is needed
+	conn *pages.Conn
+	fold *fold
 }
 
 // NewWriteFinder opens a finder, which the caller must Close. S must come from Flush.

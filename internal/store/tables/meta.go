@@ -159,6 +159,5 @@ func (f *fold) load(log *oplog.Reader) error {
 	f.referenced.decode(meta("referenced"))
 	f.hasResting = exists(f.db, anyResting)
 	f.loadAwaits()
-	f.loadLastCause()
 	return f.loadSums()
 }

@@ -261,7 +261,7 @@ func TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother(t *testing.T) {
 		"the same UNIQUE":      `mine UPDATE t SET u = 'x'; other UPDATE t SET a = 'y'; other UPDATE t SET u = 'x'; hear other; thief UPDATE t SET a = '1'; thief UPDATE t SET a = '2'; thief UPDATE t SET a = '3'; taker INSERT INTO t (id, u) VALUES ('l', 'x'); hear thief`,
 		"a revived winner":     `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; revoke other; hear other; withdraw`,
 		"a revived forerunner": `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw`,
-		"a winner in between":  `other DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; taker DELETE FROM t; hear thief; withdraw`,
+		"a winner that is revived twice": `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw; revoke other; withdraw`,
 		"a cancelled winner":   `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; thief UPDATE t SET a = 'z'; hear thief; hear other; revoke thief`,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -401,10 +401,10 @@ func aRevivedDelete(t *testing.T, onceCancelled func(me *tidewatch.DB)) (me *tid
 }
 
 // Were it told any later, a reader who broke off in between would never hear of it.
-func TestAReplayTellsOfAnOverwriteWhereItsWinnerWasRevived(t *testing.T) {
+func TestAReplayTellsOfAnOverwriteByWhereItsWinnerWasRevived(t *testing.T) {
 	me, want, revival := aRevivedDelete(t, func(*tidewatch.DB) {})
 	end := must(me.Status()).Position
-	for after := range revival {
+	for after := range end {
 		var told []int64
 		for batch, err := range me.Changes(t.Context(), after) {
 			for _, c := range must(batch, err) {
@@ -416,8 +416,8 @@ func TestAReplayTellsOfAnOverwriteWhereItsWinnerWasRevived(t *testing.T) {
 				break
 			}
 		}
-		if !slices.Equal(told, []int64{revival}) {
-			t.Errorf("a replay from %d told of it at %v, want %d", after, told, revival)
+		if after >= revival && len(told) > 0 || after < revival && (len(told) != 1 || told[0] > revival) {
+			t.Errorf("a replay from %d told of it at %v, and the winner was revived at %d", after, told, revival)
 		}
 	}
 }
@@ -432,7 +432,7 @@ func TestASlowReaderHearsOfAnOverwriteByARevivedWrite(t *testing.T) {
 }
 
 // One delete is of an earlier row, and the other beats an update. Both come late.
-func TestAReplayTellsTheSameOnceTheTableIsDropped(t *testing.T) {
+func TestAReplayTellsOfNoOverwriteInADroppedTable(t *testing.T) {
 	ctx := t.Context()
 	me, other := TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k'), ('l')`)
 	must(other.Exec(ctx, `DELETE FROM t WHERE id = 'k'`))
@@ -448,13 +448,13 @@ func TestAReplayTellsTheSameOnceTheTableIsDropped(t *testing.T) {
 		t.Fatalf("before the drop: heard of %v, want %v", heard, want)
 	}
 	must(me.Exec(ctx, `DROP TABLE t`))
-	if heard := overwrites(t, me, 0); !slices.Equal(heard, want) {
-		t.Errorf("heard of %v, want %v", heard, want)
+	if heard := overwrites(t, me, 0); len(heard) > 0 {
+		t.Errorf("heard of %v in a table that is gone", heard)
 	}
 }
 
-// The row is gone before the first delete is revived, so that one overwrites nothing.
-func TestAResumedStreamNamesNoRevivedWriteThatCameTooLate(t *testing.T) {
+// A second delete ends the row before the first is revived. An open stream tells of each in turn, and a replay of the first alone.
+func TestAReplayNamesTheWinnerUnderThePresentVerdicts(t *testing.T) {
 	ctx := t.Context()
 	me, other := TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
 	third := must(tidewatch.Open(t.TempDir(), tidewatch.Options{DB: must(me.Status()).DB, Offline: true}))
@@ -462,16 +462,21 @@ func TestAResumedStreamNamesNoRevivedWriteThatCameTooLate(t *testing.T) {
 	must(me.Grant(ctx, tidewatch.Grant{Key: third.Key(), Role: "member", Scope: "*"}))
 	Carry(t, me, third)
 	must(0, third.Ready(ctx))
-	must(other.Exec(ctx, `DELETE FROM t`))
+	stream := newOpenStream(t, me)
+	winner := must(other.Exec(ctx, `DELETE FROM t`)).Op
 	Carry(t, other, me)
 	revocation := must(me.Revoke(ctx, tidewatch.Revocation{Key: other.Key(), KeepNone: true})).Op
 	mine := must(me.Exec(ctx, `UPDATE t SET a = 'x'`)).Op
-	winner := must(third.Exec(ctx, `DELETE FROM t`)).Op
+	interim := must(third.Exec(ctx, `DELETE FROM t`)).Op
 	Carry(t, third, me)
-	beaten := must(me.Status()).Position
+	stream.catchUp()
 	must(me.Do(ctx, tidewatch.Action{Withdraw: revocation}))
+	stream.catchUp()
+	if want := [][2]tidewatch.ID{{*mine, *interim}, {*mine, *winner}}; !slices.Equal(stream.heard, want) {
+		t.Errorf("the open stream told of %v, want %v", stream.heard, want)
+	}
 	want := [][2]tidewatch.ID{{*mine, *winner}}
-	for after := range beaten {
+	for after := range must(me.Status()).Position {
 		if heard := overwrites(t, me, after); !slices.Equal(heard, want) {
 			t.Errorf("a replay from %d told of %v, want %v", after, heard, want)
 		}

@@ -25,10 +25,6 @@ func TestAReplayTellsOfTheSameClashWhateverCameLater(t *testing.T) {
 	}
 }
 
-func TestAReplayTellsOfAClashAfterItsTableIsDropped(t *testing.T) {
-	replayAClash(t, func(founder, _ *tidewatch.DB) { Play(t, founder, `DROP TABLE t`) })
-}
-
 // The hidden life shows again once it is moved, since the third device has not heard that its shelter was closed.
 func TestAReplayTellsOfAClashWhoseLivesBothShowNow(t *testing.T) {
 	for name, busyness := range map[string]int{"a quiet shelter": 1, "a shelter with 12,000 writes": 12_000} {

@@ -1,0 +1,51 @@
+package watch
+
+import (
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+)
+
+// latestOwn lists, ascending, as many of this device's operations up to a position as can be watched.
+func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog.Pos) {
+	for _, p := range tips {
+		for found := 0; p != 0 && found < limit.WatchedChanges; p = log.Entry(p).Prev {
+			if p <= upto {
+				own = append(own, p)
+				found++
+			}
+		}
+	}
+	slices.Sort(own)
+	return slices.Compact(own)
+}
+
+// visitWrites visits the row changes of the operation at p, but for a marker. Each stamp has the operation's time.
+func visitWrites(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
+	if !log.Entry(p).Kind.MayHaveRows() {
+		return log.Err()
+	}
+	record, err := log.Read(p)
+	if err != nil {
+		return err
+	}
+	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
+	if err != nil {
+		return err
+	}
+	catalog, err := view.CatalogOf(log, p)
+	if err != nil {
+		return err
+	}
+	for place := range changes {
+		if raw := &changes[place]; raw.Settles == 0 {
+			visit(catalog.TableByNumber(raw.Table), raw, merge.Stamp{Time: timeMs, Depth: record.Depth, Pos: p, Place: place})
+		}
+	}
+	return nil
+}
