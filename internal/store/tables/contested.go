@@ -159,8 +159,17 @@ func (l *consultedLog) IsJudgedLive(p Pos) bool { return l.consult(p) && l.Log.I
 type logPrefix struct {
 	log *consultedLog
 	end Pos
+	// next is the first live operation beyond end that has been asked about, or 0.
+	next Pos
 }
 
-func (l logPrefix) Has(p Pos) bool { return p <= l.end && l.log.IsJudgedLive(p) }
+func (l *logPrefix) Has(p Pos) bool {
+	isLive := l.log.IsJudgedLive(p)
+	if isLive && p > l.end && (l.next == 0 || p < l.next) {
+		l.next = p
+	}
+	return isLive && p <= l.end
+}
 
-func (l logPrefix) Horizon(string) Pos { return l.end }
+// Horizon has a view ask about the later operations too.
+func (l *logPrefix) Horizon(string) Pos { return firstProvisional }

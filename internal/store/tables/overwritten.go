@@ -257,12 +257,20 @@ func (c *contest) inOneRowSince(w arrival) (since Pos, isInRow bool) {
 	if !c.mayBeApart(w.lives, w.Pos) {
 		return w.Pos, true
 	}
-	if met := c.meet(w.lives, max(w.Pos, c.stamp.Pos)); !met.showsOwn || !met.hidesOther {
+	met := c.meet(w.lives, max(w.Pos, c.stamp.Pos))
+	if !met.showsOwn || !met.hidesOther {
 		return w.Pos, true
 	}
-	c.log.latest = w.Pos
-	met := c.meet(w.lives, c.source.fold.position)
-	return c.log.latest, met.showsOwn && met.showsOther
+	const mostSteps = 64 // Of a busier row, only the present is judged after those.
+	for step := 0; met.next != 0 && (met.showsOwn || met.hidesOwn) && (met.showsOther || met.hidesOther); step++ {
+		if since = met.next; step == mostSteps {
+			since = c.source.fold.position
+		}
+		if met = c.meet(w.lives, since); met.showsOwn && met.showsOther {
+			return since, true
+		}
+	}
+	return 0, false
 }
 
 // mayBeApart reports whether another device's write to some lives can be in another row than the change.
@@ -275,14 +283,18 @@ func (c *contest) mayBeApart(lives op.Lives, p Pos) bool {
 }
 
 // A meeting says what became of the change's lives and another write's. A life that is deleted neither shows nor is hidden.
-type meeting struct{ showsOwn, hidesOwn, showsOther, hidesOther bool }
+type meeting struct {
+	showsOwn, hidesOwn, showsOther, hidesOther bool
+	// next is the first later operation that can change the outcome, or 0.
+	next Pos
+}
 
 // meet judges the lives as they were when the log had a length, but under the present verdicts.
 func (c *contest) meet(other op.Lives, length Pos) meeting {
 	names := slices.AppendSeq(slices.Collect(c.lives.All()), other.All())
-	held := logPrefix{c.log, length}
+	held := &logPrefix{log: c.log, end: length, next: c.source.fold.view.SchemaChangeAfter(length)}
 	shown, hidden := c.source.scan.Divide(c.source.fold.view.CatalogUpTo(length), held, c.table.ID, op.ReadValues(nil, c.raw.Key), names)
-	met := meeting{showsOwn: shown.Meets(c.lives), showsOther: shown.Meets(other)}
+	met := meeting{showsOwn: shown.Meets(c.lives), showsOther: shown.Meets(other), next: held.next}
 	met.hidesOwn = !met.showsOwn && hidden.Meets(c.lives)
 	met.hidesOther = !met.showsOther && hidden.Meets(other)
 	return met

@@ -48,7 +48,7 @@ func TestEveryReaderHearsAllThatAReplayTells(t *testing.T) {
 		`UPDATE t SET n = n + ?1 WHERE id = ?2`, `UPDATE t SET n = ?1 WHERE id = ?2`,
 		`UPDATE t SET shelter = (SELECT min(id) FROM shelters) WHERE ?1 AND id = ?2`, `DELETE FROM t WHERE ?1 AND id = ?2`,
 	}
-	for seed := range uint64(long.Count(3, 24)) {
+	for seed := range uint64(long.Count(24, 3)) {
 		t.Run(fmt.Sprint(*resumedSeed+seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(*resumedSeed+seed, 54))
