@@ -28,11 +28,11 @@ func TestAConflictThatIsToldLateDoesNotCallACancelledWriteLive(t *testing.T) {
 	stranded := *must(clerk.noteOnce("", `UPDATE notes SET body = x'01'`)).Op
 
 	// A write keeps each flush ahead of what the reader has been told, so the conflict's line has to wait.
-	isBusy := false
+	isBusy, hasWritten := false, false
 	cursor := watch.NewCursor(busySource{clerk.Watched(), func() {
 		if isBusy {
 			must(clerk.notes(clerk.note("b")))
-			isBusy = false
+			hasWritten = true
 		}
 	}}, watch.Bookmark{})
 	var last watch.Change
@@ -51,9 +51,10 @@ func TestAConflictThatIsToldLateDoesNotCallACancelledWriteLive(t *testing.T) {
 	hear()
 	carry()
 	isBusy = true
-	if hear(); isBusy || last.Status != apitype.Live || last.Conflict != "" {
+	if hear(); !hasWritten || last.Status != apitype.Live || last.Conflict != "" {
 		t.Fatalf("no line waits, and the last was %+v", last)
 	}
+	isBusy = false
 
 	must(a.Do(a.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: clerk.key, KeepNone: true}}))
 	carry()

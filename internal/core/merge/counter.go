@@ -22,6 +22,9 @@ import (
 // insert follows every write to another column.
 func (r *Row) StartedAfresh(slot int) bool { return slot < len(r.slots) && r.slots[slot].fresh }
 
+// Birth is zero if the row's counters go back to its first write.
+func (r *Row) Birth() Stamp { return r.birth }
+
 // Counts reports whether a live addition that is not ended is part of what a counter shows.
 func (r *Row) Counts(slot int, write Stamp, log Log) bool {
 	if r.StartedAfresh(slot) {

@@ -18,11 +18,10 @@ type contestedRow struct {
 	row    merge.Row
 	log    *consultedLog
 
-	inserts   []merge.Insert // in order
-	retypings []merge.Insert // those of the inserts that have causes
-	deletes   arrivals
-	slots     map[int]arrivals
-	claims    map[merge.Claim]arrivals
+	inserts []merge.Insert // in order
+	deletes arrivals
+	slots   map[int]arrivals
+	claims  map[merge.Claim]arrivals
 }
 
 func newContestedRow(s *conflictSource, key string, isNews func(Pos) bool) *contestedRow {
@@ -34,7 +33,6 @@ func newContestedRow(s *conflictSource, key string, isNews func(Pos) bool) *cont
 	f.db.ok(asDamage(err))
 	r.inserts = slices.DeleteFunc(inserts, func(insert merge.Insert) bool { return !r.log.Live(insert.Pos) })
 	slices.SortFunc(r.inserts, func(a, b merge.Insert) int { return a.Compare(b.Stamp, r.log) })
-	r.retypings = slices.DeleteFunc(slices.Clone(r.inserts), func(insert merge.Insert) bool { return insert.Ends == "" })
 	deletes, err := r.row.Deletes(&f.own.archive, r.log)
 	f.db.ok(asDamage(err))
 	r.deletes = inOrderOfArrival(r.live(&r.row, deletes), r.log)

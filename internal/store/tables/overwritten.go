@@ -142,7 +142,7 @@ func (c *contest) replacers(items []merge.Item) map[int]Overwrite {
 		}
 		bySlot[it.Slot] = firstOf(removal, c.firstToDiffer(it))
 		if it.Effect != merge.Set {
-			bySlot[it.Slot] = firstOf(bySlot[it.Slot], c.ender())
+			bySlot[it.Slot] = firstOf(bySlot[it.Slot], c.restarter())
 		}
 	}
 	return bySlot
@@ -223,16 +223,18 @@ func (c *contest) displacer(before Pos) Overwrite {
 	return first
 }
 
-// ender finds the first insert of rules 1 to arrive that leaves the change's counts out. See merge.Row.Ended.
-func (c *contest) ender() Overwrite {
-	first := unreplaced
-	for _, insert := range c.retypings {
-		c.log.latest = insert.Pos
-		if c.row.Ends(insert, c.stamp, c.log) {
-			first = firstOf(first, Overwrite{By: insert.Pos, Since: c.log.latest})
-		}
+// restarter finds the insert of rules 1 at which the row's counters have started again from 0, if that follows the change.
+func (c *contest) restarter() Overwrite {
+	birth := c.row.Birth()
+	if !birth.After(c.stamp, c.log) {
+		return unreplaced
 	}
-	return first
+	c.log.latest = birth.Pos
+	ended, err := c.row.Ended(&c.source.fold.own.archive, c.log)
+	if !c.source.fold.db.ok(asDamage(err)) || ended == "" {
+		return unreplaced
+	}
+	return Overwrite{By: birth.Pos, Since: c.log.latest}
 }
 
 // takerOf finds the first write to arrive that has taken one of the change's UNIQUE values for another row.
