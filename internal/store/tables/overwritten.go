@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -209,12 +210,13 @@ func (c *contest) displacer(before Pos) Overwrite {
 		return unreplaced
 	}
 	first := unreplaced
-	for _, insert := range slices.Backward(c.inserts) {
+	wasHiddenOnArrival := sync.OnceValue(func() bool { return c.meet("", c.stamp.Pos).hidesOwn })
+	for _, insert := range c.inserts {
 		if insert.Pos >= min(before, first.Since) || !c.mayBeApart(insert.Lives, insert.Pos) {
 			continue
 		}
-		if insert.Pos < c.stamp.Pos && c.source.HasSeen(c.stamp.Pos, insert.Pos) && !c.log.hasMetNews {
-			break // The change was made in the row that showed, with this insert and the earlier ones in view.
+		if insert.Pos < c.stamp.Pos && !wasHiddenOnArrival() {
+			continue
 		}
 		if met := c.meet(insert.Lives, max(insert.Pos, c.stamp.Pos)); met.hidesOwn && met.showsOther {
 			first = Overwrite{By: insert.Pos, Since: insert.Pos}
