@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewatch.example/tidewatch/apitype"
@@ -28,11 +29,11 @@ func TestAConflictThatIsToldLateDoesNotCallACancelledWriteLive(t *testing.T) {
 	stranded := *must(clerk.noteOnce("", `UPDATE notes SET body = x'01'`)).Op
 
 	// A write keeps each flush ahead of what the reader has been told, so the conflict's line has to wait.
-	isBusy, hasWritten := false, false
+	isBusy, written := false, 0
 	cursor := watch.NewCursor(busySource{clerk.Watched(), func() {
 		if isBusy {
-			must(clerk.notes(clerk.note("b")))
-			hasWritten = true
+			must(clerk.notes(clerk.note(fmt.Sprint("b", written))))
+			written++
 		}
 	}}, watch.Bookmark{})
 	var last watch.Change
@@ -51,7 +52,7 @@ func TestAConflictThatIsToldLateDoesNotCallACancelledWriteLive(t *testing.T) {
 	hear()
 	carry()
 	isBusy = true
-	if hear(); !hasWritten || last.Status != apitype.Live || last.Conflict != "" {
+	if hear(); written == 0 || last.Status != apitype.Live || last.Conflict != "" {
 		t.Fatalf("no line waits, and the last was %+v", last)
 	}
 	isBusy = false

@@ -102,7 +102,7 @@ func Link(from, to *tidewatch.DB) {
 	must(0, from.AddPeer(must(to.Status()).Addrs[0]))
 }
 
-func Carry(t *testing.T, from, to *tidewatch.DB) {
+func Carry(t testing.TB, from, to *tidewatch.DB) {
 	var file bytes.Buffer
 	must(0, from.Export(t.Context(), &file, tidewatch.Holdings{}))
 	must(to.Import(t.Context(), &file, 0, nil))
