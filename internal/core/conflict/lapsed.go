@@ -148,11 +148,8 @@ func (f *finder) hasClearedInVain(adjustment, w *Write, column *schema.Column) b
 	if i < 0 {
 		return false
 	}
-	if f.hindsights[adjustment.Pos] == nil {
-		f.hindsights[adjustment.Pos] = &view{scan: f.Scan, catalog: adjustment.Catalog, held: livePast{f.source, adjustment.Pos}}
-	}
 	fk := &t.ForeignKeys[i]
-	return f.hindsights[adjustment.Pos].at(t.ID, w.Key).hasLife(func(l *life) bool {
+	return f.hindsightOf(&adjustment.Change).at(t.ID, w.Key).hasLife(func(l *life) bool {
 		return l.winner(column).ID == w.ID && l.showsReference(t, fk)
 	})
 }

@@ -81,6 +81,9 @@ func (v View) UpgradeNeeded() bool { return v.Rules() > limit.Rules }
 // A revocation must also stand, and a proof's grant must not have been revoked.
 func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(p) }
 
+// IsFounders reports whether an operation uses the founders' grant.
+func (v View) IsFounders(p Pos) bool { return slices.Contains(v.source.Op(p).Uses, authority.Founders) }
+
 // Spent is the most that the live operations under a grant have cost in any one partition.
 func (v View) Spent(g authority.GrantID) uint64 {
 	var barred map[grantChain]uint64

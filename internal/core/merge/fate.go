@@ -42,13 +42,17 @@ func (r *Row) Writes(a Archive, log Log) ([]Write, error) {
 			w.Items = append(w.Items, it)
 		}
 	})
-	for i := range writes {
+	placed := writes[:0]
+	for i, w := range writes {
+		if recorded[i].isInVain(log) {
+			continue
+		}
 		var failure error
-		writes[i].Stamp, failure = r.place(&recorded[i], a, log)
-		err = cmp.Or(err, failure)
+		w.Stamp, failure = r.place(&recorded[i], a, log)
+		placed, err = append(placed, w), cmp.Or(err, failure)
 	}
-	slices.SortFunc(writes, func(x, y Write) int { return x.Compare(y.Stamp, log) })
-	return writes, err
+	slices.SortFunc(placed, func(x, y Write) int { return x.Compare(y.Stamp, log) })
+	return placed, err
 }
 
 // membersTake reports whether one of the row's members has one item of a write that names those lives.

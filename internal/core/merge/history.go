@@ -216,7 +216,7 @@ func (r *Row) walk(a Archive, log Log, want lane, floor *Stamp, visit func(Stamp
 		var failure error
 		earliest := floor.Time
 		err := scanEntries(c.entries, func(e *entry) { current = e }, func(it Item) {
-			if laneOf(it.Slot, it.Effect) != want || failure != nil || current.ceiling() < earliest {
+			if laneOf(it.Slot, it.Effect) != want || failure != nil || current.ceiling() < earliest || current.isInVain(log) {
 				return
 			}
 			var write Stamp
@@ -232,6 +232,8 @@ func (r *Row) walk(a Archive, log Log, want lane, floor *Stamp, visit func(Stamp
 		}
 	}
 }
+
+func (e *entry) isInVain(log Log) bool { return len(e.anchors) > 0 && log.IsInVain(e.Stamp) }
 
 // readLastingChunk is readChunk for a caller that places or sifts the entries, which reads other chunks.
 func (r *Row) readLastingChunk(a Archive, name Chunk, want lane) (decodedChunk, error) {

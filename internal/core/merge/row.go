@@ -119,6 +119,9 @@ type Log interface {
 	Live(bitmap.Pos) bool
 	// Counts is Live for additions and recounts. It is false of a settlement whose other values count without those.
 	Counts(bitmap.Pos) bool
+	// IsInVain reports whether a change that has anchors is no write, whatever the verdict on its operation. The history then
+	// passes over the change, though other anchors may still name it. The answer must agree with Apply and Cancel, as Live's must.
+	IsInVain(Stamp) bool
 	// IsJudgedLive is Live, but is also true of a live settlement that does not count. Anchors and causes go by it, or they
 	// could make a settlement bear on itself. For an operation in a cause, it must not change without a call to Reconsider.
 	IsJudgedLive(bitmap.Pos) bool

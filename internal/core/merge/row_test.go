@@ -37,6 +37,8 @@ func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
 func (w *world) Counts(p bitmap.Pos) bool { return w.Live(p) }
 
+func (w *world) IsInVain(Stamp) bool { return false }
+
 func (w *world) IsJudgedLive(p bitmap.Pos) bool { return w.Live(p) }
 
 func (w *world) Constrains(Stamp, int) bool { return false }

@@ -10,6 +10,9 @@ import (
 // HasBonds reports whether the changes that are written under the catalog may have ties and partings.
 func (c *Catalog) HasBonds() bool { return c.rules >= 3 }
 
+// HasPurges reports whether the founders' adjustments count only while the founders would have made them.
+func (c *Catalog) HasPurges() bool { return c.rules >= 4 }
+
 // HasBonds is that of the table's catalog.
 func (t *Table) HasBonds() bool { return t.catalog.HasBonds() }
 

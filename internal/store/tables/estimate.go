@@ -5,6 +5,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -86,6 +87,10 @@ func (e *Estimator) Cascade(s *State, c *schema.Catalog, o *op.Op, most int) int
 // those that changing their verdicts would show or hide in s. The log must have them.
 func (e *Estimator) VerdictChanges(s *State, log *oplog.Reader, positions []Pos, most int) int {
 	return e.estimate(s, most, func() {
+		if len(positions) > 0 {
+			const visitsPerPurge = 2 * limit.OpBytes / (8 * limit.KeyBytes) // Judging a change takes about two visits.
+			e.left -= visitsPerPurge * len(purgesAfter(s.purges, slices.Min(positions)))
+		}
 		for _, p := range positions {
 			if e.left <= 0 || p > s.Position {
 				continue

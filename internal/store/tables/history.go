@@ -109,7 +109,7 @@ func (f *fold) lastInsertOf(row *merge.Row, inserts []merge.Insert) (last merge.
 }
 
 func (f *fold) explain(t *table, row *merge.Row, stamp, entered merge.Stamp, addsNothing bool) Write {
-	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos)}
+	w := Write{Pos: stamp.Pos, Place: stamp.Place, Time: stamp.Time, Verb: op.Update, Live: f.own.Live(stamp.Pos) && !f.own.IsInVain(stamp)}
 	for _, it := range f.fetched[stamp] {
 		won := row.Winner(it.Slot) == stamp && !row.StartedAfresh(it.Slot)
 		if it.IsBlank {

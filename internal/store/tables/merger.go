@@ -211,6 +211,8 @@ func (m *merger) Live(p Pos) bool { return m.IsJudgedLive(p) && !m.fold.settleme
 
 func (m *merger) Counts(p Pos) bool { return m.Live(p) && !m.fold.settlements.returned.Has(p) }
 
+func (m *merger) IsInVain(w merge.Stamp) bool { return m.fold.purges.vain[w.Pos].has(w.Place) }
+
 func (m *merger) IsJudgedLive(p Pos) bool {
 	isLive := m.isLive(p)
 	if m.sampler.isOn {

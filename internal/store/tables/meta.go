@@ -17,7 +17,7 @@ import (
 )
 
 // Format changes whenever what is stored does. An older file is rebuilt.
-const Format = 27
+const Format = 28
 
 const createInternals = `
 	CREATE TABLE _tw_meta (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
@@ -120,7 +120,10 @@ type savedSet struct {
 }
 
 func (f *fold) savedSets() []savedSet {
-	return []savedSet{{"cancelled", &f.cancelled}, {"idle", &f.settlements.idle}, {"returned", &f.settlements.returned}}
+	return []savedSet{
+		{"cancelled", &f.cancelled}, {"idle", &f.settlements.idle}, {"returned", &f.settlements.returned},
+		{"purging", &f.purges.all}, {"unreviewed", &f.purges.unreviewed},
+	}
 }
 
 // errStale means that what is stored is sound, but of no use.
@@ -128,13 +131,13 @@ var errStale = errors.New("the tables were made from another log, or by another 
 
 // load is the inverse of flush, but for the rows: see rowCache.open. In an empty database it starts from nothing.
 func (f *fold) load(log *oplog.Reader) error {
-	f.log = log
+	f.log, f.purges.vain = log, map[Pos]places{}
 	empty := true
 	f.db.each(literal(`SELECT 1 FROM sqlite_schema LIMIT 1`), func(*sqlite3.Stmt) { empty = false })
 	if empty && f.db.err == nil {
 		rand.Read(f.rows.salt[:])
 		f.referenced.salt = f.rows.salt
-		f.db.script(createInternals + createAuthority + createConflictIndexes)
+		f.db.script(createInternals + createAuthority + createConflictIndexes + createPurges)
 		return f.db.err
 	}
 	meta := func(name string) []byte { return f.db.blob(nil, getMeta, op.Text(name)) }
@@ -158,6 +161,7 @@ func (f *fold) load(log *oplog.Reader) error {
 	f.referenced.salt, f.following = h.Salt, h.Following
 	f.referenced.decode(meta("referenced"))
 	f.hasResting = exists(f.db, anyResting)
+	f.purges.load(f.db)
 	f.loadAwaits()
 	return f.loadSums()
 }

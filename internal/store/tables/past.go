@@ -118,6 +118,7 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 		f.appendEach(live)
 	}
 	f.settle()
+	f.purges.review(f)
 	f.parted.review(f)
 	f.settlements.review(f)
 }
@@ -129,7 +130,8 @@ func (f *fold) empty() {
 	}
 	f.db.script(`DELETE FROM _tw_runs; DELETE FROM _tw_history; DELETE FROM _tw_waiting`)
 	f.db.script(`DELETE FROM _tw_retyped; DELETE FROM _tw_causes; DELETE FROM _tw_awaited; DELETE FROM _tw_resting`)
-	f.db.script(`DELETE FROM _tw_markers; DELETE FROM _tw_saved; DELETE FROM _tw_suspects`)
+	f.db.script(`DELETE FROM _tw_markers; DELETE FROM _tw_saved; DELETE FROM _tw_suspects; DELETE FROM _tw_vain`)
+	f.purges = purges{vain: map[Pos]places{}}
 	f.rows.open(lsm.Index{}, f.options)
 	f.clearHash()
 	f.position, f.cancelled, f.layouts, f.catalog = 0, bitmap.Set{}, nil, nil

@@ -32,7 +32,7 @@ func PastCost(s *State, v ledger.View) int {
 }
 
 // PastRow is Past, but only one row of the result is right. It takes its cost off a budget. It returns nil if
-// that is too small, if v has another schema than s, or if a cause, a parting or a settlement bears on the row.
+// that is too small, if v has another schema than s, or if a cause, a parting, a purge or a settlement bears on the row.
 func PastRow(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, row merge.RowKey, budget *int) (*State, error) {
 	if *budget -= blankTablesCost; *budget < 0 || s.Position != v.Len || s.Catalog.Hash() != v.Catalog.Hash() {
 		return nil, nil
@@ -98,6 +98,9 @@ func (f *fold) writesBearingOn(row string, isLeftOut func(Pos) bool, budget *int
 		writes = slices.DeleteFunc(writes, func(w merge.Stamp) bool { return w.Pos >= firstProvisional || isLeftOut(w.Pos) })
 		if *budget -= len(writes); !f.db.ok(asDamage(err)) || *budget < 0 || exists(f.db, getRetyped, blobOf(key)) || f.parted.isDue && f.own.row.HasBonds() {
 			return nil, false
+		}
+		if slices.ContainsFunc(writes, func(w merge.Stamp) bool { return f.purges.all.Has(w.Pos) }) {
+			return nil, false // The constraint that led to the purge's grounds is gone.
 		}
 		found = append(found, writes...)
 		if len(writes) > 0 && tableNumber([]byte(key)) != claimsNumber {

@@ -59,6 +59,7 @@ func (r *Speculation) Advance(ctx context.Context, log *oplog.Reader, v ledger.V
 		f.judge(v)
 		f.replay(ctx, v.Len)
 		f.settle()
+		f.purges.review(f)
 	})
 }
 

@@ -80,7 +80,7 @@ func (db *database) isParted(l *life) bool {
 
 // formerlyHides folds, under the last catalog to have it, the operations that had not heard of the loss of a parting's ground.
 func (db *database) formerlyHides(insert write, parting op.Parting) bool {
-	former := &database{catalog: db.catalog.BeforeLosing(parting.Ground), isFormer: true}
+	former := &database{catalog: db.catalog.BeforeLosing(parting.Ground), isFormer: true, vain: db.vain}
 	if former.catalog == nil || !insert.by.catalog.IsWithin(former.catalog) {
 		former.catalog = insert.by.catalog
 	}

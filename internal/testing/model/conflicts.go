@@ -21,7 +21,7 @@ type Conflict struct {
 // Conflicts lists the conflicts that are not settled: by table, by key, and in the order of writes.
 func (v *View) Conflicts() (conflicts []Conflict) {
 	db := v.database
-	db.writes, _ = writesOf(db.live)
+	db.writes, _ = db.writesOf(db.live)
 	db.history, db.verdicts, db.sights = v.history, v.verdicts, map[*node]*sight{}
 	for _, t := range db.catalog.Tables {
 		for _, r := range db.sortedRows(t) {

@@ -91,8 +91,9 @@ type database struct {
 	catalog  *schema.Catalog
 	live     []*node
 	rows     map[schema.TableID]map[string]*row
-	markers  []write // of the live settlements
-	isFormer bool    // it judges a parting of another database, and no parting holds in it
+	markers  []write             // of the live settlements
+	vain     map[changeName]bool // see findVain
+	isFormer bool                // it judges a parting of another database, and no parting holds in it
 
 	// Only the conflicts need these.
 	history  *History
@@ -103,10 +104,10 @@ type database struct {
 
 // fold gives the database of some live operations. Whether a settlement counts depends on
 // which changes are in no row, and no settlement bears on that. So it folds twice.
-func fold(catalog *schema.Catalog, live []*node) *database {
-	db := &database{catalog: catalog, live: live}
+func fold(catalog *schema.Catalog, live []*node, vain map[changeName]bool) *database {
+	db := &database{catalog: catalog, live: live, vain: vain}
 	var writes []write
-	writes, db.markers = writesOf(live)
+	writes, db.markers = db.writesOf(live)
 	db.play(slices.DeleteFunc(slices.Clone(writes), write.isApplication))
 	if slices.ContainsFunc(writes, write.isApplication) {
 		db.play(db.asCounted(writes))
@@ -115,7 +116,7 @@ func fold(catalog *schema.Catalog, live []*node) *database {
 }
 
 // writesOf gives the writes of some operations in order, and their markers.
-func writesOf(nodes []*node) (writes, markers []write) {
+func (db *database) writesOf(nodes []*node) (writes, markers []write) {
 	for _, n := range nodes {
 		rows := op.RowsOf(n.Body)
 		for i := range rows {
@@ -127,6 +128,7 @@ func writesOf(nodes []*node) (writes, markers []write) {
 		}
 	}
 	liftByAnchors(writes)
+	writes = slices.DeleteFunc(writes, func(w write) bool { return db.vain[changeName{w.by, w.place}] })
 	slices.SortFunc(writes, compareWrites)
 	return writes, markers
 }

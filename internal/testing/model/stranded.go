@@ -62,7 +62,7 @@ func (j *judge) isBarredInHindsight(n *node) bool {
 
 // replay makes the tables of some operations. Every application counts there, unless it can hide.
 func (db *database) replay(catalog *schema.Catalog, has func(*node) bool) *database {
-	past := &database{catalog: catalog}
+	past := &database{catalog: catalog, vain: db.vain}
 	past.playAll(slices.DeleteFunc(slices.Clone(db.history.nodes), func(n *node) bool { return !has(n) }))
 	return past
 }
@@ -77,7 +77,7 @@ func (db *database) playAll(live []*node) {
 		return t == nil || w.isApplication() && slices.ContainsFunc(w.Sets, canHide)
 	}
 	db.live = live
-	writes, _ := writesOf(live)
+	writes, _ := db.writesOf(live)
 	db.play(slices.DeleteFunc(writes, isLeftOut))
 }
 

@@ -67,7 +67,7 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
-	v.database, v.history, v.verdicts = fold(v.Catalog, live), h, j
+	v.database, v.history, v.verdicts = fold(v.Catalog, live, h.findVain(slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool { return !shown[n.ID] }), live)), h, j
 	v.Tables = v.database.tables()
 	return v
 }

@@ -98,6 +98,8 @@ type turn struct {
 	catalog *schema.Catalog
 	grants  []op.GrantRef // all in its past
 	usable  []op.GrantRef // its own, and live in its past
+	// isPurging says that the body is of adjustments, and has its anchors.
+	isPurging bool
 }
 
 func (g *generator) step() {
@@ -200,7 +202,9 @@ func (t *turn) sign(body op.Body) (op.Verified, bool) {
 	case 3:
 		d.DB = op.ID{1}
 	}
-	if rows, ok := body.(op.Rows); ok {
+	if t.isPurging {
+		d.Time = op.AdjustmentTime
+	} else if rows, ok := body.(op.Rows); ok {
 		for i := range rows {
 			rows[i].Lift = min(pick[int64](t.rng, 0, 0, 0, 0, 0, 0, 1, 2, 900), math.MaxInt64-d.Time)
 			rows[i].Anchors = t.anchors(rows[i])
