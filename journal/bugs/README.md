@@ -15,7 +15,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
-- [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
 - [dropper-keeps-own-values](dropper-keeps-own-values.md): an author that has dropped a group, or lost its grant there, keeps its values once their rows are deleted
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
@@ -1184,6 +1183,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 ## Fixed since caf34bae
 
+- [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did †
+- [resumed-stream-misses-overwrite](resumed-stream-misses-overwrite.md): a stream that was resumed while a winner was cancelled for the second time never told of its overwrite
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
 - [incomplete-hub-says-synced](incomplete-hub-says-synced.md): a hub that had lost a group's write said that it was synced
 - [killed-old-peer-ends-wait](killed-old-peer-ends-wait.md): beside an earlier build that was killed, an emptied device answers without its own write

@@ -1,6 +1,6 @@
 # dropped-key-keeps-thiefs-cascade: a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did
 
-**Status:** open. Nothing is lost unlisted any more.
+**Status:** fixed under rules 4, by [judging purges in hindsight](../purges-in-hindsight.md). The rest of this page is the account from before that.
 
 **Found by.** An independent check of rows under load, once. It then repeated under rules 2 and 3.
 
@@ -22,8 +22,8 @@ Under `SET NULL` the tasks kept their NULLs, and nothing was listed.
 
 The times are of one run each, on a busy machine. Former views within former views might mend the first, and would only add to the last, which is beyond the 30 s for converging. Every replica judges each parted row again by the dropped constraint.
 
-**Nothing is left to try.** The founder cannot refuse, since a thief's delete looks like any member's until the revocation. A parting cannot make a column read NULL, and rules 2 have none.
+**A wrong guess: that nothing was left to try.** The founder cannot refuse, since a thief's delete looks like any member's until the revocation. A parting cannot make a column read NULL, and rules 2 have none.
 
-**Test.** `TestAReferenceThatWasClearedForAThiefIsListed`. `TestBugRevokingAThiefUndoesACascadeWhoseKeyWasDropped` is expected to fail.
+**Test.** `TestRevokingAThiefUndoesACascadeWhoseKeyWasDropped`, `TestRevokingAThiefUndoesACascadeThroughTwoDroppedKeys` and `TestCrowdedHistoriesWithPurges`.
 
 **Cost.** Every list of conflicts examines each row in which a founder has written such a NULL.

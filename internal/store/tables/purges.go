@@ -29,7 +29,7 @@ type purges struct {
 	all bitmap.Set
 	// unreviewed has those that have arrived, or may have another past, since the last review. A checkpoint saves it.
 	unreviewed bitmap.Set
-	// vain is what _tw_vain holds. It changes only between steps.
+	// vain is what _tw_vain holds. It does not change while a step is being settled.
 	vain map[Pos]places
 }
 
@@ -69,7 +69,7 @@ func purgesAfter(all bitmap.Set, changed Pos) []Pos {
 
 // review decides which changes are in vain, in the log's order. No step may be open.
 //
-// A purge that follows one whose verdicts may change is unreviewed too, since both follow the same changed operation or arrived after it.
+// Every purge that follows an unreviewed one is unreviewed too. A purge is judged by the rows' histories, so the step may stay open meanwhile.
 func (p *purges) review(f *fold) {
 	if p.unreviewed.Len() == 0 {
 		return
@@ -87,12 +87,12 @@ func (p *purges) review(f *fold) {
 			}
 			source.trim()
 		}
-		f.rows.trim(f.options.CacheBytes)
 		if !bytes.Equal(vain, p.vain[pos]) && f.db.ok(f.log.Err()) {
 			p.refold(f, o, vain)
 			source.forget()
 		}
 	}
+	f.settle()
 	p.unreviewed = bitmap.Set{}
 }
 
@@ -109,6 +109,8 @@ func (p *purges) refold(f *fold, o *rowsOp, vain places) {
 	if f.own.Live(o.pos) {
 		f.enqueueBut(o, cancel, func(place int) bool { return former.has(place) || !vain.has(place) })
 		f.enqueueBut(o, apply, func(place int) bool { return !former.has(place) || vain.has(place) })
+	}
+	if f.stepFull() {
 		f.settle()
 	}
 }

@@ -151,10 +151,10 @@ func (db *database) admits(parent *life, named []op.Seen, cascades bool) bool {
 	return false
 }
 
-// readsNull holds for a column of a life that shows, if its reference is broken or gives way.
+// readsNull holds for a column of a life if its reference is broken or gives way.
 func (db *database) readsNull(l *life, column int) bool {
 	return slices.ContainsFunc(l.row.table.ForeignKeys, func(fk schema.ForeignKey) bool {
-		givesWay := func(lost *schema.ForeignKey) bool { return lost.ID == fk.ID }
+		givesWay := func(lost *schema.ForeignKey) bool { return lost != nil && lost.ID == fk.ID }
 		return slices.Contains(fk.Columns, column) && (db.isBroken(l, fk) || slices.ContainsFunc(db.lost(l), givesWay))
 	})
 }

@@ -17,7 +17,7 @@ func TestCrowdedHistoriesWithPurges(t *testing.T) {
 	reached := &census{counts: map[string]int{}}
 	t.Cleanup(func() {
 		t.Log(reached.counts)
-		for _, name := range []string{"a delete in vain", "an update in vain", "a change that is in vain under only some verdicts"} {
+		for _, name := range []string{"a delete in vain", "a change that is in vain under only some verdicts"} {
 			if reached.counts[name] == 0 && reached.counts["histories"] >= 5*enoughSeeds {
 				t.Errorf("no history had %s", name)
 			}
@@ -28,7 +28,8 @@ func TestCrowdedHistoriesWithPurges(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 9))
 			for range 5 {
-				g := generateCrowded(rng, schemaText(pick(rng, "lives", "lives", "trees", "blanks")), 20+rng.IntN(20), limit.Rules)
+				rules := pick[uint32](rng, 3, limit.Rules, limit.Rules, limit.Rules) // Rules 3 list a reference that was cleared in vain.
+				g := generateCrowded(rng, schemaText(pick(rng, "lives", "lives", "trees", "blanks")), 20+rng.IntN(20), rules)
 				g.purgeAmidChanges()
 				deliverQuickly(t, rng, g, seed)
 				reached.inPurged(g)

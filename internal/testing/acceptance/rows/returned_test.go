@@ -127,18 +127,6 @@ func dropAfterTheft(t *testing.T, action string) pair {
 
 const selectSites = `SELECT * FROM t WHERE site NOT NULL`
 
-func TestAReferenceThatWasClearedForAThiefIsListed(t *testing.T) {
-	p := dropAfterTheft(t, "SET NULL")
-	p.want(`[["stranded" "{}" "gym"]]`, selectLapsed)
-	must(0, settle(t, p.member, "stranded", applyTo()))
-	p.want(`[["sweep" "gym"]]`, selectSites)
-	p.want(`[]`, selectLapsed)
-}
-
-func TestUnderRulesTwoAReferenceThatWasClearedForAThiefIsListed(t *testing.T) {
-	TestAReferenceThatWasClearedForAThiefIsListed(t)
-}
-
 const (
 	enterNewWater = `INSERT INTO t VALUES ('water', 'new', 0)`
 	selectNotes   = `SELECT note, (SELECT count(*) FROM tidewatch_conflicts) FROM t ORDER BY id`
