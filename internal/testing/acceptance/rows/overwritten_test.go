@@ -256,13 +256,13 @@ func (s *openStream) catchUp() {
 // seen it. A stream that is open must say so, and so must a replay from any earlier moment.
 func TestAWriterHearsOfAnOverwriteThatComesByWayOfAnother(t *testing.T) {
 	for name, story := range map[string]string{
-		"the same value first": `mine UPDATE t SET a = 'x'; other UPDATE t SET a = 'x'; hear other; winner UPDATE t SET a = 'y'; hear other`,
-		"the same delete":      `mine DELETE FROM t; other DELETE FROM t; hear other; winner INSERT INTO t (id) VALUES ('k'); hear other`,
-		"the same UNIQUE":      `mine UPDATE t SET u = 'x'; other UPDATE t SET a = 'y'; other UPDATE t SET u = 'x'; hear other; thief UPDATE t SET a = '1'; thief UPDATE t SET a = '2'; thief UPDATE t SET a = '3'; taker INSERT INTO t (id, u) VALUES ('l', 'x'); hear thief`,
-		"a revived winner":     `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; revoke other; hear other; withdraw`,
-		"a revived forerunner": `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw`,
+		"the same value first":           `mine UPDATE t SET a = 'x'; other UPDATE t SET a = 'x'; hear other; winner UPDATE t SET a = 'y'; hear other`,
+		"the same delete":                `mine DELETE FROM t; other DELETE FROM t; hear other; winner INSERT INTO t (id) VALUES ('k'); hear other`,
+		"the same UNIQUE":                `mine UPDATE t SET u = 'x'; other UPDATE t SET a = 'y'; other UPDATE t SET u = 'x'; hear other; thief UPDATE t SET a = '1'; thief UPDATE t SET a = '2'; thief UPDATE t SET a = '3'; taker INSERT INTO t (id, u) VALUES ('l', 'x'); hear thief`,
+		"a revived winner":               `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; revoke other; hear other; withdraw`,
+		"a revived forerunner":           `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw`,
 		"a winner that is revived twice": `winner DELETE FROM t; revoke other; hear other; mine UPDATE t SET a = 'x'; withdraw; revoke other; withdraw`,
-		"a cancelled winner":   `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; thief UPDATE t SET a = 'z'; hear thief; hear other; revoke thief`,
+		"a cancelled winner":             `mine UPDATE t SET a = 'x'; winner UPDATE t SET a = 'y'; thief UPDATE t SET a = 'z'; hear thief; hear other; revoke thief`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
