@@ -9,7 +9,7 @@ The figures are medians, with the worst run in brackets. The newer lab's operati
 
 The machine was to be had for under two hours, so several runs are shorter than their defaults, light ones ran side by side, and a join took a million operations and not twelve.
 The release ran once in `overload` and in the stall, both times on a starved host, so those two say little about it. Its lab was given one more line, which reports the phones' bytes.
-Of the runs on that machine, only the fields that are in `docs/results` were kept. A first surge was stopped by our own time limit after 330 s, of which 225 are its load. We do not know how it fared.
+Of the runs on that machine, only the fields that are in `docs/results` and [figures/unlanded](figures/unlanded/README.md) were kept. A first surge was stopped by our own time limit after 330 s, of which 225 are its load. We do not know how it fared.
 
 ### Where the rest of the time goes
 
