@@ -15,6 +15,27 @@ type Carrier interface {
 	Accept(context.Context) (Stream, error)
 }
 
+// Substitute is nil in the product. Package testing/fakeclock sets it, before any mesh starts, so as to reach the meshes
+// that are started through the public API. It returns a mesh's carrier and the addresses at which that listens, or nil
+// if the mesh is to use the network. The context ends with the mesh.
+var Substitute func(context.Context, Config) (Carrier, []Addr, error)
+
+// substitute takes the carrier that Substitute gives, if any, in place of listening and discovery.
+func (m *Mesh) substitute() error {
+	if Substitute == nil || m.config.Carrier != nil {
+		return nil
+	}
+	carrier, addrs, err := Substitute(m.ctx, m.config)
+	if carrier == nil {
+		return err
+	}
+	m.config.Carrier, m.config.Listen, m.config.Discovery = carrier, nil, false
+	for _, a := range addrs {
+		m.listening = append(m.listening, a.multiaddr())
+	}
+	return nil
+}
+
 // A Stream is what a Carrier gives. The peer can still read what was written before Close, which may be called again.
 type Stream struct {
 	io.ReadWriteCloser

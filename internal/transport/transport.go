@@ -202,6 +202,9 @@ func (m *Mesh) start() (err error) {
 	for _, p := range m.protocols() {
 		m.host.Handle(p, m.acceptStream)
 	}
+	if err := m.substitute(); err != nil {
+		return err
+	}
 	var loops []func()
 	for _, s := range m.config.Listen {
 		accepting, err := m.listen(s)

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 func FoundPantry(t *testing.T) (*tidewatch.DB, string) {
-	t.Parallel()
+	fakeclock.Parallel(t)
 	dir := t.TempDir()
 	must(tidewatch.Init(dir, Pantry))
 	db := must(tidewatch.Open(dir, tidewatch.Options{}))

@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
@@ -28,7 +29,7 @@ func NewOldCounty(t *testing.T) *County {
 }
 
 func newCounty(t *testing.T, found func(dir string) tidewatch.ID) *County {
-	t.Parallel()
+	fakeclock.Parallel(t)
 	dir := t.TempDir()
 	c := &County{T: t, Dir: dir, Id: found(dir)}
 	c.Hub = c.Open(dir, tidewatch.Options{})
@@ -96,7 +97,7 @@ func OnlyNorth(c *County, db *tidewatch.DB, dir string, peers ...*tidewatch.DB) 
 
 // NewTown is a county without groups.
 func NewTown(t *testing.T) *County {
-	t.Parallel()
+	fakeclock.Parallel(t)
 	dir := t.TempDir()
 	c := &County{T: t, Id: must(tidewatch.Init(dir, examples.Flood))}
 	c.Hub = c.Open(dir, tidewatch.Options{})

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
@@ -115,6 +116,9 @@ func Await(t *testing.T, db *tidewatch.DB, written tidewatch.Result) {
 
 // SlowLink is an address that leads to another, and brings back so many bytes a second.
 func SlowLink(t *testing.T, to string, perSecond int) string {
+	if fakeclock.IsOn() {
+		return fakeclock.SlowLink(to, perSecond)
+	}
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { l.Close() })
 	go func() {

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // No system picks a port of its own accord from this range. Dozens of processes run tests at once, so each
@@ -46,6 +48,9 @@ func claimBlock() {
 // Listen is a Listen option with a port on loopback that this process has not used lately.
 // Another program may have it, so it must go with AnyPort.
 func Listen() []string {
+	if fakeclock.IsOn() { // Its network never gives a port twice.
+		return []string{"127.0.0.1:0"}
+	}
 	process.Lock()
 	defer process.Unlock()
 	if process.given == len(process.ports) && len(process.claims) < mostBlocks {

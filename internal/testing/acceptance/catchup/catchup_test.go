@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // A relayed is a phone whose only peer is a relay, whose own is the county's hub.
@@ -442,6 +443,9 @@ func TestAPeerThatHasGivenUpDoesNotVouchForACutLog(t *testing.T) {
 
 // stallingProxy passes one connection on to an address, but only the first so many bytes of what comes back.
 func stallingProxy(t *testing.T, to string, most int64) (addr string) {
+	if fakeclock.IsOn() {
+		return fakeclock.StallingLink(to, int(most))
+	}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	go func() {
