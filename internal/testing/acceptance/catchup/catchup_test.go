@@ -62,6 +62,10 @@ func (r *relayed) restoreAfter(f func()) {
 }
 
 func TestAPeerThatIsCatchingUpVouchesForNothing(t *testing.T) {
+	fakeclock.Test(t, testAPeerThatIsCatchingUpVouchesForNothing)
+}
+
+func testAPeerThatIsCatchingUpVouchesForNothing(t *testing.T) {
 	r := newRelayed(t)
 	r.restoreAfter(func() { Await(t, r.Hub, must(AddTask(t, r.phone, "north", "own"))) })
 	must(0, r.phone.Ready(t.Context()))
@@ -95,6 +99,10 @@ func TestATicketWorksOnceThoughTheInvitersPeerIsRestoredToo(t *testing.T) {
 }
 
 func TestACopyWaitsForAPeerUnlessItsOwnerAcceptsIt(t *testing.T) {
+	fakeclock.Test(t, testACopyWaitsForAPeerUnlessItsOwnerAcceptsIt)
+}
+
+func testACopyWaitsForAPeerUnlessItsOwnerAcceptsIt(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("lead", "*")
 	must(0, phone.Close())
@@ -176,6 +184,10 @@ func TestATicketIsNotHonouredUntilItsGroupHasBeenSynced(t *testing.T) {
 
 // A lead follows every group. Its laptop is known to be a copy, and reaches only a volunteer of another group than it wrote in.
 func TestACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne(t *testing.T) {
+	fakeclock.Test(t, testACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne)
+}
+
+func testACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne(t *testing.T) {
 	c := NewCounty(t)
 	outsider, _ := c.Enrol("volunteer", "south")
 	laptop, dir := c.Enrol("lead", "*")
@@ -200,6 +212,10 @@ func TestACopyThatFollowsEveryGroupIsNotSatisfiedByAMemberOfOne(t *testing.T) {
 
 // The key is put in an empty folder, a backup is imported, and the replica is started while its hub is away.
 func TestADeviceThatIsRestoredFromAnExportWaitsForAPeer(t *testing.T) {
+	fakeclock.Test(t, testADeviceThatIsRestoredFromAnExportWaitsForAPeer)
+}
+
+func testADeviceThatIsRestoredFromAnExportWaitsForAPeer(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("lead", "*")
 	must(AddTask(t, phone, "north", "in the backup"))
@@ -261,6 +277,10 @@ func TestAHubDoesNotHonourATicketUntilItsGroupHasBeenSynced(t *testing.T) {
 // A phone and its only peer come back from old disks, while the hub is away. The phone knows that it is a
 // copy. The relay does not, so it gives up on the hub, and from then on counts as a device that was offline.
 func TestAPeerThatHasGivenUpDoesNotVouchForACopy(t *testing.T) {
+	fakeclock.Test(t, testAPeerThatHasGivenUpDoesNotVouchForACopy)
+}
+
+func testAPeerThatHasGivenUpDoesNotVouchForACopy(t *testing.T) {
 	r := newRelayed(t)
 	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
 	oldRelay, oldPhone := BackUp(t, r.relayDir), BackUp(t, r.phoneDir)
@@ -302,6 +322,10 @@ func wantWaitingIn(t *testing.T, db *tidewatch.DB, group string, wait time.Durat
 
 // The relay has run all along, but was cut off when the phone wrote. Nothing gives the phone the hub's address.
 func TestACopyWaitsForEveryPeerThatItRemembers(t *testing.T) {
+	fakeclock.Test(t, testACopyWaitsForEveryPeerThatItRemembers)
+}
+
+func testACopyWaitsForEveryPeerThatItRemembers(t *testing.T) {
 	r := newRelayed(t)
 	hub := must(r.Hub.Status()).Addrs
 	must(0, errors.Join(r.phone.Close(), r.relay.Pause()))
@@ -333,6 +357,10 @@ func keyOnly(t *testing.T, dir string) string {
 
 // The relay has the phone's first write, and only the hub has its second.
 func TestADeviceThatIsRestoredFromItsKeyWaitsAsACopyDoes(t *testing.T) {
+	fakeclock.Test(t, testADeviceThatIsRestoredFromItsKeyWaitsAsACopyDoes)
+}
+
+func testADeviceThatIsRestoredFromItsKeyWaitsAsACopyDoes(t *testing.T) {
 	r := newRelayed(t)
 	hub := must(r.Hub.Status()).Addrs
 	Await(t, r.Hub, must(AddTask(t, r.phone, "north", "early")))
@@ -358,6 +386,10 @@ func TestADeviceThatIsRestoredFromItsKeyWaitsAsACopyDoes(t *testing.T) {
 }
 
 func TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers(t *testing.T) {
+	fakeclock.Test(t, testACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers)
+}
+
+func testACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("lead", "*")
 	must(0, phone.Close())
@@ -391,6 +423,10 @@ func TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers(t *testing.T) {
 
 // Only the relay has acknowledged the phone's writes. It comes back from a backup that lacks them.
 func TestASyncDoesNotGoByWhatAPeerAcknowledgedBeforeItLostItsDisk(t *testing.T) {
+	fakeclock.Test(t, testASyncDoesNotGoByWhatAPeerAcknowledgedBeforeItLostItsDisk)
+}
+
+func testASyncDoesNotGoByWhatAPeerAcknowledgedBeforeItLostItsDisk(t *testing.T) {
 	r := newRelayed(t)
 	must(0, errors.Join(r.phone.Close(), r.relay.Close(), r.Hub.Pause()))
 	oldRelay := BackUp(t, r.relayDir)
@@ -420,6 +456,10 @@ func TestASyncDoesNotGoByWhatAPeerAcknowledgedBeforeItLostItsDisk(t *testing.T) 
 
 // Only the hub and the phone have the last two writes, and the first of those decays on the phone.
 func TestAPeerThatHasGivenUpDoesNotVouchForACutLog(t *testing.T) {
+	fakeclock.Test(t, testAPeerThatHasGivenUpDoesNotVouchForACutLog)
+}
+
+func testAPeerThatHasGivenUpDoesNotVouchForACutLog(t *testing.T) {
 	r := newRelayed(t)
 	hub := must(r.Hub.Status()).Addrs
 	must(0, errors.Join(r.phone.Close(), r.relay.Close()))
@@ -466,9 +506,13 @@ func stallingProxy(t *testing.T, to string, most int64) (addr string) {
 }
 
 func TestAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory(t *testing.T) {
+	fakeclock.Test(t, testAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory)
+}
+
+func testAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory(t *testing.T) {
 	const notes, noteBytes = 200, 4000
 	dir, phoneDir := t.TempDir(), t.TempDir()
-	t.Parallel()
+	fakeclock.Parallel(t)
 	c := &County{T: t, Id: must(tidewatch.Init(dir, clerksNotes))}
 	c.Hub = c.Open(dir, tidewatch.Options{})
 	c.Grant(must(tidewatch.DeviceKey(phoneDir)), "clerk", "*")
@@ -496,6 +540,10 @@ func TestAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory(t *testing.T) {
 
 // The first of two writes that no peer has decays, so the second waits in the salvage file.
 func TestASyncIsNotDoneWhileOwnWritesAreCutFromTheLog(t *testing.T) {
+	fakeclock.Test(t, testASyncIsNotDoneWhileOwnWritesAreCutFromTheLog)
+}
+
+func testASyncIsNotDoneWhileOwnWritesAreCutFromTheLog(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("lead", "*")
 	must(0, phone.Pause())
@@ -545,6 +593,10 @@ func TestADeviceThatIsRestoredFromAnExportOlderThanItsFirstWriteWaitsForAPeer(t 
 // Commands without serve warn before they write in a folder that is partly restored.
 // That a backup shows no other member says nothing of later ones.
 func TestAFounderThatIsRestoredFromAnExportIsPartlyRestored(t *testing.T) {
+	fakeclock.Test(t, testAFounderThatIsRestoredFromAnExportIsPartlyRestored)
+}
+
+func testAFounderThatIsRestoredFromAnExportIsPartlyRestored(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	for id, hasFellow := range []bool{false, true} {
 		must(c.Hub.Exec(t.Context(), `INSERT INTO notes VALUES (?, 'own')`, id))
@@ -568,6 +620,10 @@ func TestAFounderThatIsRestoredFromAnExportIsPartlyRestored(t *testing.T) {
 
 // The backup was made before the founder's first link.
 func TestACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember(t *testing.T) {
+	fakeclock.Test(t, testACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember)
+}
+
+func testACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember(t *testing.T) {
 	c, phoneDir := newHub(t, clerksNotes), t.TempDir()
 	c.Grant(must(tidewatch.DeviceKey(phoneDir)), "clerk", "*")
 	must(0, c.Hub.Close())
@@ -587,6 +643,10 @@ func TestACopyThatRemembersNoPeerWaitsIfItsLogHasAnotherMember(t *testing.T) {
 
 // The export has a write of the device's own, so the folder knows that it is restored.
 func TestARestoredFolderThatIsGivenNoPeerWaits(t *testing.T) {
+	fakeclock.Test(t, testARestoredFolderThatIsGivenNoPeerWaits)
+}
+
+func testARestoredFolderThatIsGivenNoPeerWaits(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	must(phone.Exec(t.Context(), `INSERT INTO notes VALUES (1, 'exported')`))
@@ -619,6 +679,10 @@ func TestARestoredFolderThatIsGivenNoPeerWaits(t *testing.T) {
 
 // The device was enrolled with a grant and no ticket. The file is the hub's, and is older than the device's first write.
 func TestADeviceWithNoTicketWaitsAfterAnothersExport(t *testing.T) {
+	fakeclock.Test(t, testADeviceWithNoTicketWaitsAfterAnothersExport)
+}
+
+func testADeviceWithNoTicketWaitsAfterAnothersExport(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	file := exportOf(t, c.Hub)
@@ -658,7 +722,7 @@ func TestAFirstJoinByFileNeedsNoPeerUntilTheKeyHasBeenUsed(t *testing.T) {
 // The key is put in an empty folder, whose download is cut off. The file that finishes it is older than the device's write.
 func TestAFileThatFinishesTheDownloadOfAUsedKeyIsARestore(t *testing.T) {
 	for name, follow := range map[string][]string{"all its groups": nil, "narrowed": {"north"}} {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			c := newHub(t, clerksTasks)
 			dir := newClerk(c, "north", "south")
 			addNorthernBulk(c)
@@ -686,6 +750,10 @@ func TestAFileThatFinishesTheDownloadOfAUsedKeyIsARestore(t *testing.T) {
 
 // The device trades only by files. After its restore has been accepted, one brings back its later write.
 func TestAFileThatBeliesAnAcceptedRestoreNeedsTheOwnersWordAgain(t *testing.T) {
+	fakeclock.Test(t, testAFileThatBeliesAnAcceptedRestoreNeedsTheOwnersWordAgain)
+}
+
+func testAFileThatBeliesAnAcceptedRestoreNeedsTheOwnersWordAgain(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	dir := newClerk(c, "*")
 	must(0, importInto(c, dir, exportOf(t, c.Hub)))

@@ -6,10 +6,15 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // While a laptop is off, a thief opens the east, the founder writes there, and the opening is cancelled. The laptop then meets only the north.
 func TestAHubSaysThatItMayLackAGroupWhoseOpeningIsCancelled(t *testing.T) {
+	fakeclock.Test(t, testAHubSaysThatItMayLackAGroupWhoseOpeningIsCancelled)
+}
+
+func testAHubSaysThatItMayLackAGroupWhoseOpeningIsCancelled(t *testing.T) {
 	c, ctx := NewCounty(t), t.Context()
 	north, _ := c.Enrol("coordinator", "north")
 	thief, _ := c.Enrol("lead", "*")

@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // doubts reports whether a replica has an alert that names a member as the reason why it is not synced.
@@ -98,6 +99,10 @@ func TestALaterBacklogIsNotForgottenWhenItsLinkBreaks(t *testing.T) {
 
 // The source of the first download is no superior, and leaves half-way. The only other member was switched off before the bulk.
 func TestAHalfFilledDiskIsNotSyncedOnAStaleMembersWord(t *testing.T) {
+	fakeclock.Test(t, testAHalfFilledDiskIsNotSyncedOnAStaleMembersWord)
+}
+
+func testAHalfFilledDiskIsNotSyncedOnAStaleMembersWord(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	halfDir := newClerk(c, "*")
 	source, _ := c.Enrol("clerk", "*")
@@ -122,6 +127,10 @@ func TestAHalfFilledDiskIsNotSyncedOnAStaleMembersWord(t *testing.T) {
 
 // The second hub has the root through a member of the north. The phone has all that it knows of the south from that hub.
 func TestANewcomerDoesNotVouchForAGroupThatItsHubLacks(t *testing.T) {
+	fakeclock.Test(t, testANewcomerDoesNotVouchForAGroupThatItsHubLacks)
+}
+
+func testANewcomerDoesNotVouchForAGroupThatItsHubLacks(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	hubDir, phoneDir := newClerk(c, "*"), newClerk(c, "south")
 	must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', 1, 'settled')`))

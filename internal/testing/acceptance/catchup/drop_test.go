@@ -14,12 +14,13 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // A write has reached one peer, and the hub is away. Whichever of the two leaves south last must keep it.
 func TestTwoDropsDoNotDeleteEveryCopyOfAWrite(t *testing.T) {
 	for _, first := range []string{"writer", "peer", "neither"} {
-		t.Run(first, func(t *testing.T) {
+		fakeclock.Run(t, first, func(t *testing.T) {
 			c := NewCounty(t)
 			leaver, leaverDir := c.Enrol("lead", "*")
 			last, lastDir := c.Enrol("lead", "*")
@@ -253,8 +254,8 @@ func TestKeepingThroughAWriteKeepsEarlierWorkInAGroupThatWasDropped(t *testing.T
 // A command without serve opens the folder offline, and follows every group. It must not take what it has of south for all of it.
 func TestAGroupThatWasLeftOutCountsAsUnfollowedUntilItHasBeenFetched(t *testing.T) {
 	for _, how := range []string{"dropped", "left out", "dropped and restored", "dropped and met by a newcomer", "dropped and met by a newcomer twice"} {
-		t.Run(how, func(t *testing.T) {
-			t.Parallel()
+		fakeclock.Run(t, how, func(t *testing.T) {
+			fakeclock.Parallel(t)
 			dir := t.TempDir()
 			c := &County{T: t, Id: must(tidewatch.Init(dir, examples.FloodGroups))}
 			c.Hub = c.Open(dir, tidewatch.Options{})
@@ -607,6 +608,10 @@ func TestAStalePeerDoesNotSyncADroppedGroup(t *testing.T) {
 
 // The last write uses a grant that was made in the south, and a column is added after the drop. The only peer has neither grant nor write.
 func TestAMissingGrantDoesNotExcuseADroppedHead(t *testing.T) {
+	fakeclock.Test(t, testAMissingGrantDoesNotExcuseADroppedHead)
+}
+
+func testAMissingGrantDoesNotExcuseADroppedHead(t *testing.T) {
 	c := NewCounty(t)
 	laptop, dir := c.Enrol("lead", "*")
 	stale, staleDir := c.Enrol("lead", "*")
@@ -766,6 +771,10 @@ func TestAFileForAnothersHoldingsFetchesNoGroup(t *testing.T) {
 
 // One owner goes on from half of the north. Neither a later run there nor a device that imports its export has accepted that.
 func TestAPartThatWasAcceptedIsNotFetched(t *testing.T) {
+	fakeclock.Test(t, testAPartThatWasAcceptedIsNotFetched)
+}
+
+func testAPartThatWasAcceptedIsNotFetched(t *testing.T) {
 	c := NewCounty(t)
 	writer, _ := c.Enrol("coordinator", "north")
 	halfDir, newDir := t.TempDir(), t.TempDir()
@@ -792,6 +801,10 @@ func TestAPartThatWasAcceptedIsNotFetched(t *testing.T) {
 
 // A revocation cancels the last of a member's dropped writes and keeps the first. The only peer has the revocation and neither write.
 func TestARevokedHeadDoesNotExcuseTheWritesThatAreKept(t *testing.T) {
+	fakeclock.Test(t, testARevokedHeadDoesNotExcuseTheWritesThatAreKept)
+}
+
+func testARevokedHeadDoesNotExcuseTheWritesThatAreKept(t *testing.T) {
 	c := NewCounty(t)
 	laptop, dir := c.Enrol("lead", "*")
 	writer, _ := c.Enrol("coordinator", "south")

@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 func TestAKeeperThatHasDroppedAGroupHoldsUpNoCopyThatHasItsWrites(t *testing.T) {
@@ -40,7 +41,7 @@ func TestAKeeperThatHasDroppedAGroupHoldsUpNoCopyThatHasItsWrites(t *testing.T) 
 // A phone that was linked during the drop has no write in the laptop's file.
 func TestACopyWaitsForTheWriteThatItsKeeperHasDropped(t *testing.T) {
 	for name, isTold := range map[string]bool{"the hub brings it": true, "the file brings it": false} {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			c, ctx := newHub(t, sheltersAndTasks), t.Context()
 			newClerk(c, "north")
 			dir := newClerk(c, "south")

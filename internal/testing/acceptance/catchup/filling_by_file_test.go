@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // These tests are of when a file completes a first download.
@@ -55,6 +56,10 @@ func wantCutShort(t *testing.T, err error) {
 }
 
 func TestAnImportThatHadNothingOfAGroupCompletesNoDownloadOfIt(t *testing.T) {
+	fakeclock.Test(t, testAnImportThatHadNothingOfAGroupCompletesNoDownloadOfIt)
+}
+
+func testAnImportThatHadNothingOfAGroupCompletesNoDownloadOfIt(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	outsider, _ := c.Enrol("clerk", "south")
@@ -75,6 +80,10 @@ func wantPartRefused(c *County, dir string) {
 }
 
 func TestAFirstImportThatFailsLeavesAPartUntilAFileOrAPeerBringsTheRest(t *testing.T) {
+	fakeclock.Test(t, testAFirstImportThatFailsLeavesAPartUntilAFileOrAPeerBringsTheRest)
+}
+
+func testAFirstImportThatFailsLeavesAPartUntilAFileOrAPeerBringsTheRest(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	byFile, byPeer := newClerk(c, "north"), newClerk(c, "north")
 	addNorthernBulk(c)
@@ -136,6 +145,10 @@ func TestAFirstImportWithRefusalsLeavesAPart(t *testing.T) {
 
 // One device left the north after its first row, and the other after its last.
 func TestAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome(t *testing.T) {
+	fakeclock.Test(t, testAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome)
+}
+
+func testAHandoverCompletesADownloadOnlyIfItHasAllThatHadCome(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir, earlyDir, lateDir := newClerk(c, "north"), newClerk(c, "north", "south"), newClerk(c, "north", "south")
 	visit := func(dir string) {
@@ -186,6 +199,10 @@ func TestAWholeFileFinishesAFirstDownload(t *testing.T) {
 
 // A folder with half of the north has settled for the south. Its export then fills another folder of the same device.
 func TestAPartThatIsExportedAndImportedCompletesNoDownload(t *testing.T) {
+	fakeclock.Test(t, testAPartThatIsExportedAndImportedCompletesNoDownload)
+}
+
+func testAPartThatIsExportedAndImportedCompletesNoDownload(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	dir, halfDir := newClerk(c, "north", "south"), newClerk(c, "north")
 	addNorthernBulk(c)
@@ -206,6 +223,10 @@ func TestAPartThatIsExportedAndImportedCompletesNoDownload(t *testing.T) {
 
 // None of the files comes from a device that has the whole of what the folder has begun.
 func TestAFileThatIsOlderOrIsItselfAPartFinishesNoDownload(t *testing.T) {
+	fakeclock.Test(t, testAFileThatIsOlderOrIsItselfAPartFinishesNoDownload)
+}
+
+func testAFileThatIsOlderOrIsItselfAPartFinishesNoDownload(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	dir, otherDir, emptyDir := newClerk(c, "north"), newClerk(c, "north"), newClerk(c, "north")
 	early := c.Open(newClerk(c, "north"), tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
@@ -240,6 +261,10 @@ func TestAFileThatIsOlderOrIsItselfAPartFinishesNoDownload(t *testing.T) {
 
 // The founder has left the north. A clerk of the south is given that, and writes there before all of it has been handed over.
 func TestAWriteDuringAHandoverDoesNotKeepItFromCompletingTheDownload(t *testing.T) {
+	fakeclock.Test(t, testAWriteDuringAHandoverDoesNotKeepItFromCompletingTheDownload)
+}
+
+func testAWriteDuringAHandoverDoesNotKeepItFromCompletingTheDownload(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	newDir := newClerk(c, "north")
 	clerk, dir := c.Enrol("clerk", "south")
@@ -265,6 +290,10 @@ func TestAWriteDuringAHandoverDoesNotKeepItFromCompletingTheDownload(t *testing.
 
 // A clerk has half of the north from one leaver, and writes there. Another, who left after the first row, hands that over.
 func TestAWriteDoesNotHideThatAHandoverLacksWhatHadCome(t *testing.T) {
+	fakeclock.Test(t, testAWriteDoesNotHideThatAHandoverLacksWhatHadCome)
+}
+
+func testAWriteDoesNotHideThatAHandoverLacksWhatHadCome(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	newDir, earlyDir := newClerk(c, "north"), newClerk(c, "north", "south")
 	clerk, dir := c.Enrol("clerk", "south")
@@ -291,6 +320,10 @@ func TestAWriteDoesNotHideThatAHandoverLacksWhatHadCome(t *testing.T) {
 
 // The device was enrolled with a grant and no ticket, and made its backup before its first write.
 func TestADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite(t *testing.T) {
+	fakeclock.Test(t, testADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite)
+}
+
+func testADeviceWithNoTicketWaitsAfterAnExportOlderThanItsFirstWrite(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	var backup bytes.Buffer
@@ -363,6 +396,10 @@ func TestAnExportHasEveryGroupThatTheHoldingsShowAGrantIn(t *testing.T) {
 
 // The folder's part came from a file, so nothing says who has the rest.
 func TestAPartFromAFileIsNotFilledByItsOwnEcho(t *testing.T) {
+	fakeclock.Test(t, testAPartFromAFileIsNotFilledByItsOwnEcho)
+}
+
+func testAPartFromAFileIsNotFilledByItsOwnEcho(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	cutDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	addNorthernBulk(c)

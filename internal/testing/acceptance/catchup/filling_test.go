@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 const bulkNotes, bulkNoteBytes = 200, 4000
@@ -19,7 +20,7 @@ const bulkNotes, bulkNoteBytes = 200, 4000
 // newHub founds a database, and starts its founder.
 func newHub(t *testing.T, schema string) *County {
 	dir := t.TempDir()
-	t.Parallel()
+	fakeclock.Parallel(t)
 	c := &County{T: t, Dir: dir, Id: must(tidewatch.Init(dir, schema))}
 	c.Hub = c.Open(dir, tidewatch.Options{})
 	return c
@@ -59,6 +60,10 @@ func wantAnswer(t *testing.T, db *tidewatch.DB) {
 }
 
 func TestTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
+	fakeclock.Test(t, testTwoEmptyDisksDoNotVouchForEachOther)
+}
+
+func testTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
 	c, aDir, bDir := newHub(t, clerksNotes), t.TempDir(), t.TempDir()
 	c.Grant(must(tidewatch.DeviceKey(aDir)), "clerk", "*")
 	c.Grant(must(tidewatch.DeviceKey(bDir)), "clerk", "*")
@@ -76,6 +81,10 @@ func TestTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
 }
 
 func TestAHalfFilledFolderWaitsHoweverItIsOpened(t *testing.T) {
+	fakeclock.Test(t, testAHalfFilledFolderWaitsHoweverItIsOpened)
+}
+
+func testAHalfFilledFolderWaitsHoweverItIsOpened(t *testing.T) {
 	c, dir := newHub(t, clerksNotes), t.TempDir()
 	c.Grant(must(tidewatch.DeviceKey(dir)), "clerk", "*")
 	addBulk(c)
@@ -143,6 +152,10 @@ func wantWaitBeyondTheNorth(c *County, dir string) {
 }
 
 func TestAnEmptyDiskThatWasFilledInOneGroupStillWaitsForTheOthers(t *testing.T) {
+	fakeclock.Test(t, testAnEmptyDiskThatWasFilledInOneGroupStillWaitsForTheOthers)
+}
+
+func testAnEmptyDiskThatWasFilledInOneGroupStillWaitsForTheOthers(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("lead", "*")
 	Await(t, c.Hub, must(AddTask(t, phone, "south", "own")))
@@ -151,6 +164,10 @@ func TestAnEmptyDiskThatWasFilledInOneGroupStillWaitsForTheOthers(t *testing.T) 
 }
 
 func TestACutLogThatWasRepairedInOneGroupStillWaitsForTheOthers(t *testing.T) {
+	fakeclock.Test(t, testACutLogThatWasRepairedInOneGroupStillWaitsForTheOthers)
+}
+
+func testACutLogThatWasRepairedInOneGroupStillWaitsForTheOthers(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("lead", "*")
 	Await(t, phone, must(AddTask(t, c.Hub, "south", decaying)))
@@ -175,6 +192,10 @@ func TestTwoNewDevicesOfAGroupDoNotWaitForEachOther(t *testing.T) {
 
 // A member of the south brings the whole root, and the only carrier of the north stalls.
 func TestAnEmptyDiskDoesNotAnswerFromAPartOfAGroup(t *testing.T) {
+	fakeclock.Test(t, testAnEmptyDiskDoesNotAnswerFromAPartOfAGroup)
+}
+
+func testAnEmptyDiskDoesNotAnswerFromAPartOfAGroup(t *testing.T) {
 	c, dir := newHub(t, `CREATE ROLE clerk GRANTED BY founder;
 		CREATE TABLE tasks (org TEXT, id INTEGER, body TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);
 		CREATE POLICY own ON tasks USING (has_role('clerk', org));`), t.TempDir()
@@ -197,6 +218,10 @@ func TestAnEmptyDiskDoesNotAnswerFromAPartOfAGroup(t *testing.T) {
 
 // Both have the root from a member of the south, and half of the north.
 func TestTwoHalfFilledDisksOfAGroupDoNotCallItSynced(t *testing.T) {
+	fakeclock.Test(t, testTwoHalfFilledDisksOfAGroupDoNotCallItSynced)
+}
+
+func testTwoHalfFilledDisksOfAGroupDoNotCallItSynced(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	firstDir, secondDir := newClerk(c, "north"), newClerk(c, "north")
 	outsider, _ := c.Enrol("clerk", "south")
@@ -248,6 +273,10 @@ func wantAllOrNoAnswer(t *testing.T, db *tidewatch.DB, wait time.Duration) {
 
 // A new device has given up on the north, and then fetches the half of it that another has.
 func TestAHalfFilledDiskIsNotFilledByItsOwnHalf(t *testing.T) {
+	fakeclock.Test(t, testAHalfFilledDiskIsNotFilledByItsOwnHalf)
+}
+
+func testAHalfFilledDiskIsNotFilledByItsOwnHalf(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	outsider, _ := c.Enrol("clerk", "south")
@@ -276,6 +305,10 @@ func TestAnOfflineFolderDoesNotAnswerFromAPartOfItsSecondGroup(t *testing.T) {
 
 // The new device's only peer has left the north, and hands all of it over.
 func TestAnEmptyDiskThatIsHandedAGroupAnswers(t *testing.T) {
+	fakeclock.Test(t, testAnEmptyDiskThatIsHandedAGroupAnswers)
+}
+
+func testAnEmptyDiskThatIsHandedAGroupAnswers(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	newDir, leaverDir := newClerk(c, "north"), newClerk(c, "north", "south")
 	written := must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 1, '')`))
@@ -294,6 +327,10 @@ func TestAnEmptyDiskThatIsHandedAGroupAnswers(t *testing.T) {
 
 // No device that has had the north is ever met, so its members have only each other.
 func TestTheMembersOfAGroupWithNoKnownSourceFillEachOther(t *testing.T) {
+	fakeclock.Test(t, testTheMembersOfAGroupWithNoKnownSourceFillEachOther)
+}
+
+func testTheMembersOfAGroupWithNoKnownSourceFillEachOther(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	firstDir, secondDir := newClerk(c, "north"), newClerk(c, "north")
 	outsider, _ := c.Enrol("clerk", "south")
@@ -310,6 +347,10 @@ func TestTheMembersOfAGroupWithNoKnownSourceFillEachOther(t *testing.T) {
 
 // Each has the whole of one group and a part of the other, and there is nobody else.
 func TestTwoHalfFilledDisksCompleteEachOther(t *testing.T) {
+	fakeclock.Test(t, testTwoHalfFilledDisksCompleteEachOther)
+}
+
+func testTwoHalfFilledDisksCompleteEachOther(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	dirs := map[string]string{"north": newClerk(c, "north", "south"), "south": newClerk(c, "north", "south")}
 	for group := range dirs {
@@ -406,6 +447,10 @@ func leaveTheNorthToAMember(c *County) (south string) {
 }
 
 func TestAFounderThatPassesByLeavesAGroupAsItWas(t *testing.T) {
+	fakeclock.Test(t, testAFounderThatPassesByLeavesAGroupAsItWas)
+}
+
+func testAFounderThatPassesByLeavesAGroupAsItWas(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	newDir := newClerk(c, "north")
 	leaveTheNorthToAMember(c)
@@ -426,6 +471,10 @@ func wantNoEcho(c *County, halfDir, otherDir, south string) {
 }
 
 func TestAHalfOfAGroupThatTheFounderNeverHadIsNotFilledByItself(t *testing.T) {
+	fakeclock.Test(t, testAHalfOfAGroupThatTheFounderNeverHadIsNotFilledByItself)
+}
+
+func testAHalfOfAGroupThatTheFounderNeverHadIsNotFilledByItself(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	south := leaveTheNorthToAMember(c)
@@ -445,6 +494,10 @@ func TestAHalfFilledFolderWaitsWithoutItsListOfPeers(t *testing.T) {
 
 // A member that had begun a download comes back with an empty disk, and fetches the part. The founder has the rest, and is away.
 func TestASourceThatHasLostItsDiskCompletesNoDownload(t *testing.T) {
+	fakeclock.Test(t, testASourceThatHasLostItsDiskCompletesNoDownload)
+}
+
+func testASourceThatHasLostItsDiskCompletesNoDownload(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir := newClerk(c, "north")
 	member, dir := c.Enrol("clerk", "north")

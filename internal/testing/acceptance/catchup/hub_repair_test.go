@@ -9,22 +9,35 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // These tests are of when the repair of a hub's log may end.
 
 // The south trades by files, and the hub's log is damaged among its rows. The hub's only peer is of the north.
 func TestAHubsRepairDoesNotEndWithoutAGroupThatItHasLost(t *testing.T) {
+	fakeclock.Test(t, testAHubsRepairDoesNotEndWithoutAGroupThatItHasLost)
+}
+
+func testAHubsRepairDoesNotEndWithoutAGroupThatItHasLost(t *testing.T) {
 	wantRepairToAwaitSouth(t, false, "before", decaying, "after")
 }
 
 // No salvaged operation lacks a parent then.
 func TestAHubsRepairDoesNotEndWithoutTheLastOperationsOfAGroup(t *testing.T) {
+	fakeclock.Test(t, testAHubsRepairDoesNotEndWithoutTheLastOperationsOfAGroup)
+}
+
+func testAHubsRepairDoesNotEndWithoutTheLastOperationsOfAGroup(t *testing.T) {
 	wantRepairToAwaitSouth(t, false, "first", "before", decaying)
 }
 
 // No index names what is lost, as after a crash, and new work of the north gives the log its old length.
 func TestAHubsRepairDoesNotTakeNewOperationsForLostOnes(t *testing.T) {
+	fakeclock.Test(t, testAHubsRepairDoesNotTakeNewOperationsForLostOnes)
+}
+
+func testAHubsRepairDoesNotTakeNewOperationsForLostOnes(t *testing.T) {
 	wantRepairToAwaitSouth(t, true, "first", "before", decaying)
 }
 
@@ -78,6 +91,10 @@ func loseSouthsTail(c *County, t *testing.T, southDir string) {
 
 // The member has been off since before all three rows, so it has less than the hub has kept.
 func TestAStaleMemberDoesNotEndAHubsRepair(t *testing.T) {
+	fakeclock.Test(t, testAStaleMemberDoesNotEndAHubsRepair)
+}
+
+func testAStaleMemberDoesNotEndAHubsRepair(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := newClerk(c, "south"), newClerk(c, "south")
 	stale, staleDir := c.Enrol("clerk", "south")
@@ -132,6 +149,10 @@ func repairWithoutACancelledOperation(t *testing.T, alsoDamage func(dir string))
 
 // The hub follows only the north for one run, which can bring back nothing of the south.
 func TestANarrowedRunDoesNotEndTheRepairOfAnotherGroup(t *testing.T) {
+	fakeclock.Test(t, testANarrowedRunDoesNotEndTheRepairOfAnotherGroup)
+}
+
+func testANarrowedRunDoesNotEndTheRepairOfAnotherGroup(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := newClerk(c, "south"), newClerk(c, "south")
 	north, _ := c.Enrol("clerk", "north")

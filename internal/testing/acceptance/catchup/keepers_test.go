@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // restoreBesideTwoMembers restores a phone that has one note, and has written a second that only the hub has. The hub is away.
@@ -43,6 +44,10 @@ func restoreBesideTwoMembers(c *County) (phone *tidewatch.DB) {
 }
 
 func TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites(t *testing.T) {
+	fakeclock.Test(t, testACopyWaitsForEveryPeerThatHasEverKeptItsWrites)
+}
+
+func testACopyWaitsForEveryPeerThatHasEverKeptItsWrites(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone := restoreBesideTwoMembers(c)
 	Link(c.Hub, phone)
@@ -51,6 +56,10 @@ func TestACopyWaitsForEveryPeerThatHasEverKeptItsWrites(t *testing.T) {
 }
 
 func TestACopyThatItsOwnerAcceptsWithoutAnAbsentPeerLosesNothingAndIsTold(t *testing.T) {
+	fakeclock.Test(t, testACopyThatItsOwnerAcceptsWithoutAnAbsentPeerLosesNothingAndIsTold)
+}
+
+func testACopyThatItsOwnerAcceptsWithoutAnAbsentPeerLosesNothingAndIsTold(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone := restoreBesideTwoMembers(c)
 	must(0, phone.AcceptOldDisk(t.Context()))
@@ -73,7 +82,7 @@ func TestAnOptionThatIsLeftOnAcceptsNoLaterRestore(t *testing.T) {
 		"accepts":      {AcceptOldDisk: true, Copied: true},
 		"gives up too": {AcceptOldDisk: true, Copied: true, GiveUpLostWork: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			c := newHub(t, clerksNotes)
 			must(0, c.Hub.Close())
 			hub := c.Open(c.Dir, standing)
@@ -95,6 +104,10 @@ func TestAnOptionThatIsLeftOnAcceptsNoLaterRestore(t *testing.T) {
 
 // The hub is synced, and so looks at its links only once a second.
 func TestACopyWaitsForAPeerThatHasSyncedOnlyBriefly(t *testing.T) {
+	fakeclock.Test(t, testACopyWaitsForAPeerThatHasSyncedOnlyBriefly)
+}
+
+func testACopyWaitsForAPeerThatHasSyncedOnlyBriefly(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	steady, _ := c.Enrol("clerk", "*")
 	Eventually(t, "the hub is synced", func() bool { return must(c.Hub.Status()).Synced })
@@ -112,6 +125,10 @@ func TestACopyWaitsForAPeerThatHasSyncedOnlyBriefly(t *testing.T) {
 }
 
 func TestACopyDoesNotWaitForAPeerWhoseGrantWasCancelled(t *testing.T) {
+	fakeclock.Test(t, testACopyDoesNotWaitForAPeerWhoseGrantWasCancelled)
+}
+
+func testACopyDoesNotWaitForAPeerWhoseGrantWasCancelled(t *testing.T) {
 	c, ctx, puppetDir := newHub(t, sheltersAndTasks), t.Context(), t.TempDir()
 	steady, _ := c.Enrol("clerk", "*")
 	thief, _ := c.Enrol("lead", "*")
@@ -127,6 +144,10 @@ func TestACopyDoesNotWaitForAPeerWhoseGrantWasCancelled(t *testing.T) {
 
 // The phone's write is with the hub, which is away, and in the file that the laptop's drop has left.
 func TestACopyDoesNotGoByAPeerThatHasDroppedItsGroup(t *testing.T) {
+	fakeclock.Test(t, testACopyDoesNotGoByAPeerThatHasDroppedItsGroup)
+}
+
+func testACopyDoesNotGoByAPeerThatHasDroppedItsGroup(t *testing.T) {
 	c, ctx := newHub(t, sheltersAndTasks), t.Context()
 	newClerk(c, "north")
 	dir := newClerk(c, "south")
@@ -160,6 +181,10 @@ func TestACopyDoesNotGoByAPeerThatHasDroppedItsGroup(t *testing.T) {
 
 // The hub comes back with only its key. A phone that is out of date links first, and the one with the hub's write is away.
 func TestARestoredHubDoesNotGoByItsFirstCaller(t *testing.T) {
+	fakeclock.Test(t, testARestoredHubDoesNotGoByItsFirstCaller)
+}
+
+func testARestoredHubDoesNotGoByItsFirstCaller(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	keeper, _ := c.Enrol("clerk", "*")
 	stale, _ := c.Enrol("clerk", "*")
@@ -173,6 +198,10 @@ func TestARestoredHubDoesNotGoByItsFirstCaller(t *testing.T) {
 
 // The phone's write went through the relay to the hub, which is away. The phone and the relay are both restored, and a stale member links.
 func TestACopyDoesNotGoByARelayThatWaitsItself(t *testing.T) {
+	fakeclock.Test(t, testACopyDoesNotGoByARelayThatWaitsItself)
+}
+
+func testACopyDoesNotGoByARelayThatWaitsItself(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	dir := newClerk(c, "*")
 	relay, relayDir := c.Enrol("clerk", "*")
@@ -201,6 +230,10 @@ func TestACopyDoesNotGoByARelayThatWaitsItself(t *testing.T) {
 
 // The copy is from before either phone was enrolled, and is given the address of the one that is out of date.
 func TestACopyWaitsForAKeeperOfWhichOnlyAPeerHasItsWord(t *testing.T) {
+	fakeclock.Test(t, testACopyWaitsForAKeeperOfWhichOnlyAPeerHasItsWord)
+}
+
+func testACopyWaitsForAKeeperOfWhichOnlyAPeerHasItsWord(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	must(0, c.Hub.Close())
 	backup := BackUp(t, c.Dir)
@@ -223,6 +256,10 @@ func TestACopyWaitsForAKeeperOfWhichOnlyAPeerHasItsWord(t *testing.T) {
 
 // The first caller left before the hub had ever been linked to the phone that has its write.
 func TestAnEmptiedHubThatIsGivenNoAddressAsksEveryMember(t *testing.T) {
+	fakeclock.Test(t, testAnEmptiedHubThatIsGivenNoAddressAsksEveryMember)
+}
+
+func testAnEmptiedHubThatIsGivenNoAddressAsksEveryMember(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	keeperDir := newClerk(c, "*")
 	stale, _ := c.Enrol("clerk", "*")
@@ -240,6 +277,10 @@ func TestAnEmptiedHubThatIsGivenNoAddressAsksEveryMember(t *testing.T) {
 }
 
 func TestAKeyThatIsPutInAfterTheImportCountsAsRestored(t *testing.T) {
+	fakeclock.Test(t, testAKeyThatIsPutInAfterTheImportCountsAsRestored)
+}
+
+func testAKeyThatIsPutInAfterTheImportCountsAsRestored(t *testing.T) {
 	c, restored := newHub(t, clerksNotes), t.TempDir()
 	phone, dir := c.Enrol("clerk", "*")
 	backup := exportOf(t, phone)
@@ -278,6 +319,10 @@ func TestACopyThatLacksItsMarksIsKnownForOne(t *testing.T) {
 
 // The first release synced with members of other groups, whose grants and revocations this device never holds.
 func TestAnIntactFolderInheritsNoKeeperThatIsNoMember(t *testing.T) {
+	fakeclock.Test(t, testAnIntactFolderInheritsNoKeeperThatIsNoMember)
+}
+
+func testAnIntactFolderInheritsNoKeeperThatIsNoMember(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	dir, outsider := newClerk(c, "*"), must(tidewatch.DeviceKey(t.TempDir())).String()
 	must(0, importInto(c, dir, exportOf(t, c.Hub)))

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/op"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // absentFollower enrols a member of both groups, and closes it. The function starts it again, off the network.
@@ -35,6 +36,10 @@ func awaitHandover(t *testing.T, db *tidewatch.DB) {
 
 // Each has taken the other's write in the south, so neither has one that is unacknowledged.
 func TestTwoDevicesThatHaveLeftAGroupHandItsWritesToAFollower(t *testing.T) {
+	fakeclock.Test(t, testTwoDevicesThatHaveLeftAGroupHandItsWritesToAFollower)
+}
+
+func testTwoDevicesThatHaveLeftAGroupHandItsWritesToAFollower(t *testing.T) {
 	c := NewCounty(t)
 	startFollower := absentFollower(c)
 	a, aDir := c.Enrol("lead", "*")
@@ -74,6 +79,10 @@ func TestANarrowedDeviceHandsOnWhatItAcknowledgedAsAFollower(t *testing.T) {
 }
 
 func TestANarrowedDeviceSendsAgainWhatARestoredPeerHadAcknowledged(t *testing.T) {
+	fakeclock.Test(t, testANarrowedDeviceSendsAgainWhatARestoredPeerHadAcknowledged)
+}
+
+func testANarrowedDeviceSendsAgainWhatARestoredPeerHadAcknowledged(t *testing.T) {
 	c := NewCounty(t)
 	peer, peerDir := c.Enrol("lead", "*")
 	phone, dir := c.Enrol("lead", "*")
@@ -177,6 +186,10 @@ func TestAnUnsentWriteFetchesNothingOfTheGroupThatWasLeft(t *testing.T) {
 
 // Only the south's own operations can tell the phone that its write counts again.
 func TestACancelledWriteInAGroupThatWasLeftIsSentOnceItIsRevived(t *testing.T) {
+	fakeclock.Test(t, testACancelledWriteInAGroupThatWasLeftIsSentOnceItIsRevived)
+}
+
+func testACancelledWriteInAGroupThatWasLeftIsSentOnceItIsRevived(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("volunteer", "south")
 	c.Grant(phone.Key(), "volunteer", "north")

@@ -5,9 +5,14 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 func TestAStaleMemberDoesNotEndTheRepairOfAHubThatHasLostItsIndex(t *testing.T) {
+	fakeclock.Test(t, testAStaleMemberDoesNotEndTheRepairOfAHubThatHasLostItsIndex)
+}
+
+func testAStaleMemberDoesNotEndTheRepairOfAHubThatHasLostItsIndex(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := newClerk(c, "south"), newClerk(c, "south")
 	stale, staleDir := c.Enrol("clerk", "south")

@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 const sheltersAndTasks = `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk GRANTED BY lead;
@@ -29,6 +30,10 @@ const hiddenJoins = `CREATE VIEW joined AS SELECT shelters.id FROM shelters JOIN
 
 // The hub comes back with only its key, while the south's only member, who trades by files, is away. Only a query can say that the south is unsynced.
 func TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
+	fakeclock.Test(t, testAnOldHubGivesNoUnmarkedAnswerWithoutAGroup)
+}
+
+func testAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
 	c, ctx := newHub(t, sheltersAndTasks+hiddenJoins), t.Context()
 	north, _ := c.Enrol("clerk", "north")
 	south := OpenOffline(t, newClerk(c, "south"))
@@ -141,6 +146,10 @@ func TestAWaitingCopyDoesNotCallLiveWhatItHasCancelled(t *testing.T) {
 }
 
 func TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites(t *testing.T) {
+	fakeclock.Test(t, testAGroupWithNoMemberStopsNoneOfARestoredHubsWrites)
+}
+
+func testAGroupWithNoMemberStopsNoneOfARestoredHubsWrites(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	south, _ := c.Enrol("clerk", "south")
 	must(c.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: south.Key(), KeepNone: true}))
@@ -157,7 +166,7 @@ func TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites(t *testing.T) {
 // The south's member is away, and alone has a delete in the root that has taken a task of the north with it.
 func TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot(t *testing.T) {
 	for name, restore := range map[string]func(*testing.T, string) string{"a copy": BackUp, "the key alone": keyOnly} {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			c, ctx := newHub(t, sheltersAndTasks), t.Context()
 			must(0, c.Hub.Close())
 			restored := restore(t, c.Dir)
@@ -184,6 +193,10 @@ func TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot(t *testing.
 
 // The hub's own task in the south decays, while the south's member is away.
 func TestADamagedHubAnswersForItsWholeGroupsWhileItWaits(t *testing.T) {
+	fakeclock.Test(t, testADamagedHubAnswersForItsWholeGroupsWhileItWaits)
+}
+
+func testADamagedHubAnswersForItsWholeGroupsWhileItWaits(t *testing.T) {
 	c, ctx := newHub(t, sheltersAndTasks), t.Context()
 	south, _ := c.Enrol("clerk", "south")
 	north, _ := c.Enrol("clerk", "north")

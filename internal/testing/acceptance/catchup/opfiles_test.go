@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // A volunteer's grant is made in its group, and so comes after that group's history.
@@ -80,7 +81,7 @@ func stallReading(t *testing.T, file []byte, read func(io.Reader)) {
 
 func TestAStalledFileHoldsUpNeitherARepairNorClose(t *testing.T) {
 	for name, stall := range stalls {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			db, dir := FoundPantry(t)
 			must(db.Exec(t.Context(), `INSERT INTO items WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 2000) SELECT 'home', i, 1 FROM n`))
 			must(0, db.Close())
@@ -99,6 +100,10 @@ func TestAStalledFileHoldsUpNeitherARepairNorClose(t *testing.T) {
 }
 
 func TestAStalledProgressFunctionDoesNotHoldUpClose(t *testing.T) {
+	fakeclock.Test(t, testAStalledProgressFunctionDoesNotHoldUpClose)
+}
+
+func testAStalledProgressFunctionDoesNotHoldUpClose(t *testing.T) {
 	db, _ := FoundPantry(t)
 	var file bytes.Buffer
 	must(0, db.Export(t.Context(), &file, tidewatch.Holdings{}))

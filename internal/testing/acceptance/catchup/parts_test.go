@@ -8,10 +8,15 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // The hub's damage takes the only row of the south, and the hub knows that.
 func TestANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty(t *testing.T) {
+	fakeclock.Test(t, testANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty)
+}
+
+func testANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	southDir, newDir := newClerk(c, "south"), newClerk(c, "south")
 	north, _ := c.Enrol("clerk", "north")
@@ -30,6 +35,10 @@ func TestANewMemberDoesNotTakeAGroupThatItsHubHasLostForEmpty(t *testing.T) {
 
 // One owner goes on from half of the north. The device that imports its export has accepted nothing.
 func TestAPartThatWasAcceptedIsNotExportedAsWhole(t *testing.T) {
+	fakeclock.Test(t, testAPartThatWasAcceptedIsNotExportedAsWhole)
+}
+
+func testAPartThatWasAcceptedIsNotExportedAsWhole(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	addNorthernBulk(c)

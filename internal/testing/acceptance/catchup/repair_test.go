@@ -13,6 +13,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
@@ -24,7 +25,7 @@ const clerksNotes = `CREATE ROLE clerk GRANTED BY founder;
 const decaying = "this decays"
 
 func foundNotes(t *testing.T) (*tidewatch.DB, string) {
-	t.Parallel()
+	fakeclock.Parallel(t)
 	dir := t.TempDir()
 	must(tidewatch.Init(dir, clerksNotes))
 	return OpenOffline(t, dir), dir
@@ -173,6 +174,10 @@ func TestARepairKeepsAnUnsentWriteInAGroupThatIsNotFollowed(t *testing.T) {
 
 // The damage hits the phone's grant for north, and the first peer that it meets is from south.
 func TestARepairKeepsAnUnsentWriteWhoseGrantWasCut(t *testing.T) {
+	fakeclock.Test(t, testARepairKeepsAnUnsentWriteWhoseGrantWasCut)
+}
+
+func testARepairKeepsAnUnsentWriteWhoseGrantWasCut(t *testing.T) {
 	c := NewOldCounty(t)
 	neighbour, _ := c.Enrol("volunteer", "south")
 	phone, dir := c.Enrol("volunteer", "south")
@@ -231,6 +236,10 @@ func TestARepairRecoversAWriteWhoseLostParentsAreCancelled(t *testing.T) {
 
 // Catching up with a peer does not bring back a write that only the backup has.
 func TestALogThatHasLostAnUnsentWriteIsNotExportedAsABackup(t *testing.T) {
+	fakeclock.Test(t, testALogThatHasLostAnUnsentWriteIsNotExportedAsABackup)
+}
+
+func testALogThatHasLostAnUnsentWriteIsNotExportedAsABackup(t *testing.T) {
 	founder, _ := foundNotes(t)
 	phone, dir := EnrolClerk(t, founder)
 	unsent := addNote(t, phone, 1, decaying)
@@ -251,6 +260,10 @@ func TestALogThatHasLostAnUnsentWriteIsNotExportedAsABackup(t *testing.T) {
 
 // A cancelled operation whose parent no device has any more stays in the salvage file, and holds nothing up once it is given up.
 func TestAnothersStrandedOperationIsKeptWhenItIsGivenUp(t *testing.T) {
+	fakeclock.Test(t, testAnothersStrandedOperationIsKeptWhenItIsGivenUp)
+}
+
+func testAnothersStrandedOperationIsKeptWhenItIsGivenUp(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	phone, dir := EnrolClerk(t, founder)
@@ -416,6 +429,10 @@ func TestARevocationByTimeDoesNotGuessAtATimeThatIsLost(t *testing.T) {
 
 // Each of the two lost parents takes longer to cross the link than a repair waits at first.
 func TestARepairFetchesLostParentsOverASlowLink(t *testing.T) {
+	fakeclock.Test(t, testARepairFetchesLostParentsOverASlowLink)
+}
+
+func testARepairFetchesLostParentsOverASlowLink(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	phone, dir := EnrolClerk(t, founder)
@@ -516,6 +533,10 @@ func TestACopyThatWaitsForItsPeersMakesNoBackup(t *testing.T) {
 
 // As with a stranded operation that is given up, the only head that is missing is cancelled. But the damage has also taken a live note below that head.
 func TestACancelledHeadThatIsLostMayHideLiveWork(t *testing.T) {
+	fakeclock.Test(t, testACancelledHeadThatIsLostMayHideLiveWork)
+}
+
+func testACancelledHeadThatIsLostMayHideLiveWork(t *testing.T) {
 	founder, _ := foundNotes(t)
 	thief, _ := EnrolClerk(t, founder)
 	honest, _ := EnrolClerk(t, founder)

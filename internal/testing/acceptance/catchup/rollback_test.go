@@ -10,10 +10,15 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // The phone has only read since its disk's snapshot, so no peer holds a write that could show the snapshot to be old.
 func TestADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince(t *testing.T) {
+	fakeclock.Test(t, testADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince)
+}
+
+func testADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	must(0, phone.Close())
@@ -41,6 +46,10 @@ func TestADiskThatWasRolledBackCatchesUpThoughItHasNotWrittenSince(t *testing.T)
 
 // The hub has a backlog that takes minutes on this line.
 func TestAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering(t *testing.T) {
+	fakeclock.Test(t, testAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering)
+}
+
+func testAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	must(0, phone.Close())
@@ -57,6 +66,10 @@ func TestAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering(t *testing.T)
 
 // The live query and the transaction begin while the snapshot still passes for a restart. The phone's lost write lies beyond the bulk.
 func TestALiveQueryAndATransactionStopAnsweringOnceTheDiskProvesOld(t *testing.T) {
+	fakeclock.Test(t, testALiveQueryAndATransactionStopAnsweringOnceTheDiskProvesOld)
+}
+
+func testALiveQueryAndATransactionStopAnsweringOnceTheDiskProvesOld(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	phone, dir := c.Enrol("clerk", "*")
 	must(0, phone.Close())

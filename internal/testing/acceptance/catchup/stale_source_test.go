@@ -5,10 +5,15 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // A member of the north was filled before the bulk was written, and has been switched off since.
 func TestAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource(t *testing.T) {
+	fakeclock.Test(t, testAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource)
+}
+
+func testAHalfFilledDiskDoesNotTakeAStaleMemberForItsSource(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	halfDir := newClerk(c, "north")
 	stale, staleDir := c.Enrol("clerk", "north")

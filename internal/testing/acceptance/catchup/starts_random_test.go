@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -97,8 +98,8 @@ func (s *starter) keeps(restored *starter) bool { return s.isWhole() && s.follow
 func TestRandomStarts(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStart; seed < *firstStart+*starts; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { startAtRandom(t, rand.New(rand.NewPCG(seed, 0)), past{kinds: plainKinds}) })
-		t.Run(fmt.Sprint(seed, "-wider"), func(t *testing.T) {
+		fakeclock.Run(t, fmt.Sprint(seed), func(t *testing.T) { startAtRandom(t, rand.New(rand.NewPCG(seed, 0)), past{kinds: plainKinds}) })
+		fakeclock.Run(t, fmt.Sprint(seed, "-wider"), func(t *testing.T) {
 			startAtRandom(t, rand.New(rand.NewPCG(seed, 1)), past{widerKinds, seed&1 != 0, seed&2 != 0})
 		})
 	}

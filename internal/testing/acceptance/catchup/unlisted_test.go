@@ -10,10 +10,15 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/local"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // The hub has the phone's note of progress and no list of its keepers, as when either has run an earlier build.
 func TestAnEmptiedFolderThatIsHandedNoListAsksEveryMember(t *testing.T) {
+	fakeclock.Test(t, testAnEmptiedFolderThatIsHandedNoListAsksEveryMember)
+}
+
+func testAnEmptiedFolderThatIsHandedNoListAsksEveryMember(t *testing.T) {
 	c := newHub(t, clerksNotes)
 	dir, keeperDir := newClerk(c, "*"), newClerk(c, "*")
 	open := func(dir string, peer *tidewatch.DB) *tidewatch.DB {

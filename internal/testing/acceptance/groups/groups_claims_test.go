@@ -9,14 +9,15 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // These are the runs of TestRandomRunsWithGroups, with drops too. After each step, and over and over while a device comes
 // back, every replica's claims to be synced or acknowledged are checked against what its peers held.
 func TestEveryClaimHoldsInRandomRunsWithGroups(t *testing.T) {
 	for seed := *firstRun; seed < *firstRun+*runs; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+		fakeclock.Run(t, fmt.Sprint(seed), func(t *testing.T) {
+			fakeclock.Parallel(t)
 			r := newRandomRun(t, seed)
 			r.claims = &claims{randomRun: r, owed: map[[2]*randomDevice][]randomWrite{}, lost: map[*randomDevice][]tidewatch.ID{}}
 			for range 60 {

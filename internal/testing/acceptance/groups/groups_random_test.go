@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -25,8 +26,8 @@ var (
 // or from a backup. Each claim to be synced or acknowledged is checked, and in the end they must agree.
 func TestRandomRunsWithGroups(t *testing.T) {
 	for seed := *firstRun; seed < *firstRun+*runs; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+		fakeclock.Run(t, fmt.Sprint(seed), func(t *testing.T) {
+			fakeclock.Parallel(t)
 			r := newRandomRun(t, seed)
 			for range 60 {
 				r.step()

@@ -17,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 func TestAPhoneHoldsOnlyItsOwnGroup(t *testing.T) {
@@ -301,6 +302,10 @@ func TestAGroupIsNotDroppedWhileAWriteThereHasReachedNoPeer(t *testing.T) {
 }
 
 func TestAnEmptiedDeviceDoesNotAnswerWithOnlyTheRoot(t *testing.T) {
+	fakeclock.Test(t, testAnEmptiedDeviceDoesNotAnswerWithOnlyTheRoot)
+}
+
+func testAnEmptiedDeviceDoesNotAnswerWithOnlyTheRoot(t *testing.T) {
 	c := NewCounty(t)
 	outsider, _ := c.Enrol("volunteer", "north")
 	dir := t.TempDir()

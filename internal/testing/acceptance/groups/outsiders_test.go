@@ -10,6 +10,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // A volunteer of the south is revoked. Its phone, which is kept from hearing of that, then dials a device of
@@ -22,7 +23,7 @@ func TestARevokedMemberReadsNoMoreOfTheRootInAnotherGroup(t *testing.T) {
 	}{
 		"a coordinator": {NewOldCounty, "coordinator"}, "a volunteer under rules 1": {NewOldCounty, "volunteer"}, "a volunteer": {NewCounty, "volunteer"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		fakeclock.Run(t, name, func(t *testing.T) {
 			c, role := test.found(t), test.role
 			north, _ := c.Enrol("volunteer", "north")
 			stolen, dir := c.Enrol(role, "south")
@@ -166,6 +167,10 @@ func TestUnderRulesOneMembersSyncWithTheirGroupAndTheHubs(t *testing.T) {
 
 // The north's coordinator meets only the south. Under rules 1 the root reaches it that way, and the north's revocations do not.
 func TestARevocationInAGroupStopsItsFollowersOnlyOnceTheGroupBringsIt(t *testing.T) {
+	fakeclock.Test(t, testARevocationInAGroupStopsItsFollowersOnlyOnceTheGroupBringsIt)
+}
+
+func testARevocationInAGroupStopsItsFollowersOnlyOnceTheGroupBringsIt(t *testing.T) {
 	c, ctx := NewOldCounty(t), t.Context()
 	stolen, _ := c.Enrol("volunteer", "north")
 	coordinator, dir := c.Enrol("coordinator", "north")

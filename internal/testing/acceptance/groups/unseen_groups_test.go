@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // These tests hold that a write to the root harms no row of a group that its writer does not follow.
@@ -18,7 +19,7 @@ func northOfShifts(t *testing.T, shiftsAction, payAction string) (c *County, ver
 		CREATE TABLE shifts (org TEXT, id INTEGER, who TEXT REFERENCES people %s, PRIMARY KEY (org, id)) PARTITION BY (org);
 		CREATE TABLE pay (org TEXT, shift INTEGER, PRIMARY KEY (org, shift), FOREIGN KEY (org, shift) REFERENCES shifts %s) PARTITION BY (org);
 		CREATE POLICY own ON people USING (who = author() OR has_role('coordinator'));`
-	t.Parallel()
+	fakeclock.Parallel(t)
 	dir := t.TempDir()
 	c = &County{T: t, Id: must(tidewatch.Init(dir, fmt.Sprintf(text, shiftsAction, payAction)))}
 	c.Hub, vera = c.Open(dir, tidewatch.Options{}), must(tidewatch.DeviceKey(t.TempDir()))

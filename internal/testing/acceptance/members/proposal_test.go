@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
@@ -28,7 +29,7 @@ type council struct {
 }
 
 func newCouncil(t *testing.T, schema string) *council {
-	t.Parallel()
+	fakeclock.Parallel(t)
 	c, dir := &council{t: t, second: t.TempDir(), third: op.GenerateSigner()}, t.TempDir()
 	c.id = must(tidewatch.InitShared(dir, schema, []tidewatch.Key{must(tidewatch.DeviceKey(c.second)), c.third.Key()}, 2))
 	c.hq = c.open(dir)
@@ -283,6 +284,10 @@ func TestAProposalSaysThatItOnlySparesCancelledWrites(t *testing.T) {
 }
 
 func TestATightCutLosesNothingToALaterPolicy(t *testing.T) {
+	fakeclock.Test(t, testATightCutLosesNothingToALaterPolicy)
+}
+
+func testATightCutLosesNothingToALaterPolicy(t *testing.T) {
 	c, ctx := NewCounty(t), t.Context()
 	coordinator, _ := c.Enrol("coordinator", "north")
 	task := must(AddTask(t, coordinator, "north", "honest"))
