@@ -43,7 +43,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key
-- [revocation-undoes-applied-count](revocation-undoes-applied-count.md): revoking a thief takes out an amount that was applied over a recount
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoker-skips-members-damaged-copy](revoker-skips-members-damaged-copy.md): a revoker counts on its damaged copy of a current member's photo
 - [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
@@ -1192,4 +1191,5 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [late-key-revives-erased-value](late-key-revives-erased-value.md): an old backup brings an erased value back, if the key was put in after the restore †
 - [rekeyed-plain-value-passes-verify](rekeyed-plain-value-passes-verify.md): `verify` and `export` miss a lost value of a plain column, once its row has changed its key †
 - [restored-hub-deletes-through-view](restored-hub-deletes-through-view.md): a hub that lacked a group deleted a shelter that had tasks there
+- [revocation-undoes-applied-count](revocation-undoes-applied-count.md): revoking a thief takes out an amount that was applied over a recount †
 - [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped

@@ -24,7 +24,7 @@ func (f *finder) counterOf(column int) *counter {
 	c := &counter{recounted: -1}
 	for place, w := range f.row.Writes {
 		for _, set := range w.Sets {
-			if w.Fate == InNoRow || w.Fate == Repeated && (set.Add || w.IsApplication) || f.row.ColumnOf(&w.Change, set) != column {
+			if !w.Counts(set) || f.row.ColumnOf(&w.Change, set) != column {
 				continue
 			}
 			if !set.Add {

@@ -162,7 +162,7 @@ func (r *Row) electRecount(slot int, floor Stamp, counts func(Stamp, Item) bool,
 	s := &r.slots[slot]
 	s.winner, s.value = Stamp{}, op.Value{}
 	return r.walk(a, log, laneOf(slot, Recount), &floor, func(write Stamp, it Item) {
-		if log.Counts(write.Pos) && write.After(s.winner, log) && counts(write, it) {
+		if log.Counts(write.Pos, slot) && write.After(s.winner, log) && counts(write, it) {
 			s.winner, s.value, floor = write, it.Value, write
 		}
 	})
@@ -178,7 +178,7 @@ func (r *Row) total(slot int, counts func(Stamp, Item) bool, a Archive, log Log)
 	}
 	s.after = 0
 	return r.walk(a, log, laneOf(slot, Add), &from, func(write Stamp, it Item) {
-		if r.Counts(slot, write, log) && log.Counts(write.Pos) && counts(write, it) {
+		if r.Counts(slot, write, log) && log.Counts(write.Pos, slot) && counts(write, it) {
 			s.after += it.Value.Int()
 		}
 	})

@@ -325,7 +325,7 @@ func (r *Row) LastLive(a Archive, log Log) (last Stamp, err error) {
 			continue
 		}
 		err = r.walk(a, log, laneOf(i, Add), &last, func(write Stamp, it Item) {
-			if write.After(last, log) && log.Counts(write.Pos) && sieve.takes(write, it) {
+			if write.After(last, log) && log.Counts(write.Pos, i) && sieve.takes(write, it) {
 				last = write
 			}
 		})

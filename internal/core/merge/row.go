@@ -117,8 +117,8 @@ type Log interface {
 	ID(bitmap.Pos) op.ID
 	// Live must agree with what the Row was told by Apply and Cancel.
 	Live(bitmap.Pos) bool
-	// Counts is Live for additions and recounts. It is false of a settlement whose other values count without those.
-	Counts(bitmap.Pos) bool
+	// Counts is Live for the additions and recounts in a slot. It is false of a settlement whose other values count without that counter.
+	Counts(p bitmap.Pos, slot int) bool
 	// IsInVain reports whether a change that has anchors is no write, whatever the verdict on its operation. The history then
 	// passes over the change, though other anchors may still name it. The answer must agree with Apply and Cancel, as Live's must.
 	IsInVain(Stamp) bool

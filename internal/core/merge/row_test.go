@@ -35,7 +35,7 @@ func (w *world) Origin(p bitmap.Pos) op.Origin { return op.OriginOf(op.Key{}, w.
 
 func (w *world) Live(p bitmap.Pos) bool { return !w.cancelled[p] }
 
-func (w *world) Counts(p bitmap.Pos) bool { return w.Live(p) }
+func (w *world) Counts(p bitmap.Pos, _ int) bool { return w.Live(p) }
 
 func (w *world) IsInVain(Stamp) bool { return false }
 

@@ -71,7 +71,7 @@ func (a arrivals) after(stamp merge.Stamp, log merge.Log) []arrival {
 
 func (r *contestedRow) live(of *merge.Row, entries []merge.Entry) (writes []arrival) {
 	for _, e := range entries {
-		if r.log.Live(e.Pos) && (e.Effect != merge.Recount || r.log.Counts(e.Pos)) {
+		if r.log.Live(e.Pos) && (e.Effect != merge.Recount || r.log.Counts(e.Pos, e.Slot)) {
 			writes = append(writes, arrival{Stamp: e.Stamp, lives: of.LivesOf(e)})
 		}
 	}

@@ -117,7 +117,7 @@ func (f *fold) explain(t *table, row *merge.Row, stamp, entered merge.Stamp, add
 		}
 		adds := it.Effect == merge.Add
 		if adds {
-			won = f.own.Counts(stamp.Pos) && row.Counts(it.Slot, stamp, f.own) && !addsNothing
+			won = f.own.Counts(stamp.Pos, it.Slot) && row.Counts(it.Slot, stamp, f.own) && !addsNothing
 		}
 		switch {
 		case it.Slot != merge.Existence:

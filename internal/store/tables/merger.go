@@ -34,6 +34,8 @@ type outcome struct {
 	isEntered bool
 	// updatesLinks says that one of its edits is an update of a cell that a constraint reads.
 	updatesLinks bool
+	// shiftsRecounts says that one of its edits is a recount, or is not new to the history.
+	shiftsRecounts bool
 
 	primary []op.Value
 	before  []op.Value // if it showed
@@ -88,7 +90,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	o.showed = row.Shown && !t.dropped
-	o.links, o.isEntered, o.updatesLinks = o.recheck, false, false
+	o.links, o.isEntered, o.updatesLinks, o.shiftsRecounts = o.recheck, false, false, false
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
 		t.null(o.before, row)
@@ -101,6 +103,7 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 		o.links = o.links || links
 		o.updatesLinks = o.updatesLinks || links && e.verb == op.Update
 		o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
+		o.shiftsRecounts = o.shiftsRecounts || e.action&record == 0 || slices.ContainsFunc(m.items, isRecount)
 	}
 	o.links = o.links || row.IsReordered()               // Then any of its writes may have come to prevail.
 	o.links = o.links || wasFirstUse != row.IsFirstUse() // Then it becomes a suspect.
@@ -162,9 +165,14 @@ func (m *merger) edit(row *merge.Row, e *edit, a action) (links bool) {
 	if slots := e.binding.table.hidingSlots; len(slots) > 0 && !links {
 		links = slices.ContainsFunc(m.items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	}
+	if a&onlyCounter != 0 {
+		m.items = slices.DeleteFunc(m.items, func(it merge.Item) bool { return it.Slot != m.fold.settlements.refoldedSlot })
+	}
 	a.do(row, e.write, e.extras.anchors, e.lives, m.items, m)
 	return links
 }
+
+func isRecount(it merge.Item) bool { return it.Effect == merge.Recount }
 
 // entry is the log's Entry. A failure to read is an error of the merger's db.
 func (m *merger) entry(p Pos) oplog.Entry {
@@ -209,7 +217,9 @@ func (m *merger) HasLeftovers() bool { return m.fold.view.Leftover.Len() > 0 }
 
 func (m *merger) Live(p Pos) bool { return m.IsJudgedLive(p) && !m.fold.settlements.idle.Has(p) }
 
-func (m *merger) Counts(p Pos) bool { return m.Live(p) && !m.fold.settlements.returned.Has(p) }
+func (m *merger) Counts(p Pos, slot int) bool {
+	return m.Live(p) && !m.fold.settlements.withholds(p, slot)
+}
 
 func (m *merger) IsInVain(w merge.Stamp) bool { return m.fold.purges.vain[w.Pos].has(w.Place) }
 

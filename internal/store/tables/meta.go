@@ -42,6 +42,7 @@ type header struct {
 	Salt      keySalt
 	Layouts   []*layout
 	Following ledger.Following
+	Withheld  int // the length of settlements.withheld
 }
 
 const (
@@ -64,7 +65,7 @@ func (f *fold) sqliteVersion() (version string) {
 // flush writes to SQLite all that the fold holds only in memory.
 func (f *fold) flush() {
 	f.rows.flush(f.options.CacheBytes)
-	head, err := json.Marshal(header{Format, f.sqliteVersion(), f.position, digest(f.log, f.position), f.rows.salt, f.layouts, f.following})
+	head, err := json.Marshal(header{Format, f.sqliteVersion(), f.position, digest(f.log, f.position), f.rows.salt, f.layouts, f.following, len(f.settlements.withheld)})
 	f.db.ok(err)
 	f.db.exec(putMeta, op.Text("header"), op.Blob(head))
 	f.saveSums()
@@ -120,10 +121,14 @@ type savedSet struct {
 }
 
 func (f *fold) savedSets() []savedSet {
-	return []savedSet{
+	sets := []savedSet{
 		{"cancelled", &f.cancelled}, {"idle", &f.settlements.idle}, {"returned", &f.settlements.returned},
 		{"purging", &f.purges.all}, {"unreviewed", &f.purges.unreviewed},
 	}
+	for slot := range f.settlements.withheld {
+		sets = append(sets, savedSet{fmt.Sprint("withheld ", slot), &f.settlements.withheld[slot]})
+	}
+	return sets
 }
 
 // errStale means that what is stored is sound, but of no use.
@@ -150,6 +155,7 @@ func (f *fold) load(log *oplog.Reader) error {
 		h.Position > log.Len() || !bytes.Equal(h.Digest, digest(log, h.Position)) {
 		return errStale
 	}
+	f.settlements.withheld = make([]bitmap.Set, h.Withheld)
 	for _, set := range f.savedSets() {
 		var err error
 		*set.Set, err = bitmap.Decode(meta(set.name), log.Len())

@@ -36,18 +36,36 @@ const (
 type settlements struct {
 	// idle has the live settlements whose applications do not count. A checkpoint saves it.
 	idle bitmap.Set
-	// returned has those whose applications count but write no counter, since their writes are back in that row. A checkpoint saves it.
+	// returned has those whose applications count though their writes are back in that row. A checkpoint saves it.
 	returned bitmap.Set
+	// withheld has, by slot, those of returned whose applications leave that counter to their writes. A checkpoint saves it.
+	withheld []bitmap.Set
+	// refoldedSlot is the counter that the edits of the present step concern, if their action has onlyCounter.
+	refoldedSlot int
+
 	// marked has the keys in _tw_markers. It is nil if every one of those is to be reviewed.
 	marked map[string]bool
 	// unreviewed has the marked keys that have changed since the last review.
 	unreviewed map[string]bool
+	// hasReturned has the marked keys to which a write had returned at their last review.
+	hasReturned map[string]bool
+}
+
+func (s *settlements) withholds(p Pos, slot int) bool {
+	return slot < len(s.withheld) && s.withheld[slot].Has(p)
 }
 
 // touch is for a row whose lives may have changed.
 func (s *settlements) touch(key string) {
 	if s.marked[key] {
 		s.unreviewed[key] = true
+	}
+}
+
+// touchCounts is for any row that has changed. What the application of a returned write counts depends on the row's recounts.
+func (s *settlements) touchCounts(o *outcome) {
+	if o.shiftsRecounts && s.hasReturned[o.key] {
+		s.touch(o.key)
 	}
 }
 
@@ -78,91 +96,137 @@ func (s *settlements) record(f *fold, o *rowsOp, c *op.RawChange) {
 	}
 }
 
+// A part is the counter in one slot of an application, or the whole application.
+type part int
+
+const whole part = -1
+
 // wake folds every live settlement whole again, and leaves all to the next review. It precedes any change of verdicts or of the schema.
 func (s *settlements) wake(f *fold) {
-	s.refold(f, slices.Collect(s.idle.All()), apply)
-	s.refold(f, slices.Collect(s.returned.All()), apply|onlyCounters)
-	s.marked, s.unreviewed = nil, nil
-}
-
-// takenOut is the set of the settlements that lack the part which an action concerns.
-func (s *settlements) takenOut(a action) *bitmap.Set {
-	if a&onlyCounters != 0 {
-		return &s.returned
+	for p := whole; int(p) < len(s.withheld); p++ {
+		s.refold(f, slices.Collect(s.takenOut(p).All()), p, apply)
 	}
-	return &s.idle
+	s.returned, s.marked, s.unreviewed, s.hasReturned = bitmap.Set{}, nil, nil, nil
 }
 
-// refold takes some settlements, at ascending positions, out of the rows or puts them back.
-func (s *settlements) refold(f *fold, positions []Pos, a action) {
-	out := s.takenOut(a)
+// takenOut is the set of the settlements that lack a part.
+func (s *settlements) takenOut(p part) *bitmap.Set {
+	if p == whole {
+		return &s.idle
+	}
+	for len(s.withheld) <= int(p) {
+		s.withheld = append(s.withheld, bitmap.Set{})
+	}
+	return &s.withheld[p]
+}
+
+// refold takes a part of some settlements, at ascending positions, out of the rows or puts it back.
+func (s *settlements) refold(f *fold, positions []Pos, p part, a action) {
+	if len(positions) == 0 {
+		return
+	}
+	if p != whole {
+		a, s.refoldedSlot = a|onlyCounter, int(p)
+	}
+	out := s.takenOut(p)
 	f.readEach(positions, func(o *rowsOp) bool {
-		if a&cancel != 0 {
-			*out = out.With([]Pos{o.pos}, nil)
-		} else {
-			*out = out.With(nil, []Pos{o.pos})
-		}
+		*out = withOrWithout(*out, o.pos, a&cancel != 0)
 		f.enqueue(o, a)
 		if f.stepFull() {
 			f.settle()
 		}
 		return true
 	})
-	if len(positions) > 0 {
-		f.settle()
-	}
+	f.settle()
 }
 
-// review decides which applications count. No step may be open.
+func withOrWithout(set bitmap.Set, p Pos, isIn bool) bitmap.Set {
+	if isIn {
+		return set.With([]Pos{p}, nil)
+	}
+	return set.With(nil, []Pos{p})
+}
+
+// review decides how much of each application counts. No step may be open.
 //
-// It takes a second round only if a schema change has let an application hide rows. The first makes that one idle for good.
+// A further round follows if an application that this one has woken or made idle is a recount, or has a write that has returned.
+// It also does if a schema change has let an application hide rows. The first round makes that one idle for good.
 func (s *settlements) review(f *fold) {
 	if s.marked == nil {
-		s.marked = map[string]bool{}
+		s.marked, s.hasReturned = map[string]bool{}, map[string]bool{}
 		f.db.each(getMarkedKeys, func(row *sqlite3.Stmt) { s.marked[string(row.ColumnRawBlob(0))] = true })
 		s.unreviewed = maps.Clone(s.marked)
 	}
 	for len(s.unreviewed) > 0 && f.db.err == nil {
-		due := map[action][]Pos{}
+		due := refolds{apply: {}, cancel: {}}
 		for key := range s.unreviewed {
-			for p, extent := range s.verdictsAt(f, key) {
-				note := func(part action, isOut bool) {
-					if wasOut := s.takenOut(part).Has(p); wasOut && !isOut {
-						due[part|apply] = append(due[part|apply], p)
-					} else if isOut && !wasOut {
-						due[part|cancel] = append(due[part|cancel], p)
-					}
-				}
-				note(0, extent == conflict.Idle)
-				note(onlyCounters, extent == conflict.WithoutCounters)
-			}
+			s.reviewKey(f, key, due)
 		}
 		clear(s.unreviewed)
-		for _, a := range []action{apply, apply | onlyCounters, cancel, cancel | onlyCounters} {
-			slices.Sort(due[a])
-			s.refold(f, due[a], a)
+		for _, a := range []action{apply, cancel} {
+			for _, p := range slices.Sorted(maps.Keys(due[a])) {
+				slices.Sort(due[a][p])
+				s.refold(f, due[a][p], p, a)
+			}
 		}
 	}
 }
 
-// verdictsAt says of each live settlement of a key that has an application how much of that counts.
-func (s *settlements) verdictsAt(f *fold, key string) map[Pos]conflict.Extent {
+// refolds lists, for apply and for cancel, the settlements in which that is to be done to each part.
+type refolds map[action]map[part][]Pos
+
+// reviewKey adds what is due for the settlements whose markers are on a key.
+func (s *settlements) reviewKey(f *fold, key string, due refolds) {
 	t := f.numbered[tableNumber([]byte(key))]
 	if t == nil || t.dropped {
-		return nil
+		return
 	}
-	source := newConflictSource(f)
-	row := &conflict.Row{Table: t.Table, Settlements: source.settlementsAt(key)}
-	verdicts, named := map[Pos]conflict.Extent{}, map[op.Life]bool{}
-	for _, settlement := range row.Settlements {
-		if settlement.Application != nil {
-			verdicts[settlement.Marker.Pos], named[settlement.Marker.Settles] = conflict.Idle, true
+	delete(s.hasReturned, key)
+	for pos, extent := range extentsAt(f, t, key) {
+		note := func(p part, wasOut, isOut bool) {
+			if wasOut && !isOut {
+				due[apply][p] = append(due[apply][p], pos)
+			} else if isOut && !wasOut {
+				due[cancel][p] = append(due[cancel][p], pos)
+			}
+		}
+		note(whole, s.idle.Has(pos), !extent.Counts)
+		for number, column := range t.Columns {
+			if slot := t.slots[number]; column.Counter {
+				note(part(slot), s.withholds(pos, slot), slices.Contains(extent.Withheld, number))
+			}
+		}
+		if extent.HasReturned != s.returned.Has(pos) {
+			s.returned = withOrWithout(s.returned, pos, extent.HasReturned)
+		}
+		if extent.HasReturned {
+			s.hasReturned[key] = true
 		}
 	}
-	if len(verdicts) == 0 {
+}
+
+// extentsAt says of each live settlement of a key that has an application how much of that counts.
+func extentsAt(f *fold, t *table, key string) map[Pos]conflict.Extent {
+	source := newConflictSource(f)
+	row := &conflict.Row{Table: t.Table, Settlements: source.settlementsAt(key)}
+	extents, named := map[Pos]conflict.Extent{}, map[op.Life]bool{}
+	for _, settlement := range row.Settlements {
+		if settlement.Application != nil {
+			extents[settlement.Marker.Pos], named[settlement.Marker.Settles] = conflict.Extent{}, true
+		}
+	}
+	if len(extents) == 0 {
 		return nil
 	}
-	row.Writes = source.writesAt(t, key, func(w merge.Write) bool { return named[op.LifeOf(f.log.ID(w.Pos), w.Place)] })
-	maps.Insert(verdicts, row.Counting(source))
-	return verdicts
+	isSettled := func(w merge.Write) bool { return named[op.LifeOf(f.log.ID(w.Pos), w.Place)] }
+	row.Writes = source.writesAt(t, key, isSettled)
+	if first := slices.IndexFunc(row.Writes, (*conflict.Write).IsInRow); first >= 0 {
+		sinceMs := row.Writes[first].OrderMs
+		row.Writes = source.writesAt(t, key, func(w merge.Write) bool {
+			_, isApplication := extents[w.Pos]
+			return w.Time >= sinceMs && (isApplication || slices.ContainsFunc(w.Items, isRecount)) || isSettled(w)
+		})
+	}
+	maps.Copy(extents, row.Counting(source))
+	return extents
 }

@@ -93,8 +93,7 @@ func (db *database) hasPassed(last write, r *row, w write, column *schema.Column
 	for _, other := range r.writes {
 		_, isSet := other.valueOf(column)
 		isSet = isSet && !(other.isModest() && other.leavesEmpty(other.table().ColumnByID(column.ID)))
-		isOfItsLife := slices.ContainsFunc(other.lives(), func(name op.Life) bool { return slices.Contains(returned.lives(), name) })
-		if isSet && isOfItsLife && r.isInRow(other) && !other.isApplication() && !other.isAdjustment() {
+		if isSet && other.sharesLife(returned) && r.isInRow(other) && !other.isApplication() && !other.isAdjustment() {
 			latest = other
 		}
 	}

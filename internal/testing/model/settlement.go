@@ -122,22 +122,69 @@ func (db *database) settledBy(n *node) write {
 	return write{}
 }
 
-// asCounted leaves out the applications that do not count, and the counters of those whose writes are in their rows.
+// asCounted leaves out the applications that do not count, and the counters that the others withhold. It leaves the rows in an unknown state.
 func (db *database) asCounted(writes []write) (counted []write) {
+	returned := map[*node]write{} // by settlement
+	writes = slices.DeleteFunc(slices.Clone(writes), func(w write) bool {
+		if !w.isApplication() {
+			return false
+		}
+		settled := db.settledBy(w.by)
+		if settled.Change != nil && db.isInRow(settled) {
+			returned[w.by] = settled
+		}
+		return settled.Change == nil
+	})
+	db.play(writes)
 	for _, w := range writes {
-		if w.isApplication() {
-			settled := db.settledBy(w.by)
-			if settled.Change == nil {
-				continue
-			}
-			if db.isInRow(settled) {
-				w.Change = new(*w.Change)
-				w.Sets = slices.DeleteFunc(slices.Clone(w.Sets), func(set op.Set) bool { return w.table().Columns[set.Column].Counter })
-			}
+		if _, hasReturned := returned[w.by]; hasReturned {
+			r, application := db.rowOf(w), w
+			w.Change = new(*w.Change)
+			w.Sets = slices.DeleteFunc(slices.Clone(w.Sets), func(set op.Set) bool {
+				return w.table().Columns[set.Column].Counter && !r.keepsCount(application, r.columnOf(w, set), returned)
+			})
 		}
 		counted = append(counted, w)
 	}
 	return counted
+}
+
+// keepsCount holds if the application of a returned write is of rules 4, and the last recount before it in a counter follows
+// that write. The recount must name one of the application's lives, or none of the write's.
+func (r *row) keepsCount(application write, column int, returned map[*node]write) bool {
+	if column < 0 || application.by.catalog.Rules() < 4 {
+		return false
+	}
+	counts := r.counts(column)
+	place := slices.IndexFunc(counts, func(c count) bool { return c.write == application })
+	for _, c := range slices.Backward(counts[:max(place, 0)]) {
+		if _, hasReturned := returned[c.by]; c.isAddition || hasReturned && !r.keepsCount(c.write, column, returned) {
+			continue
+		}
+		w := returned[application.by]
+		return compareWrites(c.write, w) > 0 && (c.sharesLife(application) || !c.sharesLife(w))
+	}
+	return false
+}
+
+func (w write) sharesLife(other write) bool {
+	return slices.ContainsFunc(w.lives(), func(name op.Life) bool { return slices.Contains(other.lives(), name) })
+}
+
+// KeptCounts is how many counters the applications of returned writes write.
+func (v *View) KeptCounts() (kept int) {
+	db := v.database
+	for _, rows := range db.rows {
+		for _, r := range rows {
+			for _, w := range r.writes {
+				isCount := func(set op.Set) bool { return w.table().Columns[set.Column].Counter }
+				if w.isApplication() && slices.ContainsFunc(w.Sets, isCount) && db.isInRow(db.settledBy(w.by)) {
+					kept++
+				}
+			}
+		}
+	}
+	return kept
 }
 
 // Applications says how many of the live settlements' applications count, and how many do not.
