@@ -31,6 +31,7 @@ Only the writer changes, so the rule needs no rules number.
 | Exempt a table's triggers | A trigger can pass a client's whole row on to another table |
 
 The first trial also missed an ORM that saves a parent by `REPLACE` and then inserts its children. A child with a stale count became a new row.
+An independent check then saved a stale row through a view whose trigger added `new.n - old.n`, or set the counter in a second statement. So it is the client's statement that is judged.
 
 ## The cost
 

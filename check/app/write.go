@@ -27,11 +27,12 @@ type Statement struct {
 
 // A Transaction is what a Request does.
 type Transaction struct {
-	Statements []Statement
-	Refused    bool  // it breaks a rule, so it must never be saved
-	MayClash   bool  // it may break a constraint, depending on the rows at the time
-	Adds       int64 // what it adds to a shelter's occupancy, if that shelter shows
-	Triggers   bool  // if it changes a radio, a trigger adds 1 to that radio's tally
+	Statements  []Statement
+	Refused     bool  // it breaks a rule, so it must never be saved
+	MayClash    bool  // it may break a constraint, depending on the rows at the time
+	Adds        int64 // what it adds to a shelter's occupancy, if that shelter shows
+	Triggers    bool  // if it changes a radio, a trigger adds 1 to that radio's tally
+	WritesTwice bool  // two of its statements write each row but the receipt
 }
 
 const insertShelter = "INSERT INTO shelters (org, id, name, lat, beds, reserved, occupancy) VALUES "
@@ -227,6 +228,8 @@ func (t *Transaction) writeStock(r Request, rng *rand.Rand) {
 	case n < 85:
 		sql = "UPDATE stock SET label = ?2" + chosen
 	case n < 93:
+		t.WritesTwice = true
+		t.do("UPDATE stock SET label = ?2"+chosen, Org(r.Replica), label, StockRows, first, stride, stockKeys)
 		sql = "UPDATE stock SET quantity = length(?2)" + chosen
 	default:
 		sql = "DELETE FROM stock" + chosen

@@ -90,6 +90,8 @@ func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
 		// The answer counts the receipt and the radio, and not what the trigger wrote.
 		ok = len(op.Changes) == e.Count+1 && slices.ContainsFunc(op.Changes, talliesOne)
 		j.hold(record.SQLRules, ok, r.Replica, e.End, "the operation %s lacks what its trigger wrote", e.Op)
+	} else if ok && t.WritesTwice {
+		ok = 2*len(op.Changes)-1 == e.Count
 	} else if ok {
 		ok = len(op.Changes) == e.Count
 	}

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -53,6 +54,53 @@ func (w *write) mayBeFromClient(e []token) bool {
 		value := by.valueOf(f.column)
 		return f.isNew && value != nil && by.mayBeFromClient(value)
 	})
+}
+
+// isSavedThroughView reports whether an expression in a view's trigger passes on a count from an update that saves a row of the view.
+// That is so however the trigger divides the row among its statements, and also if it adds the difference from the old count.
+func (u counterUse) isSavedThroughView(e []token) bool {
+	if !u.write.updatesForView() {
+		return false
+	}
+	catalog := u.conn.scratch.catalog
+	view, fields := catalog.View(catalog.Target(u.write.trigger)), u.triggerFields(e)
+	isAddition := newCounterUse(u.conn, u.write, u.table, u.column).classify(e) == added
+	return slices.ContainsFunc(fields, func(f triggerField) bool {
+		isOld := func(other triggerField) bool { return !other.isNew && strings.EqualFold(other.column, f.column) }
+		isAmount := isAddition && !(slices.ContainsFunc(fields, isOld) && u.viewReads(view, Quote(f.column)))
+		return f.isNew && !isAmount && slices.ContainsFunc(u.write.feeders, func(feeder *write) bool {
+			return newCounterUse(u.conn, feeder, u.table, u.column).savesRowOf(view, f.column, u.followed)
+		})
+	})
+}
+
+// savesRowOf reports whether a write to a view gives one of its columns a count in a saved row. Asked has the writes that have been asked already.
+func (u counterUse) savesRowOf(view *schema.View, column string, asked map[passedValue]bool) bool {
+	w, question := u.write, passedValue{u.write, "saves " + strings.ToLower(column)}
+	value := w.valueOf(column)
+	if w.inserts || value == nil || asked[question] {
+		return false
+	}
+	asked[question] = true
+	isOtherColumn := func(a assignment) bool {
+		return !strings.EqualFold(a.column, column) && w.mayBeFromClient(a.value) && !u.conn.showsCounter(view, a.column)
+	}
+	if slices.ContainsFunc(w.assignments, isOtherColumn) && !u.updateReads(view, value) {
+		return true
+	}
+	u.followed = asked
+	return u.isSavedThroughView(value)
+}
+
+// showsCounter reports whether a view's column is a counter of some table, unchanged.
+func (c *conn) showsCounter(view *schema.View, column string) bool {
+	stmt, _, err := c.db.Prepare("SELECT " + Quote(column) + " FROM main." + Quote(view.Name))
+	if err != nil {
+		return false
+	}
+	defer stmt.Close()
+	t := c.scratch.catalog.Table(stmt.ColumnTableName(0))
+	return t != nil && slices.ContainsFunc(t.Columns, func(own *schema.Column) bool { return own.Counter && own.Name == stmt.ColumnOriginName(0) })
 }
 
 // checkSavedCounts refuses a saved row that has another count than the table holds, in a column for which isRestated is true.

@@ -65,7 +65,12 @@ func (a *act) write(args []string) []string {
 	d := a.shown(a.by)
 	group := must(d.NewGroup(d.shown))
 	defer group.Close()
-	result, err := group.Stage(a.t.Context(), a.clock(a.by), []sandbox.Statement{{SQL: a.sql(args[0])}}, "")
+	var statements []sandbox.Statement
+	texts, _ := sandbox.Split(a.sql(args[0]) + "\n;")
+	for _, sql := range texts {
+		statements = append(statements, sandbox.Statement{SQL: sql})
+	}
+	result, err := group.Stage(a.t.Context(), a.clock(a.by), statements, "")
 	if err == nil && result.Op == nil {
 		return []string{"no row was written"}
 	}

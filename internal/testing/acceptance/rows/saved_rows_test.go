@@ -12,18 +12,34 @@ import (
 const wideStock = `CREATE TABLE halls (id TEXT PRIMARY KEY);
 	CREATE TABLE t (id TEXT PRIMARY KEY, hall TEXT REFERENCES halls ON DELETE CASCADE, note TEXT, donor TEXT, size TEXT, n COUNTER, m COUNTER);
 	CREATE VIEW v AS SELECT id, note, n FROM t;
-	CREATE TRIGGER v_update INSTEAD OF UPDATE ON v BEGIN UPDATE t SET note = new.note, n = new.n WHERE id = old.id; END;`
+	CREATE TRIGGER v_update INSTEAD OF UPDATE ON v BEGIN UPDATE t SET note = new.note, n = new.n WHERE id = old.id; END;
+	CREATE VIEW adding AS SELECT id, note, n, m, 0 AS arrived FROM t;
+	CREATE TRIGGER adding_update INSTEAD OF UPDATE ON adding BEGIN
+		UPDATE t SET note = new.note, n = n + new.n - old.n + new.arrived, m = m + new.m - old.m WHERE id = old.id;
+	END;
+	CREATE VIEW split AS SELECT t.id, halls.id AS hall, note, n, m FROM t JOIN halls ON halls.id = hall;
+	CREATE TRIGGER split_update INSTEAD OF UPDATE ON split BEGIN
+		UPDATE t SET note = new.note WHERE id = old.id;
+		UPDATE t SET n = new.n, m = new.m WHERE id = old.id;
+	END;
+	CREATE VIEW above AS SELECT * FROM split;
+	CREATE TRIGGER above_update INSTEAD OF UPDATE ON above BEGIN
+		UPDATE split SET note = new.note, n = new.n WHERE id = old.id;
+	END;`
 
 func TestARowThatWasReadBeforeAnAdditionCannotEraseIt(t *testing.T) {
 	const row = ` INTO t VALUES ('cots', 'gym', 'new', NULL, NULL, COUNT, 0)`
 	for name, save := range map[string]string{
-		"every column":    `UPDATE t SET hall = 'gym', note = 'new', donor = NULL, size = NULL, n = COUNT, m = 0`,
-		"one column":      `UPDATE t SET note = 'new', n = COUNT`,
-		"the key":         `UPDATE t SET id = 'cots', n = COUNT`,
-		"a view":          `UPDATE v SET note = 'new', n = COUNT`,
-		"a REPLACE":       `REPLACE` + row,
-		"an upsert":       `INSERT` + row + ` ON CONFLICT DO UPDATE SET note = excluded.note, n = excluded.n`,
-		"with its parent": `REPLACE INTO halls VALUES ('gym'); INSERT` + row,
+		"every column":     `UPDATE t SET hall = 'gym', note = 'new', donor = NULL, size = NULL, n = COUNT, m = 0`,
+		"one column":       `UPDATE t SET note = 'new', n = COUNT`,
+		"the key":          `UPDATE t SET id = 'cots', n = COUNT`,
+		"a view":           `UPDATE v SET note = 'new', n = COUNT`,
+		"a view that adds": `UPDATE adding SET note = 'new', n = COUNT`,
+		"a split trigger":  `UPDATE split SET note = 'new', n = COUNT`,
+		"two views":        `UPDATE above SET note = 'new', n = COUNT`,
+		"a REPLACE":        `REPLACE` + row,
+		"an upsert":        `INSERT` + row + ` ON CONFLICT DO UPDATE SET note = excluded.note, n = excluded.n`,
+		"with its parent":  `REPLACE INTO halls VALUES ('gym'); INSERT` + row,
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t, wideStock, "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall, n) VALUES ('cots', 'gym', 40)")
@@ -47,4 +63,15 @@ func TestAStatementThatSetsOnlyCountersIsARecount(t *testing.T) {
 	Carry(t, p.member, p.founder)
 	p.write(p.founder, `UPDATE t SET n = 40, m = 2`)
 	p.want(`[[40 2]]`, `SELECT n, m FROM t`)
+}
+
+func TestAViewStillTakesAdditionsAndRecounts(t *testing.T) {
+	const fill = "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall, n) VALUES ('cots', 'gym', 40)"
+	runRaces(t, wideStock, fill, `UPDATE t SET n = n + 4`, `SELECT n, m FROM t`, []race{
+		{`UPDATE adding SET note = 'new', n = n + 1`, `[[45 0]]`},
+		{`UPDATE adding SET note = 'new', arrived = 2`, `[[46 0]]`},
+		{`UPDATE split SET n = 7, m = 8`, `[[7 8]]`},
+		{`UPDATE split SET note = 'new'`, `[[44 0]]`},
+		{`UPDATE above SET n = 7`, `[[7 0]]`},
+	})
 }
