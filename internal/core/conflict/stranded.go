@@ -9,12 +9,12 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A write that is in no row is stranded, unless someone has removed it on purpose, or it awaits a restore.
+// A write that is in no row is stranded, unless someone has removed it on purpose, or it awaits a restore where people can see it: in a hidden row.
 // To have held the write is not enough for the first: the remover's own tables must have shown it, in a row that the remover took away.
 
 // isStranded is for a write of the finder's row.
 func (f *finder) isStranded(w *Write) bool {
-	return w.Fate == InNoRow && !w.isAdjustment() && !f.isRemoved(w) && !f.awaitsRestore(w)
+	return w.Fate == InNoRow && !w.isAdjustment() && !f.isRemoved(w) && !(w.IsInHiddenRow && f.awaitsRestore(w))
 }
 
 // isAdjustment reports whether a write is an update that no person has asked for.

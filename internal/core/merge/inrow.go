@@ -23,17 +23,35 @@ func (c *Census) IsInRow(w Write, writesCounter bool) (isInRow, isOverrun bool) 
 	if !c.row.Shown {
 		return false, false
 	}
+	return c.isInMember(w, writesCounter)
+}
+
+// IsInHiddenRow is IsInRow for a key that does not show, and for the lives that its hidden row is made of.
+func (c *Census) IsInHiddenRow(w Write, writesCounter bool) bool {
+	if c.row.Shown {
+		return false
+	}
+	isInMember, _ := c.isInMember(w, writesCounter)
+	return isInMember
+}
+
+func (c *Census) isInMember(w Write, writesCounter bool) (isInRow, isOverrun bool) {
 	for life := range c.hostsOf(w.Stamp, w.lives, Item{Effect: Recount}) {
 		isOwn := w.Verb != op.Insert || w.lives.Has(life.Name)
 		if !isOwn || !c.row.IsMember(life.Name) || writesCounter && !c.counts(life, w.Stamp, Item{Effect: Recount}) {
 			continue
 		}
-		if writesCounter || w.lives.Has(life.Name) || w.After(life.inserts[0].Stamp, c.log) {
+		if writesCounter || w.lives.Has(life.Name) || c.followsInsertOf(life, w.Stamp) {
 			return true, false
 		}
 		isOverrun = true
 	}
 	return false, isOverrun
+}
+
+// followsInsertOf reports whether a write follows any insert of a life. A REPLACE that names the life may precede the last delete, where the census ends.
+func (c *Census) followsInsertOf(life *Life, write Stamp) bool {
+	return write.After(life.inserts[0].Stamp, c.log) || write.After(c.complete().lives[life.Name].inserts[0].Stamp, c.log)
 }
 
 // Err is the failure to read the history that has made an answer void, or nil.

@@ -95,6 +95,8 @@ type HiddenRow struct {
 	Values []op.Value // by column
 	// Faults has the columns of each constraint that one of the lives breaks.
 	Faults [][]int
+
+	restorable map[op.Life]bool // Lives, with no limit and under any rules
 }
 
 // FindConflict looks a conflict up in what has been advanced over.

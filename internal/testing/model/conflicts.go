@@ -40,7 +40,7 @@ func (v *View) Conflicts() (conflicts []Conflict) {
 func (db *database) kindOf(r *row, w write) (kind string, recounts map[string]op.Value) {
 	switch {
 	case w.Verb == op.Delete || w.isApplication():
-	case db.isRestorable(r) && w == r.lastConstrainedWrite():
+	case db.isRestorable(r) && w == db.lastConstrainedWrite(r):
 		return "hidden", nil
 	case db.isStranded(r, w):
 		return "stranded", nil
@@ -76,13 +76,15 @@ func (db *database) isSettled(w write) bool {
 // isRestorable holds for a key that does not show, and has a life that exists and hides itself,
 // unless its last constrained write has been removed on purpose.
 func (db *database) isRestorable(r *row) bool {
-	return !r.shows() && slices.ContainsFunc(r.lives, func(l *life) bool { return l.exists && db.hidesItself(l) }) && !db.isRemoved(r.lastConstrainedWrite())
+	return !r.shows() && slices.ContainsFunc(r.lives, func(l *life) bool { return l.exists && db.hidesItself(l) }) && !db.isRemoved(db.lastConstrainedWrite(r))
 }
 
-// lastConstrainedWrite is the last that is an insert, or sets a constrained cell.
-func (r *row) lastConstrainedWrite() (last write) {
+// lastConstrainedWrite is the last that is an insert, or sets a constrained cell, and begins or names a life that hides itself.
+func (db *database) lastConstrainedWrite(r *row) (last write) {
 	for _, w := range r.writes {
-		if w.Verb == op.Insert || slices.ContainsFunc(w.Sets, func(set op.Set) bool { return isConstrained(w.table(), set.Column) }) {
+		isConstrained := w.Verb == op.Insert || slices.ContainsFunc(w.Sets, func(set op.Set) bool { return isConstrained(w.table(), set.Column) })
+		hidesItself := func(l *life) bool { return slices.Contains(w.lives(), l.name) && l.exists && db.hidesItself(l) }
+		if isConstrained && slices.ContainsFunc(r.lives, hidesItself) {
 			last = w
 		}
 	}

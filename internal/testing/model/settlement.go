@@ -29,10 +29,22 @@ func (w write) isApplication() bool { return w.place > 0 && op.RowsOf(w.by.Body)
 
 // isInRow holds if a life that shows has a write, and counts it if it writes a counter.
 // Otherwise the write must name that life, or follow one of its inserts.
-func (r *row) isInRow(w write) bool {
+func (r *row) isInRow(w write) bool { return r.isInOneOf(r.shownLives(), w) }
+
+// isInHiddenRow is isInRow for a key that does not show, and for its lives that exist and have an insert which no insert of a used key follows.
+func (r *row) isInHiddenRow(w write) bool {
+	isLatest := func(s share) bool {
+		isLaterEntry := func(other write) bool { return other.Entry == op.Again && compareWrites(other, s.write) > 0 }
+		return s.Verb == op.Insert && !slices.ContainsFunc(r.writes, isLaterEntry)
+	}
+	latest := slices.DeleteFunc(slices.Clone(r.lives), func(l *life) bool { return !l.exists || !slices.ContainsFunc(l.shares, isLatest) })
+	return !r.shows() && r.isInOneOf(latest, w)
+}
+
+func (r *row) isInOneOf(lives []*life, w write) bool {
 	isCount := func(set op.Set) bool { return r.columnOf(w, set) >= 0 && r.table.Columns[r.columnOf(w, set)].Counter }
 	isEarlierInsert := func(s share) bool { return s.Verb == op.Insert && compareWrites(s.write, w) <= 0 }
-	return slices.ContainsFunc(r.shownLives(), func(l *life) bool {
+	return slices.ContainsFunc(lives, func(l *life) bool {
 		return l.has(w) && (slices.ContainsFunc(w.Sets, isCount) || slices.Contains(w.lives(), l.name) || slices.ContainsFunc(l.shares, isEarlierInsert))
 	})
 }

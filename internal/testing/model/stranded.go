@@ -8,9 +8,9 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// isStranded holds for a person's write that is in no row, unless it was removed on purpose or awaits a restore.
+// isStranded holds for a person's write that is in no row, unless it was removed on purpose or awaits a restore in a hidden row.
 func (db *database) isStranded(r *row, w write) bool {
-	return !r.isInRow(w) && !w.isAdjustment() && !db.isRemoved(w) && !db.awaitsRestore(r, w)
+	return !r.isInRow(w) && !w.isAdjustment() && !db.isRemoved(w) && !(r.isInHiddenRow(w) && db.awaitsRestore(r, w))
 }
 
 func (w write) isAdjustment() bool {
@@ -177,7 +177,7 @@ func (db *database) awaitsRestore(r *row, w write) bool {
 			if !db.isRestorable(other) {
 				continue
 			}
-			settlement := db.settlementOf(other.lastConstrainedWrite())
+			settlement := db.settlementOf(db.lastConstrainedWrite(other))
 			for _, l := range other.lives {
 				restored[l] = l.exists && db.hidesItself(l) && (settlement == nil || db.letsGo(settlement, other, w))
 			}

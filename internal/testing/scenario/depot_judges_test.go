@@ -54,12 +54,13 @@ func (d *depot) liveSteps() []depotStep {
 	})
 }
 
-// judgeAmounts holds each live amount to being shown, listed, dismissed, removed in plain sight, or brought back by a restore.
+// judgeAmounts holds each live amount to being shown, listed, dismissed, removed in plain sight, or in a hidden row that a restore brings back.
 func (d *depot) judgeAmounts() {
 	witness := d.shown(d.witness)
 	compareConflicts(witness, d.referee.current(witness, &d.history))
 	d.meet("founder", "witness")
-	accounted, live := d.restoreAll(), d.liveSteps()
+	visible := d.visibleAmounts()
+	accounted, live := d.restoreAll()&visible, d.liveSteps()
 	for _, e := range live {
 		accounted |= e.before.amounts()&^e.after.amounts() | e.dismissedAmount
 	}
@@ -71,6 +72,19 @@ func (d *depot) judgeAmounts() {
 			panic(fmt.Sprintf("the amount %v is neither shown nor listed", digitsOf(e.amount)))
 		}
 	}
+}
+
+// visibleAmounts is those that the founder can find in a row, a hidden row or a conflict.
+func (d *depot) visibleAmounts() int64 {
+	founder := d.people["founder"]
+	amounts := d.rowsOn(founder).amounts()
+	for _, w := range d.conflictsOn(founder) {
+		amounts |= w.amount
+	}
+	for _, row := range founder.device.query(founder.device.shown, "SELECT row ->> 'n' FROM tidewatch_hidden").Rows {
+		amounts |= row[0].Int()
+	}
+	return amounts
 }
 
 // restoreAll has the founder restore the hidden rows one by one. It gives the amounts that show or are stranded at any time.
