@@ -192,8 +192,8 @@ func (p *proposer) checkUnfollowed() {
 
 // checkLeftovers refuses a keep-all cut that leaves out work under a grant. Cuts intersect, so this one would
 // go on cancelling that work when what cancels it now is undone. To name the work would carry it to every
-// replica, and only a person can tell whether it is a thief's. That goes for a write that a policy change has
-// barred too, since a standby grant that excuses it may be on its way.
+// replica, and only a person can tell whether it is a thief's. A write that only a policy change
+// cancels is no leftover, so only a move that keeps the live work leaves it out.
 func (p *proposer) checkLeftovers(g authority.Grant, partition string) {
 	last := p.leftOut[grantUse{g.ID, partition}]
 	if last == 0 {

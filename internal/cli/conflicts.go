@@ -122,7 +122,7 @@ func settleCommand(g *globals) *cobra.Command {
 		Long: `Decide a conflict that tidewatch conflicts lists. Dismissing a conflict changes no row.
 What applying it does depends on its kind:
 
-  stranded                   make the write to its own row, or to the row given by --row
+  stranded, barred           make the write to its own row, or to the row given by --row
   hidden                     restore the row, with its children
   saved_back, entered_again  take the counter's value as a recount
   copied                     give the row the values of the live writes`,
@@ -144,7 +144,7 @@ What applying it does depends on its kind:
 			return g.showf(result, "Settled, in operation %s.\n", result.Op.Short())
 		}),
 	}
-	cmd.Flags().StringSliceVar(&row, "row", nil, "apply a stranded write to the row with these `values` in its primary key")
+	cmd.Flags().StringSliceVar(&row, "row", nil, "apply a stranded or barred write to the row with these `values` in its primary key")
 	cmd.Flags().StringArrayVar(&sets, "set", nil, "give a column another value, as `column=value`; the word NULL is NULL")
 	return cmd
 }

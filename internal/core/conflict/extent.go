@@ -23,7 +23,7 @@ type Extent struct {
 // If a write has returned, the row must have its application, and every recount that follows the write.
 func (r *Row) Counting(source Source) map[bitmap.Pos]Extent {
 	extents, returned := map[bitmap.Pos]Extent{}, map[bitmap.Pos]*Write{}
-	for _, w := range r.Writes {
+	for _, w := range slices.Concat(r.Writes, r.Barred) {
 		s := r.countingFor(source, w)
 		if s == nil {
 			continue
@@ -89,16 +89,27 @@ func (w *Write) liesBetween(returned, application *Write) bool {
 // A write that returns to its row has its own place in the order, which may be before the insert that it was applied over.
 // So under rules 3 its application to that row stays. Dismissals are then of the write's other conflicts, and must change no row.
 func (r *Row) countingFor(source Source, w *Write) (s *Settlement) {
-	if w.Fate == InNoRow {
-		s = r.applicationOf(source, w)
-	} else {
+	if w.IsInRow() {
 		rivals, _ := r.rivalsFor(source, w)
 		s = chosenAmong(source, rivals)
+	} else {
+		s = r.applicationOf(source, w)
 	}
-	if s == nil || r.canHide(s) || w.IsOverrun && !s.isOfRules3() || w.Fate != InNoRow && !(s.isOfRules3() && slices.Equal(s.Application.Key, w.Key)) {
+	if s == nil || r.canHide(s) || !s.mayCountFor(w) {
 		return nil
 	}
 	return s
+}
+
+// mayCountFor reports whether the rules of a settlement let its application count, by what has become of its write.
+func (s *Settlement) mayCountFor(w *Write) bool {
+	switch {
+	case w.Fate == Cancelled:
+		return s.isOfRules4()
+	case w.IsInRow():
+		return s.isOfRules3() && slices.Equal(s.Application.Key, w.Key)
+	}
+	return s.isOfRules3() || !w.IsOverrun
 }
 
 // canHide reports whether a schema change has constrained a cell that a settlement's application sets.

@@ -111,6 +111,11 @@ func (f *finder) passedBy(application *Write, setters []*Write) *Write {
 
 // Dismissal is the marker that dismisses the conflict. That of lapsed values has a lift, so that it settles nothing else of their write.
 func (c *Conflict) Dismissal() *op.Change {
+	if c.Write.Verb == op.Delete { // No marker is a delete. To keep the row takes the right to enter it.
+		marker := c.Row.MarkerOf(c.Row.lastEntry())
+		marker.Settles = c.Write.ID.Name()
+		return marker
+	}
 	marker := c.Row.MarkerOf(c.Write)
 	if c.IsOfValues() {
 		marker.Lift = 1

@@ -6,13 +6,6 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
-func TestBugUnderRulesTwoARetiredFoundersPolicyCancelsWork(t *testing.T) {
-	knownbug.Expect(t, "held-back-proposal")
-	g := newGroupUnder(2)
-	g.holdBackPolicy()
-	wantCancelled(t, g.replica(t))
-}
-
 func TestBugUnderRulesTwoAConcurrentTopUpLetsARevokedKeyBackIn(t *testing.T) {
 	knownbug.Expect(t, "concurrent-grant-readmits")
 	g := newGroupUnder(2)

@@ -42,6 +42,17 @@ func TestAPolicyThatIsHeldBackPastItsSignersRetirementCancelsNothing(t *testing.
 	g.cancels(t)
 }
 
+// Such a write is listed as a conflict, so every replica must be offered it.
+func TestAWriteThatAnOldRetiredFoundersPolicyCancelsIsOnlyBarred(t *testing.T) {
+	g := newGroupUnder(2)
+	held := with(g.founder).Next(op.Schema{Text: tighten(100)}, g.last())
+	g.retireFounder()
+	g.add(g.heir().Next(op.Schema{Text: schema.RaiseText(4)}, g.last()))
+	crowd := g.add(g.volunteer.Next(report("a", "gym", 400), g.last()))
+	g.add(held)
+	wantOnlyBarred(t, g.replica(t), crowd)
+}
+
 func TestASuccessionUnderRules2DisarmsNothing(t *testing.T) {
 	g := newGroupUnder(2)
 	held, reports := g.holdBackPolicy()

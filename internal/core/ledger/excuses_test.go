@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/author"
@@ -209,53 +208,48 @@ func TestAWriteIsJudgedAgainForEachStandbyThatItNeeds(t *testing.T) {
 	wantCancelled(t, r)
 }
 
-// No cut can both keep the write and leave it where it is, so the revoker chooses. Each way is taken, and then the promotion comes.
 func TestTheDefaultCutNeverDropsABarredWriteThatALatePromotionAllows(t *testing.T) {
 	g := newGroup()
 	promotion := g.enrol(g.founder, "promoter", "lead", "a").Next(grant("volunteer", "coordinator", "a"))
 	write := g.add(g.volunteer.Next(report("a", "1", 1)))
 	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
 	r := g.replica(t)
-	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
-	wantErr(t, err, schema.ErrConstraint)
-	if text := err.Error(); !strings.Contains(text, "policy change") || strings.Contains(text, "earlier revocation") {
-		t.Errorf("the refusal gives the wrong reason: %v", err)
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{})
+	wantOnlyBarred(t, r, write)
+	if r.Access(g.volunteer.Key()).Member {
+		t.Error("the key is still a member")
 	}
-
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{SinceMs: new(int64(math.MaxInt64))})
 	r.Add(promotion)
 	wantCancelled(t, r)
+}
 
-	r = g.replica(t)
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{Live: true})
-	if r.Access(g.volunteer.Key()).Member || !r.View().Leftover.Has(r.Pos(write)) {
-		t.Error("keep_live leaves the key a member, or builds on the barred write")
+func wantOnlyBarred(t *testing.T, r *ledgertest.Replica, write op.Verified) {
+	t.Helper()
+	if at := r.Pos(write); !r.View().Barred().Has(at) || r.IsLeftover(at) {
+		t.Errorf("the write is only barred: %t, and a leftover: %t", r.View().Barred().Has(at), r.IsLeftover(at))
 	}
 }
 
 // A second scope gives the key a standby grant, which does not allow the write.
-func TestAKeyWithTwoScopesAndABarredWriteIsRefusedOnlyForThePolicyChange(t *testing.T) {
+func TestTheDefaultCutKeepsTheBarredWriteOfAKeyWithTwoScopes(t *testing.T) {
 	g := newGroup()
 	g.enrol(g.founder, "volunteer", "volunteer", "b")
-	g.add(g.volunteer.Next(report("a", "1", 1)))
+	write := g.add(g.volunteer.Next(report("a", "1", 1)))
 	g.add(g.founder.Next(op.Schema{Text: "DROP POLICY report ON shelters"}))
 	r := g.replica(t)
-	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
-	wantErr(t, err, schema.ErrConstraint)
-	if text := err.Error(); !strings.Contains(text, "policy change") || strings.Contains(text, "earlier revocation") {
-		t.Errorf("the refusal gives the wrong reason: %v", err)
-	}
-	plan, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{Live: true})
-	if err != nil || plan.Warning == "" {
-		t.Errorf("with keep_live, the plan gives %v, and warns %q", err, plan.Warning)
-	}
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{})
+	wantOnlyBarred(t, r, write)
 }
 
-func TestTheDefaultCutIsRefusedForABarredWriteThatAWithdrawalCouldBringBack(t *testing.T) {
+func TestTheDefaultCutKeepsABarredWriteThatAWithdrawalCouldBringBack(t *testing.T) {
 	p := newPromotion()
 	p.demote()
-	_, err := p.replica(t).PlanRevocation(p.founder.Key(), p.volunteer.Key(), author.Keep{})
-	wantErr(t, err, schema.ErrConstraint)
+	r := p.replica(t)
+	barred := r.View().Barred()
+	revoke(t, r, p.founder.Signer, p.volunteer.Key(), author.Keep{})
+	if barred.Len() == 0 || barred.Minus(r.View().Barred()).Len() > 0 {
+		t.Errorf("%d writes were only barred, and %d are now", barred.Len(), r.View().Barred().Len())
+	}
 }
 
 // The lead can end the promotion, but not the grant that the write uses.

@@ -11,7 +11,8 @@ import (
 
 // A partition's history is its wanted operations and their ancestors there. Whatever else
 // the log holds is a leftover. A write names the history's heads, so that honest devices
-// never carry a thief's cancelled work to each other.
+// never carry a thief's cancelled work to each other. A write that only a policy change
+// cancels is wanted, so that every replica lists it as a conflict.
 //
 // Those heads are nearly always the log's own, so a history is kept as the differences.
 //
@@ -93,7 +94,7 @@ func (l *Ledger) Revivals() uint64 { return l.revivals }
 // A historyEdit brings a history up to date.
 type historyEdit struct {
 	l                        *Ledger
-	cancelled                bitmap.Set
+	cancelled                bitmap.Set // by their grants
 	leftover, extra, exposed bitmap.Editor
 	changed                  bool // since the last settle, so newcomer.touches may be out of date
 }

@@ -396,8 +396,9 @@ func (l *Ledger) settle() {
 	j := &policyJudge{source: &l.source, bars: l.policy.settle(&l.source, l.findings)}
 	next.setVerdicts(verdicts, l.authority, j, next.changes != before.changes)
 	next.Len, next.Catalog = l.source.length, l.catalog()
-	revised := next.changes != before.changes || !bitmap.Same(next.Cancelled, before.Cancelled)
-	next.history = l.reviseHistory(before.history, next.Cancelled, revised)
+	// The raise to rules 4 brings back the barred writes, which earlier builds left out of the history.
+	revised := next.changes != before.changes || !bitmap.Same(verdicts.Cancelled, before.verdicts.Cancelled) || next.Rules() != before.Rules()
+	next.history = l.reviseHistory(before.history, verdicts.Cancelled, revised)
 	next.Leftover = next.history.leftover
 	next.forks = l.listForks(&before, &next)
 

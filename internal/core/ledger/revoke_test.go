@@ -529,19 +529,17 @@ func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelle
 	}
 }
 
-// The default is refused, since a promotion could bring the write back.
-func TestKeepingLiveWorkLeavesOutABarredWrite(t *testing.T) {
+func TestOnlyACutThatLeavesOutABarredWriteMakesItALeftover(t *testing.T) {
 	g := newGroup()
 	r := g.replica(t)
 	r.Do(g.founder.Signer, op.Schema{Text: tighten(5)})
 	barred := g.volunteer.Next(report("a", "1", 9))
 	r.Add(barred)
-	_, err := r.PlanRevocation(g.founder.Key(), g.volunteer.Key(), author.Keep{})
-	wantErr(t, err, schema.ErrConstraint)
-	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{Live: true})
+	wantOnlyBarred(t, r, barred)
+	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{None: true})
 	wantCancelled(t, r, barred)
-	if !r.IsLeftover(r.Pos(barred)) {
-		t.Error("the barred write is offered to peers")
+	if !r.IsLeftover(r.Pos(barred)) || r.View().Barred().Len() > 0 {
+		t.Error("the barred write is offered to peers, or listed")
 	}
 }
 

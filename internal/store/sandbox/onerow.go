@@ -24,6 +24,11 @@ func UpdateRow(t *schema.Table, key []op.Value, values map[int]op.Value) Stateme
 	return Statement{SQL: sql, Params: append(params, key...)}
 }
 
+// DeleteRow deletes the row, with whatever its foreign keys and triggers do.
+func DeleteRow(t *schema.Table, key []op.Value) Statement {
+	return Statement{SQL: "DELETE FROM " + Quote(t.Name) + " WHERE " + joinColumns(t, t.Key, " = ?", " AND "), Params: key}
+}
+
 // InsertRow fails on any clash, and returns every stored column.
 func InsertRow(t *schema.Table, key []op.Value, values map[int]op.Value) Statement {
 	columns, params := inColumnOrder(values)

@@ -73,9 +73,10 @@ func (a *Adjuster) familyOf(t *table, key []op.Value, row *merge.Row, further ..
 // writesTo lists, in order, the live writes that set any of some columns of a row.
 func (a *Adjuster) writesTo(t *table, key []op.Value, columns []int) []*conflict.Write {
 	slots := t.slotsOf(columns)
-	return a.source.writesAt(t, string(t.layout.appendKey(nil, key)), func(w merge.Write) bool {
+	live, _ := a.source.writesAt(t, string(t.layout.appendKey(nil, key)), func(w merge.Write) bool {
 		return slices.ContainsFunc(w.Items, func(it merge.Item) bool { return slices.Contains(slots, it.Slot) })
 	})
+	return live
 }
 
 // overwrite gives a row's values what a write sets.

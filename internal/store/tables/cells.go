@@ -56,7 +56,7 @@ func (c Cells) Find(p Pos, place int, isWanted func(*schema.Column, op.Value) bo
 		}
 		break
 	}
-	if !s.isSuspect(key, s.rowAt(key)) {
+	if !s.isSuspect(key, s.rowAt(key)) && !s.fold.view.IsBarred(p) {
 		return "", 0
 	}
 	whole := s.rowWith(t, key)

@@ -52,7 +52,7 @@ type Finding struct {
 // and finding it can take a pass over the log. Examine fills the map, and bounds its size.
 type KnownPasts map[[2]Pos]bool
 
-// Examine gives a Finding for each of some changes. S must come from Flush. It is safe on any goroutine.
+// Examine gives a Finding for each of some changes. It takes no barred change for a conflict. S must come from Flush. It is safe on any goroutine.
 func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID, known KnownPasts) ([]Finding, error) {
 	findings, isAsked := make([]Finding, len(ids)), map[conflict.ID]bool{}
 	for _, id := range ids {
@@ -68,7 +68,7 @@ func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID
 			}
 			if restsOn[key] == nil && source.isSuspect(key, f.own.decode(f.rows.peek(key))) {
 				source.scan, source.asked = conflict.NewScan(source, f.catalog), map[string]bool{key[keyPrefix:]: true}
-				for _, c := range source.conflictsAt(t, key, func(w *conflict.Write) bool { return isAsked[w.ID] }) {
+				for _, c := range source.conflictsAt(t, key, func(w *conflict.Write) bool { return isAsked[w.ID] && w.Fate != conflict.Cancelled }) {
 					kinds[c.Write.ID] = c.Kind
 				}
 				restsOn[key] = slices.Collect(maps.Keys(source.asked))

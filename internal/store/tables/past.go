@@ -107,11 +107,11 @@ func (f *fold) travel(ctx context.Context, v ledger.View) {
 	if v.Catalog != nil {
 		f.adopt(v.Catalog, backwards)
 	}
-	// A fork is never judged again, so it needs no record of what is cancelled.
+	// A fork is never judged again, so it needs no record of what is cancelled. But a barred write may have been applied.
 	for from := f.position; from < v.Len && f.db.ok(ctx.Err()); from += stride {
 		var live []Pos
 		for _, p := range span(from, min(from+stride, v.Len)) {
-			if !next.Has(p) {
+			if !next.Has(p) || v.IsBarred(p) {
 				live = append(live, p)
 			}
 		}

@@ -219,10 +219,10 @@ func extentsAt(f *fold, t *table, key string) map[Pos]conflict.Extent {
 		return nil
 	}
 	isSettled := func(w merge.Write) bool { return named[op.LifeOf(f.log.ID(w.Pos), w.Place)] }
-	row.Writes = source.writesAt(t, key, isSettled)
+	row.Writes, row.Barred = source.writesAt(t, key, isSettled)
 	if first := slices.IndexFunc(row.Writes, (*conflict.Write).IsInRow); first >= 0 {
 		sinceMs := row.Writes[first].OrderMs
-		row.Writes = source.writesAt(t, key, func(w merge.Write) bool {
+		row.Writes, row.Barred = source.writesAt(t, key, func(w merge.Write) bool {
 			_, isApplication := extents[w.Pos]
 			return w.Time >= sinceMs && (isApplication || slices.ContainsFunc(w.Items, isRecount)) || isSettled(w)
 		})

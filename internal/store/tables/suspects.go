@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -44,11 +45,27 @@ func (f *fold) suspectsIn(t *table) (keys []string) {
 	return keys
 }
 
-// conflictingKeys lists, in order, the keys of a table that have conflicts.
+// barredKeysIn has the keys of a table that barred operations write, unless no query shows their groups.
+func (f *fold) barredKeysIn(t *table) map[string]bool {
+	keys := map[string]bool{}
+	f.readEach(slices.Collect(f.view.Barred().All()), func(o *rowsOp) bool {
+		for i := range o.rows {
+			if c := &o.rows[i]; o.catalog.TableByNumber(c.Table).ID == t.ID && !f.hides(t, op.ReadValues(nil, c.Key)) {
+				keys[f.keyOfChange(o, c)] = true
+			}
+		}
+		return true
+	})
+	return keys
+}
+
+// conflictingKeys lists, in order, the keys of a table that have conflicts, and those that have barred writes.
 func (s *conflictSource) conflictingKeys(ctx context.Context, t *table, cleared *clearedKeys) (keys []string) {
 	const batch = 1 << 17 // so that some keys are cleared, however many there are to sort
 	f := s.fold
-	suspects := slices.DeleteFunc(f.suspectsIn(t), func(key string) bool { return cleared.has(key, f.position) })
+	barred := f.barredKeysIn(t)
+	suspects := slices.DeleteFunc(f.suspectsIn(t), func(key string) bool { return barred[key] || cleared.has(key, f.position) })
+	keys = slices.Collect(maps.Keys(barred))
 	for some := range slices.Chunk(suspects, batch) {
 		for _, key := range s.byFirstInsert(t, some) {
 			if !f.db.ok(ctx.Err()) {

@@ -18,7 +18,7 @@ type Conflict struct {
 	Recounts map[string]op.Value
 }
 
-// Conflicts lists the conflicts that are not settled: by table, by key, and in the order of writes.
+// Conflicts lists the conflicts that are not settled: by table, by key, and in the order of writes, with a table's barred ones last.
 func (v *View) Conflicts() (conflicts []Conflict) {
 	db := v.database
 	db.writes, _ = db.writesOf(db.live)
@@ -33,8 +33,24 @@ func (v *View) Conflicts() (conflicts []Conflict) {
 				}
 			}
 		}
+		for _, w := range db.barred {
+			if w.table().ID == t.ID && db.needsDecision(w) && !db.isSettled(w) {
+				conflicts = append(conflicts, Conflict{fmt.Sprint(w.by.ID, ".", w.place), "barred", t.Name, w.Key, nil})
+			}
+		}
 	}
 	return conflicts
+}
+
+// needsDecision holds for a barred write that a person has made. A delete's key must show, and have no live delete that has seen it or has a later signed time.
+func (db *database) needsDecision(w write) bool {
+	if w.Verb != op.Delete {
+		return !w.isApplication() && !w.isAdjustment()
+	}
+	r := db.rowOf(w)
+	return r != nil && r.shows() && !slices.ContainsFunc(r.writes, func(other write) bool {
+		return other.Verb == op.Delete && (other.hasSeen(w) || other.by.Time+other.Lift > w.by.Time+w.Lift)
+	})
 }
 
 func (db *database) kindOf(r *row, w write) (kind string, recounts map[string]op.Value) {

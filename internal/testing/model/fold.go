@@ -93,6 +93,7 @@ type database struct {
 	rows     map[schema.TableID]map[string]*row
 	markers  []write             // of the live settlements
 	vain     map[changeName]bool // see findVain
+	barred   []write             // of the operations that only a policy change cancels
 	isFormer bool                // it judges a parting of another database, and no parting holds in it
 
 	// Only the conflicts need these.
@@ -104,10 +105,11 @@ type database struct {
 
 // fold gives the database of some live operations. Whether a settlement counts depends on
 // which changes are in no row, and no settlement bears on that. So it folds twice.
-func fold(catalog *schema.Catalog, live []*node, vain map[changeName]bool) *database {
+func fold(catalog *schema.Catalog, live, barred []*node, vain map[changeName]bool) *database {
 	db := &database{catalog: catalog, live: live, vain: vain}
 	var writes []write
 	writes, db.markers = db.writesOf(live)
+	db.barred, _ = db.writesOf(barred)
 	db.play(slices.DeleteFunc(slices.Clone(writes), write.isApplication))
 	if slices.ContainsFunc(writes, write.isApplication) {
 		db.play(db.asCounted(writes))

@@ -183,9 +183,14 @@ func (h *History) spares(v, n *node) bool {
 
 // wanted holds if n is live, or fits a mark of a standing revocation or of a schema change.
 func (j *judge) wanted(n *node) bool {
-	return j.live(n) || slices.ContainsFunc(j.barriers, func(b *node) bool {
+	return j.live(n) || j.isOnlyBarred(n) || slices.ContainsFunc(j.barriers, func(b *node) bool {
 		return slices.Contains(op.MarksOf(b.Body), n.Mark()) && j.inForce(b)
 	})
+}
+
+// isOnlyBarred holds for a barred operation that its grants uphold.
+func (j *judge) isOnlyBarred(n *node) bool {
+	return !j.live(n) && j.barred(n) && !slices.ContainsFunc(n.Uses, func(g op.GrantRef) bool { return !j.upholds(g, n) })
 }
 
 // barred holds if the policy barriers that are concurrent with n, any one of them

@@ -60,7 +60,8 @@ func (marker write) settles(w write) bool {
 		return column >= 0 && !slices.ContainsFunc(marker.Sets, func(own op.Set) bool { return own.Column == column })
 	}
 	isSameRow := marker.table().ID == w.table().ID && spell(marker.Key) == spell(w.Key)
-	return isSameRow && marker.Settles == w.name() && marker.Verb == w.Verb && marker.hasSeen(w) &&
+	hasVerb := marker.Verb == w.Verb || w.Verb == op.Delete && marker.Verb == op.Insert && len(op.RowsOf(marker.by.Body)) == 1
+	return isSameRow && marker.Settles == w.name() && hasVerb && marker.hasSeen(w) &&
 		!w.isApplication() && !slices.ContainsFunc(w.Sets, isLeftOut)
 }
 
@@ -129,6 +130,11 @@ func (db *database) settledBy(n *node) write {
 			if db.countingFor(source, w) == n {
 				return w
 			}
+		}
+	}
+	for _, w := range db.barred {
+		if t := db.catalog.TableByID(w.table().ID); t != nil && n.catalog.Rules() >= 4 && db.countingFor(&row{table: t, key: w.Key}, w) == n {
+			return w
 		}
 	}
 	return write{}
@@ -212,6 +218,16 @@ func (v *View) Applications() (counting, idle int) {
 		}
 	}
 	return counting, idle
+}
+
+// AppliedBarred is how many barred writes have applications that count.
+func (v *View) AppliedBarred() (applied int) {
+	for _, marker := range v.database.markers {
+		if slices.Contains(v.database.barred, v.database.settledBy(marker.by)) {
+			applied++
+		}
+	}
+	return applied
 }
 
 // MostLives is the greatest number of lives that show under one key.

@@ -49,8 +49,11 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	v := &View{Catalog: h.catalog(barriersOf(atHeads)), Lapsed: map[op.ID]bool{}, Live: map[op.ID]bool{}, Cancelled: map[op.ID]bool{}}
 	j, shown := h.judge(barriersOf(fromHeads), closure(slices.Concat(atHeads, fromHeads))), closure(atHeads)
-	var live []*node
+	var live, barred []*node
 	for _, n := range h.nodes {
+		if shown[n.ID] && j.isOnlyBarred(n) {
+			barred = append(barred, n)
+		}
 		if shown[n.ID] && j.live(n) {
 			live, v.Live[n.ID] = append(live, n), true
 		} else if shown[n.ID] {
@@ -67,7 +70,7 @@ func (h *History) View(at, from []op.ID) *View {
 	}
 	slices.SortFunc(v.Proofs, op.ID.Compare)
 	v.Grants = liveGrants(j, live)
-	v.database, v.history, v.verdicts = fold(v.Catalog, live, h.findVain(slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool { return !shown[n.ID] }), live)), h, j
+	v.database, v.history, v.verdicts = fold(v.Catalog, live, barred, h.findVain(slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool { return !shown[n.ID] }), live)), h, j
 	v.Tables = v.database.tables()
 	return v
 }

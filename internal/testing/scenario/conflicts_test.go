@@ -46,8 +46,12 @@ func (t *turn) settlement() op.Body {
 	}
 	settled := pick(t.rng, candidates...)
 	table := t.catalog.TableByID(settled.table.ID)
-	if table == nil || settled.Verb == op.Delete {
+	if table == nil || settled.Verb == op.Delete && t.catalog.Rules() < 4 {
 		return nil
+	}
+	if settled.Verb == op.Delete {
+		entry := t.changeOf(table)
+		settled.Verb, settled.Sets = op.Insert, entry.Sets
 	}
 	marker := op.Change{Table: table.Number, Verb: settled.Verb, Key: settled.Key, Sets: settled.Sets, Settles: settled.name}
 	if settled.Settles != 0 {
