@@ -61,14 +61,32 @@ func PlanDump(statements []string) (transactions [][]string, isDump bool) {
 	return transactions, true
 }
 
+// TablesMadeBy lists the tables that some statements create, by their names in capitals.
+func TablesMadeBy(statements []string) (tables []string) {
+	for _, sql := range statements {
+		if table := tableMadeBy(sandbox.Words(sql)); table != "" {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// tableMadeBy is empty unless a statement's words create a table with a list of columns.
+func tableMadeBy(words []string) string {
+	if list := slices.Index(words, "("); list > 0 && startsWith(words, "CREATE TABLE") {
+		return sandbox.Unquote(words[list-1])
+	}
+	return ""
+}
+
 // add sorts a statement, and reports whether a dump could have it there.
 func (d *dump) add(sql string) bool {
 	words := sandbox.Words(sql)
 	switch {
 	case startsWith(words, "INSERT INTO") && len(words) > 2:
 		return d.addInsert(sql, words)
-	case startsWith(words, "CREATE TABLE") && slices.Index(words, "(") > 0:
-		table := sandbox.Unquote(words[slices.Index(words, "(")-1])
+	case tableMadeBy(words) != "":
+		table := tableMadeBy(words)
 		if d.isSQLites(table) {
 			return true
 		}

@@ -157,19 +157,6 @@ func (s *Shell) transact(ctx context.Context, verb string) error {
 	return s.execute(ctx, writes...)
 }
 
-// loadDump saves the transactions that a dump of sqlite3's comes to.
-func (s *Shell) loadDump(ctx context.Context, transactions [][]string) error {
-	for i, transaction := range transactions {
-		err := s.execute(ctx, transaction...)
-		if err != nil && i > 0 {
-			return fmt.Errorf("the dump takes %d transactions, and only the first %d are saved; drop its tables before you load it again: %w", len(transactions), i, err)
-		} else if err != nil {
-			return fmt.Errorf("loading the dump, with its tables and indexes first: %w", err)
-		}
-	}
-	return nil
-}
-
 func (s *Shell) execute(ctx context.Context, writes ...string) error {
 	if err := s.attach(ctx); err != nil {
 		return err
