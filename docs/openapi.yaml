@@ -1019,7 +1019,7 @@ components:
       properties:
         resume: {$ref: "#/components/schemas/Bookmark"}
         conflict: {type: string, description: "The id of a conflict about this write, which is this device's."}
-        kind: {type: string, enum: [stranded, hidden, entered_again, saved_back, copied]}
+        kind: {type: string, enum: [stranded, barred, hidden, entered_again, saved_back, copied]}
         overwritten: {type: boolean, description: "A concurrent write has beaten this write, which is this device's."}
         by: {$ref: "#/components/schemas/Hex"}
         position: {type: integer, format: int64}

@@ -1,6 +1,6 @@
 # held-back-proposal: a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile
 
-**Status:** open under rules 1 and 2, and until the thief is retired, where no fix is possible. Otherwise it is fixed.
+**Status:** closed. No replica can tell such a policy from an honest one, so the writes that it cancels are listed, and can be applied.
 
 **How it showed.** An honest founder signed a stricter policy that cancelled nothing. A stolen founder's key signed last, waited until a volunteer had reported under the old policy, and sent it as an ordinary operation. The report was cancelled. A signer whose own replica is out of date is misled in the same way.
 
@@ -37,3 +37,12 @@ An independent check asked whether a succession helps. To retire the thief does 
 **An independent try at breaking it.** Sent a held policy before and after its signer's retirement, and ran 215 random histories with two active founders, policies, retirements and kills; the writes came back, and hashes and verify agreed, also in the 25 that ended with a disarmed policy.
 
 **Would waiting or a refusal do?** No. A replica that refused a late policy would split from one that got the policy before the write. To hold each write until no signed policy can be outstanding would take word from every founder, the thief included.
+
+**The remedy.** An independent check showed that to retire the thief brings nothing back in the natural order, in which the founders first see the policy. Nor does it if the thief was retired under rules 2.
+So each write that only a policy change cancels is now the conflict `barred`. The founders loosen the policy, or use their own right, and apply it. The application counts once, and only while the write's grants uphold it.
+
+We expected that to need only the list. But a barred write was a leftover, which its device offered to nobody, so no other replica could list it or name it in a settlement.
+It is now wanted. That gives a thief nothing new, since any live descendant already carried it, and its allowance pays for it. It also ended the refusal of a default cut over such a write.
+A marker cannot be a delete, so the dismissal of a barred delete is a copy of the row's insert.
+
+`TestTheFoundersGetBackAWriteThatAHeldBackPolicyCancels`, barred_test.go in internal/testing/acceptance/rows and `TestBarredWritesInCrowdedHistories` test that.

@@ -114,7 +114,7 @@ export interface Change {
   resume: Bookmark;
 }
 
-export type ConflictKind = "stranded" | "hidden" | "entered_again" | "saved_back" | "copied";
+export type ConflictKind = "stranded" | "barred" | "hidden" | "entered_again" | "saved_back" | "copied";
 
 /** A write that waits for a person's decision: a row of `tidewatch_conflicts`. */
 export interface Conflict {

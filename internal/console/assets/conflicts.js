@@ -8,7 +8,7 @@ import { keyLink, opLink, rowName } from "./history.js";
 import { live } from "./live.js";
 const shownConflicts = 200;
 const settle = writer("/v1/settlements");
-const applying = { stranded: "Apply to a row", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount", copied: "Undo the cancelled writes" };
+const applying = { stranded: "Apply to a row", barred: "Make it after all", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount", copied: "Undo the cancelled writes" };
 async function select(clause, ...params) {
   const rows = await records(`SELECT * FROM tidewatch_conflicts ${clause}`, params);
   for (const row of rows) {
@@ -18,18 +18,18 @@ async function select(clause, ...params) {
 }
 const spell = (values) => Object.keys(values).length > 0 && joined(Object.entries(values).map(([column, v]) => [h("bdi", column), " = ", value(v)]));
 function askAndApply(conflict, onSettled) {
-  const isStranded = conflict.kind === "stranded";
+  const takesRow = conflict.kind !== "hidden";
   const row = h("input", { value: stringify(conflict.key), spellcheck: "false" });
   const set = h("input", { placeholder: '{"column": "value"}', spellcheck: "false" });
   async function submit() {
-    await settle({ conflict: conflict.id, decision: "apply", row: isStranded ? parse(row.value) : void 0, set: parse(set.value || "{}") });
+    await settle({ conflict: conflict.id, decision: "apply", row: takesRow ? parse(row.value) : void 0, set: parse(set.value || "{}") });
     sheet.close();
     onSettled();
   }
   const sheet = dialog(applying[conflict.kind], form(
     "form",
     submit,
-    isStranded ? field("The row's primary key, as JSON", row) : h("p", "The row comes back with its children, if its values are free."),
+    takesRow ? field("The row's primary key, as JSON", row) : h("p", "The row comes back with its children, if its values are free."),
     field("Other values for its columns, as JSON", set),
     h("button.primary", "Apply")
   ));
@@ -54,7 +54,7 @@ function askAndRecount(conflict, onSettled) {
 }
 function drawConflict(conflict, onSettled) {
   const { id, kind, others } = conflict;
-  const askToApply = kind === "stranded" || kind === "hidden" ? askAndApply : askAndRecount;
+  const askToApply = ["stranded", "barred", "hidden"].includes(kind) ? askAndApply : askAndRecount;
   const askToDismiss = () => ask(
     "Dismiss",
     "The rows stay as they are, and the write leaves this list on every device.",

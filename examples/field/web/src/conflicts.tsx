@@ -11,6 +11,7 @@ import { Confirm, Form, Sheet, useAttempt } from "./parts";
 /** What became of a change, and why. */
 export const outcomes: Record<ConflictKind, { fate: string; why: string }> = {
   stranded: { fate: "was not kept", why: "Someone who had not seen it removed what it belongs to." },
+  barred: { fate: "was not kept", why: "The rules on who may do that changed meanwhile." },
   hidden: { fate: "is hidden", why: "It clashes with another entry, or with a new rule." },
   entered_again: { fate: "may be counted twice", why: "Someone else entered the same thing, and the two were added up." },
   saved_back: { fate: "may be counted twice", why: "Someone else added to the number meanwhile, and that was kept." },
@@ -102,6 +103,7 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
           </select>
         </Form>
       )}
+      {kind === "barred" && <Form action="Do it after all" onSubmit={() => settle("apply")} />}
       {kind === "hidden" && <Form action="Bring it back" onSubmit={() => settle("apply")} />}
       {kind === "copied" && <Form action="Undo that here too" onSubmit={() => settle("apply")} />}
       {recount !== undefined && (
