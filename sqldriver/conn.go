@@ -66,22 +66,25 @@ func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue, 
 	if len(named) == 0 && strings.Contains(text, ";") {
 		statements = tidewatch.SplitSQL(text)
 	}
-	commitsBefore := c.session.Commits()
+	defer c.reportSaved(ctx, c.session.Commits())
 	for _, statement := range statements {
 		if result, err = c.runWhenReady(ctx, statement, arguments(named)); err != nil {
 			return result, err
 		}
-	}
-	// The connection is pooled, so what it saved earlier may be another caller's.
-	hasCommitted := c.session.Commits() > commitsBefore
-	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && hasCommitted {
-		*r = c.session.Saved()
 	}
 	if !wasOpen && c.session.InTransaction() && !isKept() {
 		c.session.Close()
 		return result, errLeftOpen
 	}
 	return result, nil
+}
+
+// reportSaved fills in the result of WithResult, even if a later statement of the call has failed.
+// The connection is pooled, so what it saved before the call may be another caller's.
+func (c *conn) reportSaved(ctx context.Context, commitsBefore int) {
+	if r, ok := ctx.Value(resultKey{}).(*tidewatch.Result); ok && c.session.Commits() > commitsBefore {
+		*r = c.session.Saved()
+	}
 }
 
 // ready waits for the replica. If the context ends first, the error says what the replica was waiting for.
@@ -187,7 +190,7 @@ type resultKey struct{}
 
 // WithResult returns a context that makes a write, or the Commit of a
 // transaction begun with it, store what it did in r. That is how to learn the
-// operation's id.
+// operation's id, and whether a write was saved though its call or its answer has failed. Of a script, r gets the last write that was saved.
 func WithResult(ctx context.Context, r *tidewatch.Result) context.Context {
 	return context.WithValue(ctx, resultKey{}, r)
 }

@@ -14,7 +14,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
-- [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved
 - [dropper-keeps-own-values](dropper-keeps-own-values.md): an author that has dropped a group, or lost its grant there, keeps its values once their rows are deleted
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
@@ -40,7 +39,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
-- [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked
 - [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoker-skips-members-damaged-copy](revoker-skips-members-damaged-copy.md): a revoker counts on its damaged copy of a current member's photo
@@ -48,7 +46,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
 - [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
-- [same-recount](same-recount.md): somebody counted 40, and every device showed 44
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
@@ -1184,6 +1181,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did †
 - [resumed-stream-misses-overwrite](resumed-stream-misses-overwrite.md): a stream that was resumed while a winner was cancelled for the second time never told of its overwrite
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
+- [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved †
 - [failed-dump-leaves-tables](failed-dump-leaves-tables.md): a large dump that failed part of the way left its tables behind †
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile †
 - [hidden-entry-unlisted](hidden-entry-unlisted.md): a saved insert was in no row, no hidden row and no conflict †
@@ -1193,6 +1191,8 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [late-key-revives-erased-value](late-key-revives-erased-value.md): an old backup brings an erased value back, if the key was put in after the restore †
 - [rekeyed-plain-value-passes-verify](rekeyed-plain-value-passes-verify.md): `verify` and `export` miss a lost value of a plain column, once its row has changed its key †
 - [restored-hub-deletes-through-view](restored-hub-deletes-through-view.md): a hub that lacked a group deleted a shelter that had tasks there
+- [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked †
 - [revocation-undoes-applied-count](revocation-undoes-applied-count.md): revoking a thief takes out an amount that was applied over a recount †
 - [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped
+- [same-recount](same-recount.md): somebody counted 40, and every device showed 44 †
 - [short-census-hides-orphan](short-census-hides-orphan.md): the fold and the list of conflicts disagreed on whether an edit was in its row †

@@ -1,6 +1,6 @@
 # retyped-total-adds-up: a total that is typed in again is added to the old count when the thief is revoked
 
-**Status:** open. It is listed as a conflict, and the count is wrong until a person settles that. bug_counts_add_up_test.go shows it.
+**Status:** closed. No replica can tell a total from a delivery, so the sum is listed as a conflict, and a total can be stated.
 
 **How it showed.** A shelter has 400 bottles, and a thief deletes it. The founder types in the shelter and its 400 bottles from memory. After the revocation it has 800. Nothing is lost, and a recount mends it.
 docs/guarantees.md had gained a sentence that excused this, which is taken out again.
@@ -19,3 +19,5 @@ Whoever means a total can say so in a second transaction, after the insert: a re
 **As a conflict.** Every replica lists the second insert as `entered_again` once the two counts meet, and its writer hears of that. To apply it recounts to 400, with any later additions. `TestATotalThatIsTypedInAgainIsAConflict` checks that. See [conflicts and settlements](../conflicts-and-settlements.md).
 
 [A parting](../ties-and-partings.md) of rules 3 could keep the old count out after the revocation. That would make this story right and the real delivery wrong, so the argument stands.
+
+**The remedy.** Insert the row and recount it, in one transaction: `TestATotalThatIsTypedInAgainIsStatedByARecount`. An independent check found the argument sound, since any refusal would hit real deliveries too.

@@ -1,6 +1,6 @@
 # same-recount: somebody counted 40, and every device showed 44
 
-**Status:** open. It is listed as a conflict, and the count is wrong until a person settles that. bug_counts_add_up_test.go shows it.
+**Status:** closed. No replica can tell the two meanings apart, so that statement can no longer mean a count.
 
 **How it showed.** A device held 40 cots, counted 40 and saved that. Another device's earlier addition of 4 survived. So did one that arrived while
 the recount's transaction was open, though the operation descended from it.
@@ -51,3 +51,6 @@ We looked again after replacing the netting, and found no flaw in the argument. 
 **As a conflict.** Under rules 2 the operation records the counter that it saved back, and at what value. If a count that it had not seen comes before it, every replica lists it as `saved_back`, and its writer hears of that. To apply it recounts. `TestACountThatLooksLikeASavedRowIsAConflict` runs both statements above, and both decisions. See [conflicts and settlements](../conflicts-and-settlements.md).
 
 Rules 3 could give an operation any field, and do not help: the two apps would still sign the same one.
+
+**The remedy.** The statement did recount for every number but the device's own, which is why an app could come to rely on it. [It is now refused for all those](../saved-rows.md), so such an app fails at its first test.
+An independent check found the argument sound. `TestOnlyAStatementOfItsOwnCanMeanACount` tests the remedy, and `TestAStatementThatSetsOnlyCountersIsARecount` its mirror.

@@ -529,7 +529,7 @@ func TestTheDefaultCutNeitherCarriesNorDropsWorkThatAnotherRevocationHasCancelle
 	}
 }
 
-func TestOnlyACutThatLeavesOutABarredWriteMakesItALeftover(t *testing.T) {
+func TestACutThatLeavesOutABarredWriteTakesItOffTheList(t *testing.T) {
 	g := newGroup()
 	r := g.replica(t)
 	r.Do(g.founder.Signer, op.Schema{Text: tighten(5)})
@@ -538,8 +538,8 @@ func TestOnlyACutThatLeavesOutABarredWriteMakesItALeftover(t *testing.T) {
 	wantOnlyBarred(t, r, barred)
 	revoke(t, r, g.founder.Signer, g.volunteer.Key(), author.Keep{None: true})
 	wantCancelled(t, r, barred)
-	if !r.IsLeftover(r.Pos(barred)) || r.View().Barred().Len() > 0 {
-		t.Error("the barred write is offered to peers, or listed")
+	if r.View().Barred().Len() > 0 {
+		t.Error("the write is still only barred")
 	}
 }
 

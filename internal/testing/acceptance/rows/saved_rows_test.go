@@ -75,3 +75,33 @@ func TestAViewStillTakesAdditionsAndRecounts(t *testing.T) {
 		{`UPDATE above SET n = 7`, `[[7 0]]`},
 	})
 }
+
+// A count of 40 and a row that is saved back at 40 are one statement. So no app that works can mean a count by that statement.
+func TestOnlyAStatementOfItsOwnCanMeanACount(t *testing.T) {
+	runRaces(t, notedStock, `INSERT INTO t VALUES ('cots', '', 40)`, `UPDATE t SET n = n + 4`, `SELECT n, (SELECT group_concat(kind) FROM tidewatch_conflicts) FROM t`, []race{
+		{`UPDATE t SET note = 'counted', n = 39`, refused},
+		{`UPDATE t SET note = 'counted', n = 41`, refused},
+		{`UPDATE t SET note = 'counted', n = 40`, `[[44 "saved_back"]]`},
+		{`UPDATE t SET note = 'counted'; UPDATE t SET n = 40`, `[[40 NULL]]`},
+	})
+}
+
+// An insert of 400 may be a delivery, which must stay, or a total that is typed in again.
+func TestATotalThatIsTypedInAgainIsStatedByARecount(t *testing.T) {
+	const enter = `INSERT INTO t VALUES ('water', '', 400)`
+	for sql, want := range map[string]string{
+		enter:                            `[["" 800 1]]`,
+		enter + `; UPDATE t SET n = 400`: `[["" 400 0]]`,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, notedStock, enter)
+			thief := p.enrol()
+			p.write(thief, `DELETE FROM t`)
+			Carry(t, thief, p.founder)
+			p.write(p.founder, sql)
+			p.revoke(thief)
+			p.want(want, selectWater)
+		})
+	}
+}
