@@ -81,9 +81,9 @@ const (
 	idle
 )
 
-// reviewSettlements gives each application its extent. None bears on another's.
+// reviewSettlements gives each application its extent. None bears on whether another counts.
 func (m *Model) reviewSettlements() {
-	extents := map[*write]extent{}
+	extents, returned := map[*write]extent{}, map[*write]*write{}
 	for _, r := range m.settled {
 		for _, marker := range r.markers {
 			if application := marker.application(); application != nil {
@@ -97,14 +97,50 @@ func (m *Model) reviewSettlements() {
 			case !isInRow:
 				extents[application] = whole
 			case application.rulesNumber >= 3 && application.row == r:
-				extents[application] = withoutCounters
+				extents[application], returned[application] = withoutCounters, w
+			}
+		}
+		for _, w := range r.writes {
+			if w.live || slices.ContainsFunc(w.Uses, func(g wire.Ref) bool { return !m.upholds(g, w.entry) }) {
+				continue
+			}
+			if application := m.chosen(w, false); application != nil && application.rulesNumber >= 4 { // The write is barred.
+				extents[application] = whole
 			}
 		}
 	}
 	for application, extent := range extents {
-		if application.extent != extent {
-			application.extent = extent
-			m.touch(application.row)
+		m.setExtent(application, extent)
+	}
+	for application := range returned {
+		m.keepCounts(application.row, returned)
+	}
+}
+
+func (m *Model) setExtent(application *write, extent extent) {
+	if application.extent != extent {
+		application.extent = extent
+		m.touch(application.row)
+	}
+}
+
+// keepCounts has the applications in a row keep their counters where they must. Returned has their writes.
+func (m *Model) keepCounts(r *row, returned map[*write]*write) {
+	meet := func(a, b *write) bool {
+		return slices.ContainsFunc(a.lives, func(name wire.Life) bool { return slices.Contains(b.lives, name) })
+	}
+	writes, recounted := r.liveWrites(), -1
+	for place, w := range writes {
+		if w.count == nil || !m.isInRow(w) {
+			continue
+		}
+		if own := returned[w]; own != nil && w.rulesNumber >= 4 && recounted > slices.Index(writes, own) {
+			if recount := writes[recounted]; meet(recount, w) || !meet(recount, own) {
+				m.setExtent(w, whole)
+			}
+		}
+		if !w.count.Add && w.extent == whole {
+			recounted = place
 		}
 	}
 }
