@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,7 +33,12 @@ var ErrTooMany = errors.New("too many unused tickets")
 type Book struct {
 	folder disk.FS
 
+	// writing is held while the file is written, and comes before mu.
+	writing sync.Mutex
+
 	mu sync.Mutex
+	// changes counts the changes to places, of which the file has the first saved. See flush.
+	changes, saved uint64
 	// entries is nil until it is needed. Its key is the secret's hash, so a copy of
 	// the file lets nobody in. It may be ahead of the file, and is never behind it.
 	entries map[op.ID]*entry
@@ -149,6 +155,8 @@ func NewBook(folder disk.FS) *Book { return &Book{folder: folder} }
 // NoteRestore says that the folder is from a backup, and must come first or after NoteRollback. The tickets
 // that are in it let in nobody new, since the grants that they have made may be with no known peer.
 func (b *Book) NoteRestore() error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.isRestored = true
@@ -167,6 +175,8 @@ func (s Secret) ID() op.ID { return sha256.Sum256(s[:]) }
 
 // Issue notes a new ticket. Granted is the dates of the grants that this device has made, in milliseconds.
 func (b *Book) Issue(s Secret, now time.Time, o Offer, granted ...int64) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
@@ -288,6 +298,8 @@ func (b *Book) List(now time.Time, granted ...Granted) ([]Listing, error) {
 
 // Void stops a ticket from letting in any more devices.
 func (b *Book) Void(id op.ID) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.load(); err != nil {
@@ -344,12 +356,15 @@ func (b *Book) Redeem(now time.Time, s Secret, key op.Key, name string, grant Gr
 		}
 		p := e.Places[i]
 		if !p.settled() {
+			if err := b.flush(); err != nil { // on a retry too, as the last save may have failed
+				return Enrolment{}, err
+			}
 			c := Claim{e.Offer, key, e.FirstDate + int64(i), e.FirstDate, e.inherited, e.Restored, e.lapse(now)}
 			c.Name, c.NameAsked = p.Name, e.NameAsked || p.Name != e.Name
 			if p.Op, p.Key, err = grant(c); err != nil {
 				return Enrolment{}, err
 			}
-			if err := b.settle(s.ID(), i, p); err != nil {
+			if err := errors.Join(b.settle(s.ID(), i, p), b.flush()); err != nil {
 				return Enrolment{}, err
 			}
 		}
@@ -385,7 +400,7 @@ func (b *Book) AwaitsSuccessor(now time.Time, s Secret) bool {
 	return e != nil && e.Replaces != op.Key{} && len(e.Places) == 0 && e.lapse(now) == nil
 }
 
-// claim binds a place to a key, and returns its number with a copy of the entry.
+// claim binds a place to a key, and returns its number with a copy of the entry. The caller must flush.
 func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry, number int, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -413,7 +428,7 @@ func (b *Book) claim(now time.Time, id op.ID, key op.Key, name string) (_ entry,
 		if e.lapse(now) == nil && !e.Restored {
 			b.voidRivalsOf(e)
 		}
-		err = b.save() // on a retry too, as the last save may have failed
+		b.changes++
 	}
 	copied := *e
 	copied.Places = slices.Clone(e.Places)
@@ -444,7 +459,38 @@ func (b *Book) settle(id op.ID, number int, p place) error {
 	}
 	e.Places[number] = p
 	b.voidRivalsOf(e)
-	return b.save()
+	b.changes++
+	return nil
+}
+
+// flush makes every change so far durable. Further changes are made while it writes, and share
+// the next write. So a roomful of devices waits for a few writes, and not for two each.
+func (b *Book) flush() error {
+	b.mu.Lock()
+	needed := b.changes
+	b.mu.Unlock()
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.saved >= needed {
+		return nil
+	}
+	if err := b.load(); err != nil {
+		return err
+	}
+	changes := b.changes
+	text, err := json.Marshal(b.entries)
+	if err != nil {
+		return err
+	}
+	b.mu.Unlock()
+	err = b.write(text)
+	b.mu.Lock()
+	if err == nil {
+		b.filed, b.saved = true, changes
+	}
+	return err
 }
 
 // load brings the entries in, or forgets them if the file has been deleted, which voids every ticket.
@@ -483,13 +529,21 @@ func (b *Book) load() error {
 	return nil
 }
 
+// save writes the file at once. The caller holds both locks.
 func (b *Book) save() error {
+	text, err := json.Marshal(b.entries)
+	if err == nil {
+		err = b.write(text)
+	}
+	b.filed = b.filed || err == nil
+	return err
+}
+
+func (b *Book) write(text []byte) error {
 	if err := b.emptyMark(); err != nil {
 		return fmt.Errorf("emptying %s, which can be deleted: %w", local.TicketsMarkFile, err)
 	}
-	err := disk.WriteJSON(b.folder, local.TicketsFile, b.entries)
-	b.filed = b.filed || err == nil
-	return err
+	return disk.WriteFile(b.folder, local.TicketsFile, text)
 }
 
 func (b *Book) emptyMark() error {

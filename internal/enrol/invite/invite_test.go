@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -341,5 +342,50 @@ func TestAFullBookForgetsASuccessorLast(t *testing.T) {
 	err := book.Issue(Secret{1}, two, Offer{Uses: 1, Expires: two})
 	if listed, _ := book.List(two); err != nil || len(listed) != 2 || !listed[1].HasReplaced(lost) {
 		t.Errorf("the book lists %d tickets, %v", len(listed), err)
+	}
+}
+
+// The first claim's write is held up until every other claim has been made.
+func TestARoomfulSharesAFewWritesAndEachClaimIsDurableBeforeItsGrant(t *testing.T) {
+	const room = 50
+	folder, log := disktest.New(), new(grants)
+	book := NewBook(folder)
+	secret, err := issueAt(book, noon, offer(room))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var writes atomic.Int32
+	folder.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Sync && writes.Add(1) == 1 {
+			for key := range byte(room) {
+				for book.Refuse(secret, op.Key{1 + key}) != nil {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		}
+		return nil
+	})
+	var claimed, joining sync.WaitGroup
+	var writesForClaims atomic.Int32
+	claimed.Add(room)
+	for key := range byte(room) {
+		joining.Go(func() {
+			_, err := book.Redeem(noon, secret, op.Key{1 + key}, "", func(c Claim) (op.ID, op.Key, error) {
+				writesForClaims.Store(writes.Load())
+				if NewBook(folder.Crash(rand.New(rand.NewPCG(1, 1)))).Refuse(secret, c.Key) != nil {
+					t.Error("a grant is made for a claim that a crash would lose")
+				}
+				claimed.Done()
+				claimed.Wait()
+				return log.grant(c)
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	joining.Wait()
+	if tickets, _ := NewBook(folder).List(noon); len(tickets[0].Joined) != room || writesForClaims.Load() > 2 {
+		t.Errorf("%d have joined, and their claims took %d writes", len(tickets[0].Joined), writesForClaims.Load())
 	}
 }
