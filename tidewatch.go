@@ -154,6 +154,8 @@ type Options struct {
 	// must dial to stay current. Set it only for such a job. The gain was not measured. See
 	// journal/bugs/invite-dials-peers.md.
 	NoDialling bool
+	// HubLinks, if not zero, is how many members of groups a hub has room for. The default, and the most, is 3,072.
+	HubLinks int
 	// Congestion is TCP's congestion control: "bbr", "cubic" or "auto".
 	Congestion string
 	// Follow, if not empty, narrows a database with groups to those, beside the root.
@@ -241,6 +243,9 @@ func Open(dir string, o Options) (*DB, error) {
 			return nil, errorf(ErrBadRequest, "%.130q cannot be a group's name; to follow every group, name none", group)
 		}
 	}
+	if o.HubLinks < 0 || o.HubLinks > limit.HubLinks {
+		return nil, errorf(ErrBadRequest, "a hub can have room for 1 to %d members of groups, not %d", limit.HubLinks, o.HubLinks)
+	}
 	if err := o.Values.check(); err != nil {
 		return nil, err
 	}
@@ -265,7 +270,7 @@ func Open(dir string, o Options) (*DB, error) {
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		ValuesPath: filepath.Join(dir, valuesFolder), Values: values.Settings(o.Values),
-		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, Follow: o.Follow,
+		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, HubLinks: o.HubLinks, Follow: o.Follow,
 		NoDialling: o.NoDialling, Copied: db.IsCopy(), IsUnstamped: !local.IsStamped(dir), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
 		GiveUpLostWork: o.GiveUpLostWork, AsTool: o.AsTool, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})

@@ -23,9 +23,9 @@ func joinCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join TICKET",
 		Short: "Enrol this device with a ticket, and fetch the database",
-		Long: `Enrol this device with a ticket from invite. The inviter grants the ticket's role and
-sends the database. This device's private key never leaves it. Afterwards, serve needs
-no flags.
+		Long: `Enrol this device with a ticket from invite. The inviter grants the ticket's role, and
+the database comes from the inviter or its peers. This device's private key never
+leaves it. Afterwards, serve needs no flags.
 
 If the join is interrupted, run the same command again. '-' reads the ticket from
 standard input.`,
@@ -59,7 +59,7 @@ func (g *globals) join(ctx context.Context, t tidewatch.Ticket, name string, add
 	if _, err := tidewatch.DeviceKey(g.dir); err != nil {
 		return err
 	}
-	c, err := g.attachWith(ctx, tidewatch.Options{DB: t.DB, NoDiscovery: true})
+	c, err := g.attachWith(ctx, tidewatch.Options{DB: t.DB})
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ peers on the local network.`,
 	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
 	// journal/peer-selection.md.
 	flags.BoolVar(&f.options.NoDiscovery, "no-discovery", false, "dial only the addresses given")
+	flags.IntVar(&f.options.HubLinks, "hub-links", 0, "as a hub, have room for only this `number` of members of groups, not 3072")
 	valueFlags(cmd, &f.options.Values)
 	flags.StringVar(&f.options.Congestion, "congestion", "auto", "TCP's congestion control: bbr, cubic or auto")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")

@@ -185,8 +185,6 @@ func (n *Node) reviewLingering() {
 	n.engine.SetHandedOver(time.Now(), slices.DeleteFunc(slices.Clone(lingering), isNeeded))
 }
 
-func (n *Node) interest() peering.Interest { return n.following.Load().Interest }
-
 // partitions describes the followed partitions of a snapshot. A database without groups has none to describe.
 func (n *Node) partitions(s *replica.Snapshot) (partitions []apitype.Partition) {
 	f := n.following.Load()

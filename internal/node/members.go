@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 // members is a copy of who holds a grant, for the mesh's goroutines, which must
@@ -20,10 +21,11 @@ import (
 type members struct {
 	view ledger.View // as of the last update; guarded by the step's lock
 
-	mu     sync.RWMutex
-	byKey  flat.Map[keyHash, uint32] // the place in scopes of each one's scope, which is "" for a former member
-	scopes []string
-	places map[string]uint32 // the inverse of scopes
+	mu       sync.RWMutex
+	byKey    flat.Map[keyHash, uint32] // the place in scopes of each one's scope, which is "" for a former member
+	scopes   []string
+	places   map[string]uint32                 // the inverse of scopes
+	families flat.Map[keyHash, peering.Family] // of the hubs
 	// outsiders are linked peers who have shown a grant that is not held here.
 	outsiders map[op.Key]bool
 	nonce     []byte // the genesis's, or nil until that is held
@@ -108,10 +110,11 @@ func (m *members) refill(l *ledger.Ledger) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.byKey, m.scopes, m.places = flat.Map[keyHash, uint32]{}, nil, map[string]uint32{}
+	m.families = flat.Map[keyHash, peering.Family]{}
 	roster := l.Roster()
 	for key := range roster.Authority().Holders() {
 		if _, isSet := m.byKey.Get(hashOfKey(key)); !isSet {
-			m.set(key, roster.Scope(key))
+			m.set(roster, key, roster.Scope(key))
 		}
 	}
 	m.apply(l, nil, nil)
@@ -122,9 +125,10 @@ func (m *members) apply(l *ledger.Ledger, keys []op.Key, changed changedKeys) {
 	founders, _ := l.Founders()
 	for _, key := range keys {
 		if scope := l.Roster().Scope(key); scope != "" || changed[key] {
-			m.set(key, scope)
+			m.set(l.Roster(), key, scope)
 		} else {
 			m.byKey.Delete(hashOfKey(key))
+			m.families.Delete(hashOfKey(key))
 		}
 	}
 	if len(founders) > 0 {
@@ -133,15 +137,20 @@ func (m *members) apply(l *ledger.Ledger, keys []op.Key, changed changedKeys) {
 	}
 	if catalog := l.Catalog(); catalog != nil {
 		for _, k := range catalog.Founders().Retired {
-			m.set(k, l.Roster().Scope(k))
+			m.set(l.Roster(), k, l.Roster().Scope(k))
 		}
 	}
 	for _, k := range founders {
-		m.set(k, schema.EveryScope)
+		m.set(l.Roster(), k, schema.EveryScope)
 	}
 }
 
-func (m *members) set(k op.Key, scope string) {
+func (m *members) set(roster ledger.Roster, k op.Key, scope string) {
+	if scope == schema.EveryScope && roster.Partitioned() {
+		m.families.Set(hashOfKey(k), peering.FamilyOf(roster.HeadOf(k)))
+	} else {
+		m.families.Delete(hashOfKey(k))
+	}
 	place, known := m.places[scope]
 	if !known {
 		place = uint32(len(m.scopes))
@@ -158,6 +167,20 @@ func (m *members) group(k op.Key) (scope string, member bool) {
 		return "", m.outsiders[k]
 	}
 	return m.scopes[place], m.scopes[place] != ""
+}
+
+// family is zero for a key that is not known as a hub's.
+func (m *members) family(hub op.Key) peering.Family {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	family, _ := m.families.Get(hashOfKey(hub))
+	return family
+}
+
+func (m *members) hubCount() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.families.Len()
 }
 
 // secret is what only those who have read the database know.

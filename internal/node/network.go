@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/transport"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 // changeNetwork runs f with the mesh, which is nil while paused.
@@ -31,14 +32,15 @@ func (n *Node) Resume() error {
 		}
 		c := &n.config
 		n.mu.Lock()
-		db, known, lost, absent := n.replica.Ledger.DB(), n.peers.addrs, n.peers.lost, n.peers.absent()
+		db, known, lost, hubs, absent := n.replica.Ledger.DB(), n.peers.addrs, n.peers.lost, n.peers.hubs, n.peers.absent()
 		n.mu.Unlock()
 		if db == (op.ID{}) {
 			return fmt.Errorf("%w: the folder holds no database; found one, or give the id of one to fetch", replica.ErrNotFound)
 		}
 		config := transport.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Secret: n.members.secret, Interest: n.interest, Enrol: n.Inviter.Answer,
-			Listen: c.Listen, Peers: c.Peers, Absent: absent, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true, Crowding: &n.crowding,
+			Listen: c.Listen, Peers: c.Peers, Absent: absent, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
+			Hubs: hubs, Family: n.members.family, Crowding: &n.crowding,
 			AwaitTurn: n.inbox.awaitTurn, Credentials: n.voucher.credentialsFor, Vouch: n.voucher.vouch, Carrier: c.Carrier, Values: n.values.receive,
 		}
 		if c.NoDialling {
@@ -62,6 +64,16 @@ func (n *Node) Resume() error {
 		n.mesh = m
 		return nil
 	})
+}
+
+// interest tells the mesh, on any goroutine, which peers are of use.
+func (n *Node) interest() peering.Interest {
+	in := n.following.Load().Interest
+	in.Hubs, in.HubLinks = n.members.hubCount(), n.config.HubLinks
+	if needed := n.neededPeers.Load(); needed != nil {
+		in.Needed = *needed
+	}
+	return in
 }
 
 // firstPort is the port of the first address, or "" unless that is HOST:PORT.
@@ -109,7 +121,7 @@ func (n *Node) leaveNetwork() error {
 	n.noteAnswers()
 	n.mesh = nil
 	if m != nil {
-		n.peers.addrs, n.peers.lost = m.Known(), m.Lost()
+		n.peers.addrs, n.peers.lost, n.peers.hubs = m.Known(), m.Lost(), m.Hubs()
 	}
 	now := time.Now()
 	for id := range n.links {

@@ -91,6 +91,7 @@ type Config struct {
 	Peers         []string
 	Discovery     bool
 	Congestion    string
+	HubLinks      int
 	Follow        []string // if not empty, the only groups to follow
 	LeaveOutParts bool     // if Follow is empty, and only a narrowed run could answer, narrow this one
 
@@ -172,6 +173,7 @@ type Node struct {
 	ticketScope string
 	olderPeer   olderPeer
 	crowding    transport.Crowding
+	neededPeers atomic.Pointer[[]op.Key] // that an old folder has yet to ask, as of the last review
 
 	inbox       *inbox
 	projector   *projector

@@ -32,6 +32,7 @@ type savedPeers struct {
 	Addrs   []transport.Addr     `json:"addrs"`             // for discovery to start from
 	Added   []transport.Addr     `json:"added,omitempty"`   // given to AddPeer, each with the member who answered there
 	Lost    []transport.LostPeer `json:"lost,omitempty"`    // for discovery to look for
+	Hubs    [][]byte             `json:"hubs,omitempty"`    // the hubs' signed addresses
 
 	Acks       []ack `json:"acks,omitempty"`
 	LastSyncMs int64 `json:"last_sync_ms,omitempty"`
@@ -49,6 +50,7 @@ type peerWatch struct {
 	keepers  map[op.Key]bool      // those of them that have acknowledged something, and so may have what a copy lacks
 	addrs    []transport.Addr
 	lost     []transport.LostPeer
+	hubs     [][]byte
 	added    []transport.Addr // given to AddPeer; the key is zero until a member has answered
 	answered []op.Key         // see addresses.go
 	unsaid   bool             // seen has changed since it was saved
@@ -86,7 +88,7 @@ func (n *Node) recallPeers() (last savedPeers, knowsPeers bool) {
 	if len(saved.Addrs) == 0 {
 		saved.Addrs = n.config.inviter
 	}
-	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, lost: saved.Lost, saving: make(chan struct{}, 1)}
+	n.peers = peerWatch{seen: map[op.Key]time.Time{}, addrs: saved.Addrs, lost: saved.Lost, hubs: saved.Hubs, saving: make(chan struct{}, 1)}
 	n.peers.acks, n.peers.lastSyncMs = newAckBook(n.history, n.key, saved.Acks), saved.LastSyncMs
 	n.peers.probeBase, n.peers.unanswered = uint64(now.UnixMicro()), unansweredProbes{}
 	for _, k := range saved.Keys {
@@ -153,7 +155,7 @@ func (n *Node) noteAdded() {
 
 func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
-		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: w.addedToSave(), Lost: w.lost,
+		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: w.addedToSave(), Lost: w.lost, Hubs: w.hubs,
 		Acks: w.acks.all(), LastSyncMs: w.lastSyncMs, Dropped: slices.Clone(w.dropped),
 		LastWrite: w.lastWrite,
 	}
@@ -176,6 +178,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w.unanswered.noteAnswers(peers, w.probeBase)
 
 	next, again := n.catchUp.review(now, peers, was)
+	n.neededPeers.Store(new(n.catchUp.roll.sought()))
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
 	shown := n.shown.position()
 	again = earlier(again, n.groups.lacks.review(now, n, n.catchUp.lacks(), shown))
@@ -358,9 +361,9 @@ func (n *Node) savePeers(again bool) error {
 	n.mu.Lock()
 	w := &n.peers
 	if n.mesh != nil {
-		addrs, lost := n.mesh.Known(), n.mesh.Lost()
-		w.unsaid = w.unsaid || !slices.Equal(addrs, w.addrs) || !reflect.DeepEqual(lost, w.lost)
-		w.addrs, w.lost = addrs, lost
+		addrs, lost, hubs := n.mesh.Known(), n.mesh.Lost(), n.mesh.Hubs()
+		w.unsaid = w.unsaid || !slices.Equal(addrs, w.addrs) || !reflect.DeepEqual(lost, w.lost) || !reflect.DeepEqual(hubs, w.hubs)
+		w.addrs, w.lost, w.hubs = addrs, lost, hubs
 	}
 	n.noteAdded()
 	now := time.Now()

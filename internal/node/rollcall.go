@@ -218,3 +218,11 @@ func (r *rollCall) knowsOwnChain(peers []engine.PeerStatus, unreached int) bool 
 
 // isLevel reports whether the replica has had all that a peer had, whether or not the peer had itself caught up.
 func isLevel(p engine.PeerStatus) bool { return p.CaughtUp && p.Refusal == "" }
+
+// sought is the peers that an old folder must ask before it answers, and that discovery should therefore dial.
+func (r *rollCall) sought() []op.Key {
+	if !r.isOld || r.isOver() {
+		return nil
+	}
+	return slices.Clone(r.needed)
+}

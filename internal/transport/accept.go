@@ -87,10 +87,14 @@ func (m *Mesh) acceptOrClose(ctx context.Context, socket *sock.Conn, accept func
 }
 
 func (m *Mesh) protocols() []protocol.ID {
-	if m.config.Enrol == nil {
-		return []protocol.ID{linkProtocol(m.config.DB)}
+	protocols := []protocol.ID{linkProtocol(m.config.DB)}
+	if m.config.Enrol != nil {
+		protocols = append(protocols, enrolProtocol(m.config.DB))
 	}
-	return []protocol.ID{linkProtocol(m.config.DB), enrolProtocol(m.config.DB)}
+	if m.config.Discovery {
+		protocols = append(protocols, callbackProtocol(m.config.DB))
+	}
+	return protocols
 }
 
 func (m *Mesh) accept(ctx context.Context, socket *sock.Conn) error {
@@ -158,10 +162,15 @@ func (m *Mesh) acceptStream(s network.Stream) {
 	}
 }
 
-// serve starts a link, or answers an enrolment.
+// serve starts a link, answers an enrolment, or takes a hub's call back.
 func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
-	if proto == enrolProtocol(m.config.DB) {
+	switch proto {
+	case enrolProtocol(m.config.DB):
 		return m.answerEnrolment(ctx, p)
+	case callbackProtocol(m.config.DB):
+		m.discovery.do(func() { m.discovery.reach.noteCall(p.peer) })
+		p.finish(ctx, nil)
+		return nil
 	}
 	if m.config.AwaitTurn != nil {
 		if err := m.config.AwaitTurn(ctx); err != nil {
@@ -171,19 +180,25 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 	if err := m.awaitTwin(p.peer); err != nil {
 		return err
 	}
-	canHear := m.secret() != nil && !m.isMember(p.peer)
-	err := errFull
-	if !canHear || !m.isContested() {
-		_, err = m.open(p, origin{})
+	isMember := m.isMember(p.peer)
+	canHear := m.secret() != nil && !isMember
+	var from origin
+	var err error
+	if isMember && m.isCrowdedHub() {
+		if from.otherHubs, err = hearClaim(ctx, p); err != nil {
+			return err
+		}
+	}
+	if err = errFull; !canHear || !m.isContested() {
+		_, err = m.open(p, from)
 	}
 	if errors.Is(err, errFull) && canHear {
-		var from origin
 		if from, err = m.hearOut(ctx, p); err == nil {
 			_, err = m.open(p, from)
 		}
 	}
 	if errors.Is(err, errFull) {
-		if m.isMember(p.peer) {
+		if isMember {
 			m.noteTurnedAway(p.peer)
 		}
 		var notes []byte

@@ -76,7 +76,7 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 		m.reviewSlots()
 		rule = m.admission()
 		l.slot = m.describe(l)
-		l.slot.Insider, l.slot.Vouched = from.insider, from.vouched
+		l.slot.Insider, l.slot.Vouched, l.slot.OtherHubs = from.insider, from.vouched, from.otherHubs
 	}
 
 	m.mu.Lock()
@@ -146,6 +146,9 @@ func (m *Mesh) run(l, previous *Link) {
 	m.log.Debug("link up", "peer", l.Peer().Short(), "addr", l.Addr(), "outbound", l.outbound)
 	if pass := m.pass(m.key, l.Peer()); l.outbound && pass != nil {
 		l.sendNote(pass)
+	}
+	if m.discovery != nil && l.outbound && m.interest().HasPlacesForHubs() && m.isHub(l.Peer()) {
+		l.claimHubs(m.acceptedPeers())
 	}
 	m.handler.Connected(l)
 	m.discovery.linked(l)

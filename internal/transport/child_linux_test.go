@@ -217,3 +217,11 @@ func (c *child) timesSaid(text string) int {
 	defer c.mu.Unlock()
 	return strings.Count(strings.Join(c.lines, "\n"), text)
 }
+
+// isLinked reports whether the child has a link to the replica with that seed now.
+func (c *child) isLinked(seed byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	said := "\n" + strings.Join(c.lines, "\n")
+	return strings.Count(said, "\nup "+short(seed)) > strings.Count(said, "\ndown "+short(seed))
+}

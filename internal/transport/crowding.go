@@ -3,10 +3,12 @@ package transport
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
 const (
@@ -84,10 +86,11 @@ func (m *Mesh) noteEnded(l *Link) {
 	}
 }
 
-// isLeftOut reports whether no peer has given this device a link, or no hub in a database with groups.
+// isLeftOut reports whether no peer has given this device a link that is of use, or no hub in a database with groups.
 func (m *Mesh) isLeftOut() bool {
 	peers := m.acceptedPeers()
-	return len(peers) == 0 || m.interest().Stranded(peers)
+	isOfUse := func(p peering.Peer) bool { return !p.Useless }
+	return !slices.ContainsFunc(peers, isOfUse) || m.interest().Stranded(peers)
 }
 
 func (m *Mesh) noteRelayFull() {

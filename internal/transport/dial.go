@@ -35,11 +35,12 @@ func (a Addr) dialTime() time.Duration {
 
 // An origin says how a link came to be. The zero value is an incoming one.
 type origin struct {
-	insider  bool // the caller showed its pass before it had a link
-	vouched  bool // and then credentials, which show it to be a member
-	outbound bool
-	dialled  Addr
-	source   string // the address book's bucket, if discovery chose it
+	insider   bool // the caller showed its pass before it had a link
+	vouched   bool // and then credentials, which show it to be a member
+	otherHubs int  // what the caller claimed before it had a link
+	outbound  bool
+	dialled   Addr
+	source    string // the address book's bucket, if discovery chose it
 }
 
 // A givenPeer is an address from the user. Mesh.mu guards it.
@@ -194,7 +195,7 @@ func (m *Mesh) linkToGiven(ctx context.Context, a Addr, g *givenPeer) (*Link, er
 	return nil, err
 }
 
-// awaitNeed leaves a full peer alone while we have other links, and they are not an island.
+// awaitNeed leaves a full peer alone while we have other links that are of use, and they are not an island.
 // A thousand replicas may have been given its address.
 func (m *Mesh) awaitNeed(ctx context.Context, g *givenPeer) {
 	setFull := func(full bool) {
@@ -206,7 +207,7 @@ func (m *Mesh) awaitNeed(ctx context.Context, g *givenPeer) {
 	defer setFull(false)
 	until := time.Now().Add(fullRedial)
 	for sleep(ctx, tickTime) {
-		if time.Now().After(until) || len(m.Links()) == 0 || m.discovery.stranded.Load() {
+		if time.Now().After(until) || m.isLeftOut() {
 			return
 		}
 	}

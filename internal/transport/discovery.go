@@ -2,8 +2,10 @@ package transport
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,7 +22,6 @@ import (
 // Sources of addresses other than groups, which are filed as "group " and the scope.
 const (
 	sourceKnown    = "known"
-	sourceLAN      = "lan"
 	sourceStranger = "stranger"
 )
 
@@ -42,16 +43,23 @@ type discovery struct {
 	work       chan func()
 	woken      chan struct{}
 	addrs      atomic.Pointer[contact] // our own, as we give them out
+	wasShy     atomic.Bool             // when those were chosen
 	known      atomic.Pointer[[]Addr]
 	lost       atomic.Pointer[[]LostPeer]
+	hubs       *directory
 	dialling   atomic.Int32 // peers from an earlier run
 	wasRefused atomic.Bool  // a reservation, of which the log warns only once
-	stranded   atomic.Bool  // as of the last step: see peering.Interest.Stranded
 
-	book     *peering.Book[Addr]
-	askWait  time.Duration
-	askedAt  time.Time
-	reserved map[*Link]*reservation
+	book       *peering.Book[Addr]
+	askWait    time.Duration
+	askedAt    time.Time
+	reserved   map[*Link]*reservation
+	reach      reachTest
+	isStarting bool // during the first step
+	isLeaf     bool // as of the last step
+	// shyUntil is when a device that is no leaf stops expecting to be one: see isShy.
+	shyUntil time.Time
+	signedAt time.Time // when a hub last reviewed its own card
 }
 
 // A reservation is our attempt to be reachable through a link's peer.
@@ -66,7 +74,14 @@ func newDiscovery(m *Mesh) (*discovery, error) {
 		mesh: m, work: make(chan func()), woken: make(chan struct{}, 1),
 		book:    peering.NewBook[Addr](m.key, m.group, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		askWait: firstAsk, reserved: map[*Link]*reservation{},
+		hubs: newDirectory(m), reach: reachTest{mesh: m}, isStarting: true,
 	}
+	seed := m.config.Signer.Seed()
+	secret := sha256.Sum256(slices.Concat([]byte("tidewatch hub places\x00"), seed[:]))
+	d.book.SetRanking(peering.Ranking[Addr]{
+		Secret: string(secret[:]), Family: m.familyOf,
+		Network: func(a Addr) netip.Prefix { return peering.NetworkOf(ipOf(a.multiaddr())) },
+	})
 	for _, c := range byKey(m.config.Known) {
 		d.learn(sourceKnown, c)
 	}
@@ -75,7 +90,7 @@ func newDiscovery(m *Mesh) (*discovery, error) {
 	}
 	d.known.Store(&m.config.Known)
 	d.lost.Store(&m.config.Lost)
-	d.addrs.Store(new(d.ownAddrs()))
+	d.addrs.Store(new(d.ownAddrs(false)))
 	return d, m.host.EnableRelay()
 }
 
@@ -94,6 +109,7 @@ func byKey(addrs []Addr) (contacts []contact) {
 // start makes the first dials before it returns, so that Unreached counts them.
 func (d *discovery) start() {
 	wait := d.step()
+	d.isStarting = false
 	d.mesh.spawn(func() { d.run(wait) })
 	d.mesh.spawn(d.watchLAN)
 }
@@ -149,6 +165,10 @@ func (d *discovery) step() time.Duration {
 	now, interest := time.Now(), d.mesh.interest()
 	awaitsStranger := d.reviewStrangers(now)
 	links := d.mesh.Links()
+	d.reviewCards(now, interest)
+	if interest.HasPlacesForHubs() {
+		interest.Reach = d.reviewHubLinks(now, links)
+	}
 	// A closed link counts until the book has heard why, or it would be redialled at once.
 	var peers []peering.Peer
 	for _, l := range d.mesh.allLinks() {
@@ -159,12 +179,15 @@ func (d *discovery) step() time.Duration {
 		peers = append(peers, p)
 	}
 	plan := d.book.Plan(now, interest, peers)
-	d.stranded.Store(interest.Stranded(peers))
+	if isLeaf := interest.IsLeaf(peers); isLeaf != d.isLeaf {
+		d.isLeaf = isLeaf
+		d.mesh.log.Debug("whether nobody can call this device, so that it relies on its hubs", "leaf", isLeaf)
+	}
 	for _, c := range plan.Dial {
 		d.dial(c)
 	}
 	for _, l := range links {
-		if slices.Contains(plan.Drop, l.Peer()) {
+		if slices.Contains(plan.Drop, l.Peer()) || d.isLeaf && l.Relayed() && l.outbound && !d.mesh.isGiven(l.Peer()) {
 			l.dismiss()
 		}
 	}
@@ -189,6 +212,45 @@ func (d *discovery) step() time.Duration {
 		return firstAsk / 2
 	}
 	return min(wait, tickTime)
+}
+
+// reviewCards keeps a hub's own card up to date, and gives the book all the cards.
+func (d *discovery) reviewCards(now time.Time, interest peering.Interest) {
+	if interest.All && now.Sub(d.signedAt) >= firstAsk {
+		d.signedAt = now
+		d.hubs.signOwn(now)
+	}
+	cards, changed := d.hubs.takeChange()
+	if !changed {
+		return
+	}
+	signed := make([]peering.Candidate[Addr], len(cards))
+	for i, c := range cards {
+		signed[i] = peering.Candidate[Addr]{Key: c.key, Addrs: c.addrs}
+	}
+	d.book.SetSigned(signed)
+}
+
+// reviewHubLinks tells each hub how many others the device has, and finds out whether the hubs can call the device.
+func (d *discovery) reviewHubLinks(now time.Time, links []*Link) peering.Reach {
+	hubs := slices.DeleteFunc(slices.Clone(links), func(l *Link) bool { return !d.mesh.isHub(l.Peer()) })
+	accepted := d.mesh.acceptedPeers()
+	for _, l := range hubs {
+		if l.outbound && l.accepted.Load() {
+			l.claimHubs(accepted)
+		}
+	}
+	return d.reach.review(now, hubs)
+}
+
+// isShy reports whether the device should reserve no relay, and give out no address on the internet. That holds for a leaf. It holds
+// for a moment too on a device that may soon be one, since peers would go on dialling any address that it had given out.
+func (d *discovery) isShy(now time.Time, interest peering.Interest, links []*Link) bool {
+	if d.isLeaf || len(links) == 0 {
+		d.shyUntil = now.Add(callbackTime)
+	}
+	mayBecomeLeaf := interest.HasPlacesForHubs() && interest.Reach != peering.Callable || !d.mesh.isMember(d.mesh.key)
+	return mayBecomeLeaf && now.Before(d.shyUntil)
 }
 
 // reviewStrangers welcomes each stranger that has since proved to be a member. It reports
@@ -219,7 +281,9 @@ func (d *discovery) welcome(l *Link) {
 		}
 		// A caller asks as soon as it has a link, so its question may still be on the way.
 		if l.unanswered.Swap(false) || !l.outbound {
-			l.sendNote(d.sample(l.pipe))
+			for _, note := range d.introduction(l.pipe) {
+				l.sendNote(note)
+			}
 		}
 		d.askFirst(l)
 	})
@@ -228,12 +292,16 @@ func (d *discovery) welcome(l *Link) {
 func (d *discovery) dial(c peering.Candidate[Addr]) {
 	m := d.mesh
 	var awaited int32
-	if c.Source == sourceKnown {
+	if c.Source == sourceKnown || c.Source == peering.Signed && d.isStarting {
 		awaited = 1
+	}
+	addrs := c.Addrs
+	if d.isLeaf {
+		addrs = slices.DeleteFunc(slices.Clone(addrs), func(a Addr) bool { return isRelayed(a.multiaddr()) })
 	}
 	d.dialling.Add(awaited)
 	m.spawn(func() {
-		_, err := first(m.ctx, c.Addrs, func(ctx context.Context, a Addr) (*Link, error) {
+		_, err := first(m.ctx, addrs, func(ctx context.Context, a Addr) (*Link, error) {
 			return m.link(ctx, origin{dialled: a, source: c.Source}, func(op.Key) {})
 		}, func(*Link) {}) // a second link has already replaced the first
 		if err != nil {
@@ -276,6 +344,8 @@ func (d *discovery) unlinked(l *Link) {
 	switch err := l.Err(); {
 	case errors.Is(err, errDropped), errors.Is(err, errSurplus) && l.useless.Load():
 		why = peering.Unwanted
+	case errors.Is(err, errSurplus) && l.outbound && d.mesh.isHub(l.Peer()) && d.mesh.interest().HasPlacesForHubs():
+		why = peering.Outranked
 	case errors.Is(err, errFull), errors.Is(err, errSurplus):
 		why = peering.Full
 	}
@@ -332,9 +402,9 @@ func (d *discovery) publishKnown() {
 // keepRelays reserves a way in through a few of the members that we reached
 // directly, that see us behind NAT, and that would let our fellows through.
 func (d *discovery) keepRelays(now time.Time, interest peering.Interest, links []*Link) {
-	active := 0
+	active, isShy := 0, d.isShy(now, interest, links)
 	for l, r := range d.reserved {
-		if !slices.Contains(links, l) || !r.failed.IsZero() && now.Sub(r.failed) > relayRetry {
+		if d.isLeaf || !slices.Contains(links, l) || !r.failed.IsZero() && now.Sub(r.failed) > relayRetry {
 			r.cancel()
 			delete(d.reserved, l)
 		} else if r.failed.IsZero() {
@@ -343,12 +413,12 @@ func (d *discovery) keepRelays(now time.Time, interest peering.Interest, links [
 	}
 	for _, l := range links {
 		isWayOut := l.outbound && l.pipe.socket != nil && l.translated.Load()
-		if active < relays && d.reserved[l] == nil && isWayOut && interest.KnowsOurFellows(d.mesh.describe(l)) {
+		if !isShy && active < relays && d.reserved[l] == nil && isWayOut && interest.KnowsOurFellows(d.mesh.describe(l)) {
 			d.reserve(l)
 			active++
 		}
 	}
-	if addrs := d.ownAddrs(); !slices.Equal(addrs, *d.addrs.Load()) {
+	if addrs := d.ownAddrs(isShy); d.wasShy.Swap(isShy) != isShy || !slices.Equal(addrs, *d.addrs.Load()) {
 		d.addrs.Store(&addrs)
 		for _, l := range d.mesh.Links() {
 			d.greet(l)
@@ -375,8 +445,12 @@ func (d *discovery) reserve(l *Link) {
 	})
 }
 
-// ownAddrs leaves wildcards for each peer to fill in with where it sees us.
-func (d *discovery) ownAddrs() (own contact) {
+// ownAddrs leaves wildcards for each peer to fill in with where it sees us. A shy device names only its addresses on local networks.
+func (d *discovery) ownAddrs(isShy bool) (own contact) {
+	if isShy {
+		own = slices.DeleteFunc(d.mesh.interfaceContact(), func(a Addr) bool { return isPublic(ipOf(a.multiaddr())) })
+		return own[:min(len(own), addrsForPeer)]
+	}
 	var circuits contact
 	for _, r := range d.reserved {
 		if r.circuit != (Addr{}) {

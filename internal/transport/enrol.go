@@ -15,6 +15,9 @@ import (
 // staggerTime is the head start that each of a peer's addresses has on the next.
 const staggerTime = 300 * time.Millisecond
 
+// enrolTime is how long an inviter has for its reply. A roomful waits there for one disk.
+const enrolTime = 2 * time.Minute
+
 // RequestEnrolment sends request to the Config.Enrol of the replica of db that
 // holds key inviter, and returns its reply. It needs no Mesh. It tries all the
 // addresses, and sends the request at most once, to the first that proves the key.
@@ -29,14 +32,13 @@ func RequestEnrolment(ctx context.Context, s *op.Signer, db op.ID, inviter op.Ke
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*handshakeTime)
-	defer cancel()
-
 	p, err := first(ctx, addrs, func(ctx context.Context, s string) (*pipe, error) {
 		a, err := ParsePeer(s)
 		if err != nil {
 			return nil, err
 		}
+		ctx, cancel := context.WithTimeout(ctx, a.dialTime()+handshakeTime)
+		defer cancel()
 		a.Key = inviter
 		return e.dial(ctx, a, enrolProtocol(db), func(op.Key) error { return nil })
 	}, func(p *pipe) { p.close() })
@@ -44,6 +46,8 @@ func RequestEnrolment(ctx context.Context, s *op.Signer, db op.ID, inviter op.Ke
 		return nil, fmt.Errorf("cannot reach the inviter: %w", err)
 	}
 	defer p.close()
+	ctx, cancel := context.WithTimeout(ctx, enrolTime)
+	defer cancel()
 	defer context.AfterFunc(ctx, p.close)()
 	if err := p.writeAll(codec.AppendBytes(nil, request)); err != nil {
 		return nil, fmt.Errorf("sending the enrolment request: %w", err)
@@ -55,15 +59,29 @@ func RequestEnrolment(ctx context.Context, s *op.Signer, db op.ID, inviter op.Ke
 	return reply, nil
 }
 
-// answerEnrolment holds its place in the lobby throughout, which bounds both
-// the number of enrolments and their time.
+// answerEnrolment moves a caller that has made its request from the lobby to one of the places for enrolments,
+// where the caller can wait for a slow disk. If those are all taken, the lobby goes on bounding its time.
 func (m *Mesh) answerEnrolment(ctx context.Context, p *pipe) error {
-	defer context.AfterFunc(ctx, p.close)()
+	stop := context.AfterFunc(ctx, p.close)
+	defer stop()
 	request, err := readFrame(bufio.NewReader(p), limit.EnrolBytes)
 	if err != nil {
 		return err
 	}
-	p.finish(ctx, codec.AppendBytes(nil, m.config.Enrol(p.peer, request)))
+	select {
+	case m.enrolling <- struct{}{}:
+		defer func() { <-m.enrolling }()
+		if !stop() {
+			return ctx.Err()
+		}
+		m.lobby.release(ctx)
+		ctx = m.ctx
+	default:
+	}
+	reply := m.config.Enrol(p.peer, request)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	p.finish(ctx, codec.AppendBytes(nil, reply))
 	return nil
 }
 

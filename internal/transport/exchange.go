@@ -21,13 +21,18 @@ type exchangeState struct {
 	addrs      atomic.Pointer[contact] // where the peer says it can be reached
 	translated atomic.Bool             // it sees us at an address that is not ours
 	asked      atomic.Bool             // it owes us a list of peers
+	owesCards  atomic.Bool             // it has been asked, and may send the cards that we lack
+	calledAt   atomic.Pointer[Addr]    // where it says that it has called us
+	calledBack atomic.Bool             // it has sent CallMe
+	claimed    atomic.Int32            // see claimHubs
 	stranger   atomic.Bool             // it has not been known as a member since the link opened
 	unanswered atomic.Bool             // it has asked for peers as a stranger
 	welcomed   sync.Once               // see discovery.welcome
 
 	// Only the link's goroutine uses these.
-	notes    *rate.Limiter
-	answered time.Time
+	notes     *rate.Limiter
+	answered  time.Time
+	sentCards time.Time
 }
 
 // noted handles a note, on the link's goroutine. An error ends the link.
@@ -51,24 +56,54 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 		m.notePassShown(l, note)
 	case note[0] == noteChallenge:
 		m.answerChallenge(l, note)
+	case note[0] == noteOtherHubs:
+		m.noteClaim(l, note)
 	case d == nil:
+	case note[0] == noteCallMe:
+		return m.callBack(l, note[1:])
+	case note[0] == noteHubs && l.owesCards.Swap(false):
+		defer d.wake()
+		return d.hubs.told(note[1:], ipOf(l.pipe.remote))
 	case note[0] == noteHello:
 		return d.greeted(l, note[1:])
 	case note[0] == noteAsk:
-		member := m.isMember(l.Peer())
-		l.unanswered.Store(!member)
-		if member && time.Since(l.answered) >= firstAsk/2 {
-			l.answered = time.Now()
-			l.sendNote(d.sample(l.pipe))
-		}
+		d.answer(l, note[1:])
 	case note[0] == notePeers && l.asked.Swap(false):
 		return d.told(l, note[1:])
 	}
 	return nil
 }
 
+// answer answers a member's Ask. Cards go seldom, or an asker that keeps refusing some would be sent too many notes.
+func (d *discovery) answer(l *Link, heldCards []byte) {
+	member := d.mesh.isMember(l.Peer())
+	l.unanswered.Store(!member)
+	if !member || time.Since(l.answered) < firstAsk/2 {
+		return
+	}
+	l.answered = time.Now()
+	if cards := d.hubs.answer(heldCards, ipOf(l.pipe.remote)); cards != nil && time.Since(l.sentCards) >= 2*firstAsk {
+		l.sentCards = l.answered
+		l.sendNote(cards)
+	}
+	l.sendNote(d.sample(l.pipe))
+}
+
+// introduction is the answer to an Ask that has not been read.
+func (d *discovery) introduction(p *pipe) (notes [][]byte) {
+	if cards := d.hubs.answer(nil, ipOf(p.remote)); cards != nil {
+		notes = append(notes, cards)
+	}
+	return append(notes, d.sample(p))
+}
+
+// greet gives a hub none of a shy device's addresses, since the hub would pass them on to the device's whole group.
 func (d *discovery) greet(l *Link) {
-	l.sendNote(hello{l.pipe.remote, *d.addrs.Load()}.encode())
+	h := hello{l.pipe.remote, *d.addrs.Load()}
+	if d.wasShy.Load() && d.mesh.isHub(l.Peer()) {
+		h.addrs = nil
+	}
+	l.sendNote(h.encode())
 }
 
 func (d *discovery) greeted(l *Link, body []byte) error {
@@ -78,9 +113,12 @@ func (d *discovery) greeted(l *Link, body []byte) error {
 	}
 	l.noteAccepted()
 	addrs := h.addrs.seenAt(l.pipe.remote).toldBy(ipOf(l.pipe.remote))
-	l.addrs.Store(&addrs)
 	seen := ipOf(h.observed)
 	l.translated.Store(seen.IsGlobalUnicast() && seen != ipOf(l.pipe.local))
+	if !l.outbound && l.pipe.socket != nil && seen.IsValid() && tcpPattern.Matches(h.observed) {
+		l.calledAt.Store(&Addr{d.mesh.key, string(h.observed.Bytes())})
+	}
+	l.addrs.Store(&addrs)
 	d.wake()
 	return nil
 }
@@ -103,13 +141,17 @@ func (l *Link) contact() (c contact) {
 // shuffledLinks puts our own choices first, since an attacker can choose the
 // rest. One time in four it does not, as ours may know nobody else.
 func (m *Mesh) shuffledLinks() []*Link {
-	links := m.Links()
-	rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	links := shuffled(m.Links())
 	if rand.IntN(4) == 0 {
 		return links
 	}
 	own := slices.DeleteFunc(slices.Clone(links), func(l *Link) bool { return !l.outbound })
 	return append(own, slices.DeleteFunc(links, func(l *Link) bool { return l.outbound })...)
+}
+
+func shuffled[T any](items []T) []T {
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
 }
 
 // sample is a note with some of the members that we are linked to. Hearsay is
@@ -119,8 +161,11 @@ func (d *discovery) sample(to *pipe) []byte {
 	var peers []peering.Peer
 	contacts := map[op.Key]contact{}
 	for _, l := range m.shuffledLinks() {
-		p, c := m.describe(l), l.contact().toldBy(ipOf(to.remote))
-		if len(c) > 0 && p.Key != to.peer && p.Member && !p.Useless {
+		c := l.contact().toldBy(ipOf(to.remote))
+		if len(c) == 0 {
+			continue
+		}
+		if p := m.describe(l); p.Key != to.peer && p.Member && !p.Useless {
 			peers = append(peers, p)
 			contacts[p.Key] = c
 		}
@@ -139,7 +184,7 @@ func (d *discovery) referral(p *pipe) [][]byte {
 	if d == nil || !d.mesh.isMember(p.peer) {
 		return [][]byte{{noteFull}}
 	}
-	return [][]byte{d.sample(p), {noteFull}}
+	return append(d.introduction(p), []byte{noteFull})
 }
 
 // ask asks for peers, unless l's word counts for nothing. A replica that does
@@ -150,7 +195,8 @@ func (d *discovery) ask(l *Link) bool {
 		return false
 	}
 	l.asked.Store(true)
-	l.sendNote([]byte{noteAsk})
+	l.owesCards.Store(true)
+	l.sendNote(d.hubs.appendHeld([]byte{noteAsk}))
 	return true
 }
 

@@ -77,6 +77,13 @@ func (l *lobby) remove(g *guest) {
 	l.guests = slices.DeleteFunc(l.guests, func(other *guest) bool { return other == g })
 }
 
+// release frees the place of the guest with that context, which goes on elsewhere.
+func (l *lobby) release(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.remove(ctx.Value(guestKey{}).(*guest))
+}
+
 // note records what the guest with that context has proved.
 func (l *lobby) note(ctx context.Context, proved proof) {
 	g := ctx.Value(guestKey{}).(*guest)

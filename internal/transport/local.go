@@ -17,8 +17,10 @@ import (
 // the wait between looks doubles with each link that we have.
 func (d *discovery) watchLAN() {
 	m := d.mesh
-	if len(m.listening) > 0 && !slices.ContainsFunc(m.listening, notLoopback) {
-		return // it keeps to this machine
+	for m.keepsToThisMachine() {
+		if len(m.listening) > 0 || !sleep(m.ctx, tickTime) {
+			return
+		}
 	}
 	service := "_tw-" + m.config.DB.String()[:12] + "._udp"
 	var announced []ma.Multiaddr
@@ -40,6 +42,19 @@ func (d *discovery) watchLAN() {
 			return
 		}
 	}
+}
+
+// keepsToThisMachine reports whether the replica listens only on loopback, or does not listen and has been given only peers there.
+func (m *Mesh) keepsToThisMachine() bool {
+	addrs := m.listening
+	if len(addrs) == 0 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for a := range m.given {
+			addrs = append(addrs, a.multiaddr())
+		}
+	}
+	return (len(addrs) > 0 || m.secret() == nil) && !slices.ContainsFunc(addrs, notLoopback)
 }
 
 func notLoopback(at ma.Multiaddr) bool { return !manet.IsIPLoopback(at) }
@@ -69,6 +84,6 @@ func (d *discovery) foundLocally(spelt []string) {
 	}
 	if found := byKey(addrs); len(found) > 0 {
 		neighbour := netip.AddrFrom4([4]byte{10}) // any private address
-		d.do(func() { d.learn(sourceLAN, found[0].toldBy(neighbour)) })
+		d.do(func() { d.learn(peering.Local, found[0].toldBy(neighbour)) })
 	}
 }

@@ -22,6 +22,9 @@ const (
 	noteCredentials            // here is a part of them, or with nothing more, that was all
 	noteValues                 // a message about erasable values: see Config.Values
 	noteHail                   // if you are there, send a beat: see twins.go
+	noteHubs                   // here are the hubs' cards that you lack: see directory.go
+	noteCallMe                 // see whether you can call me at this port: see callback.go
+	noteOtherHubs              // I have so many hubs besides you: see claim.go
 )
 
 const (
@@ -119,6 +122,8 @@ func reach(ip netip.Addr) int {
 	}
 	return 2
 }
+
+func isPublic(ip netip.Addr) bool { return reach(ip) == 2 }
 
 var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
 

@@ -15,13 +15,17 @@ type admission func(now time.Time, links []peering.Peer, newcomer peering.Peer) 
 
 // admission calls Config.Interest, which is the caller's code, so m.mu must not be held.
 func (m *Mesh) admission() admission {
-	if m.discovery != nil {
-		return m.interest().Admit
+	in := m.interest()
+	switch {
+	case m.discovery != nil:
+		return in.Admit
+	case in.All:
+		return peering.Room{Members: in.RoomAtHub(), Strangers: limit.StrangerLinks}.Admit
 	}
 	return peering.Room{Members: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit
 }
 
-// Expect promises a slot to a member's next call.
+// Expect promises a member a slot, as soon as one is held by a peer that is not itself making its first download.
 func (m *Mesh) Expect(k op.Key) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -34,15 +38,11 @@ func (m *Mesh) Expect(k op.Key) {
 // A join may be repeated at will, and each would otherwise cost an honest peer its link.
 const favourTime = time.Minute
 
-// takePromise reports whether k has been promised a slot and may have it now, and if so uses the promise up. It needs m.mu.
-func (m *Mesh) takePromise(now time.Time, k op.Key) bool {
+// hasPromise reports whether k has been promised a slot and may have it now. It needs m.mu.
+func (m *Mesh) hasPromise(now time.Time, k op.Key) bool {
 	maps.DeleteFunc(m.favoured, func(_ op.Key, at time.Time) bool { return now.Sub(at) >= favourTime })
-	i := slices.Index(m.expected, k)
-	if _, isTooSoon := m.favoured[k]; i < 0 || isTooSoon {
-		return false
-	}
-	m.expected = slices.Delete(m.expected, i, i+1)
-	return true
+	_, isTooSoon := m.favoured[k]
+	return slices.Contains(m.expected, k) && !isTooSoon
 }
 
 // takeSlot finds room for an incoming link as what its slot says, and may dismiss another for it.
@@ -58,8 +58,11 @@ func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
 		holders[i] = m.holder(other)
 	}
 	now := time.Now()
-	l.slot.Expected = l.slot.Member && m.takePromise(now, l.Peer())
+	l.slot.Expected = l.slot.Member && m.hasPromise(now, l.Peer())
 	ok, evict := admit(now, holders, m.holder(l))
+	if ok && l.slot.Expected {
+		m.expected = slices.DeleteFunc(m.expected, func(k op.Key) bool { return k == l.Peer() })
+	}
 	if evict >= 0 && l.slot.Expected {
 		m.favoured[l.Peer()] = now
 	}

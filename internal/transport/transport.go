@@ -62,6 +62,8 @@ type Config struct {
 	Known []Addr
 	// Lost is likewise what Mesh.Lost returned.
 	Lost []LostPeer
+	// Hubs is likewise what Mesh.Hubs returned.
+	Hubs [][]byte
 	// Carrier, if set, makes the links in place of the network. Tests run whole replicas on a clock of their own that way.
 	Carrier Carrier
 	// Congestion is "auto" (the default), "bbr" or "cubic".
@@ -80,6 +82,8 @@ type Config struct {
 	// Interest says which groups this replica follows, under the same terms. Nil
 	// stands for a database without groups.
 	Interest func() peering.Interest
+	// Family gives a hub's family, under the same terms. Nil makes each hub a family of its own.
+	Family func(hub op.Key) peering.Family
 	// Secret is known to all who hold the database, and is nil until this replica does. The same terms apply.
 	Secret func() []byte
 	// Credentials returns what shows this device to be a member, or nil if that peer may not see it.
@@ -122,6 +126,7 @@ type Mesh struct {
 	tunnels   []io.Closer // listeners that take their connections with them when they close
 	lobby     lobby
 	knocks    knocks
+	enrolling chan struct{} // has an item for each enrolment that has left the lobby
 
 	// Metered links draw on these for what they have not earned.
 	membersAllowance, strangersAllowance *allowance
@@ -174,7 +179,7 @@ func Start(config Config, handler Handler) (*Mesh, error) {
 		log:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		links: map[op.Key]*Link{}, claimed: map[op.Key]bool{},
 		given: map[Addr]*givenPeer{}, bans: map[op.Key]time.Time{}, dropped: map[op.Key]bool{},
-		favoured:         map[op.Key]time.Time{},
+		favoured: map[op.Key]time.Time{}, enrolling: make(chan struct{}, limit.Enrolments),
 		membersAllowance: newAllowance(limit.UnearnedBytes), strangersAllowance: newAllowance(limit.StrangerBytes),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -324,6 +329,13 @@ func (m *Mesh) Addrs() []string {
 		addrs = append(addrs, spell(at))
 	}
 	return addrs
+}
+
+func (m *Mesh) interfaceContact() (c contact) {
+	for _, at := range m.interfaceAddrs() {
+		c = append(c, Addr{m.key, string(at.Bytes())})
+	}
+	return c
 }
 
 func (m *Mesh) interfaceAddrs() (addrs []ma.Multiaddr) {

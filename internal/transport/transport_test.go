@@ -433,3 +433,33 @@ func TestEnrolment(t *testing.T) {
 		t.Error("an enrolment became a link")
 	}
 }
+
+// The inviter answers nobody until more have asked than its lobby holds, and then not until their handshakes' time is up.
+func TestARoomfulWaitsForASlowInviter(t *testing.T) {
+	t.Parallel()
+	const room = limit.Handshakes + 20
+	asked, saved := make(chan struct{}), make(chan struct{})
+	inviter := start(t, Config{Enrol: func(op.Key, []byte) []byte {
+		asked <- struct{}{}
+		<-saved
+		return []byte("welcome")
+	}})
+	var joining sync.WaitGroup
+	for range room {
+		joining.Go(func() {
+			if _, err := RequestEnrolment(t.Context(), op.GenerateSigner(), testDB, inviter.key, inviter.Addrs(), nil); err != nil {
+				t.Error(err)
+			}
+		})
+		select {
+		case <-asked:
+		case <-time.After(patience):
+		}
+		if t.Failed() {
+			break
+		}
+	}
+	time.Sleep(handshakeTime)
+	close(saved)
+	joining.Wait()
+}

@@ -228,12 +228,15 @@ func (r Roster) Scope(k op.Key) string {
 	if r.IsFounder(k) {
 		return schema.EveryScope
 	}
-	var earliest authority.GrantID
+	g, _ := r.l.authority.Grant(r.earliestGrant(k))
+	return g.Scope
+}
+
+func (r Roster) earliestGrant(k op.Key) (earliest authority.GrantID) {
 	for id := range r.l.authority.LiveScopes(k) {
 		earliest = min(cmp.Or(earliest, id), id)
 	}
-	g, _ := r.l.authority.Grant(earliest)
-	return g.Scope
+	return earliest
 }
 
 // LiveGrants is k's live grants, in order of arrival, without the founders'.

@@ -3,6 +3,8 @@ package ledger_test
 import (
 	"slices"
 	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 func TestAPromotedCoordinatorSponsorsItsPuppets(t *testing.T) {
@@ -20,5 +22,19 @@ func TestAPromotedCoordinatorSponsorsItsPuppets(t *testing.T) {
 	}
 	if r.Roster().IsIndependent(signer("relay").Key(), own) {
 		t.Error("the thief's own puppet counts as an independent member")
+	}
+}
+
+func TestEveryKeyUnderOneOfTheFoundersGrantsHasItsHolderForHead(t *testing.T) {
+	g := newGroup()
+	other := g.enrol(g.founder, "other", "lead", "b")
+	roster := g.replica(t).Roster()
+	for name, head := range map[string]op.Key{
+		"lead": g.lead.Signer.Key(), "coordinator": g.lead.Signer.Key(), "volunteer": g.lead.Signer.Key(),
+		"other": other.Signer.Key(), "founder": g.founder.Signer.Key(),
+	} {
+		if got := roster.HeadOf(signer(name).Key()); got != head {
+			t.Errorf("the head of %s is %s, not %s", name, got.Short(), head.Short())
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strconv"
 	"time"
@@ -53,7 +54,8 @@ type Book[A comparable] struct {
 	self    op.Key
 	group   func(op.Key) (string, bool)
 	rand    *rand.Rand
-	secret  string        // see Interest.quotas
+	ranking Ranking[A]
+	signed  []*entry[A]   // see SetSigned
 	buckets [][]*entry[A] // none is empty
 	dials   map[op.Key]Peer
 	shunned map[op.Key]time.Time
@@ -61,6 +63,7 @@ type Book[A comparable] struct {
 	// unheard is the groups that were in the book at the first Plan, and have yet
 	// to be dialled. Nothing that peers say later adds to it.
 	unheard map[string]bool
+	began   time.Time // of the first Plan
 
 	timersByKind [kinds]timers
 }
@@ -69,10 +72,40 @@ type Book[A comparable] struct {
 type timers struct{ nextTrial, nextRotation, nextSearch time.Time }
 
 // NewBook returns an empty book. Group gives a key's group, and whether it is a member.
+// Until SetRanking, the secret is random, and each hub is a family of its own.
 func NewBook[A comparable](self op.Key, group func(op.Key) (string, bool), r *rand.Rand) *Book[A] {
 	return &Book[A]{
-		self: self, group: group, rand: r, secret: strconv.FormatUint(r.Uint64(), 16),
-		dials: map[op.Key]Peer{}, shunned: map[op.Key]time.Time{},
+		self: self, group: group, rand: r,
+		ranking: Ranking[A]{strconv.FormatUint(r.Uint64(), 16), FamilyOf, func(A) netip.Prefix { return netip.Prefix{} }},
+		dials:   map[op.Key]Peer{}, shunned: map[op.Key]time.Time{},
+	}
+}
+
+// SetRanking must come before the first Plan.
+func (b *Book[A]) SetRanking(r Ranking[A]) { b.ranking = r }
+
+// SetSigned replaces the candidates whose addresses the hubs have signed. No hearsay displaces those.
+func (b *Book[A]) SetSigned(hubs []Candidate[A]) {
+	was := map[op.Key]*entry[A]{}
+	for _, e := range b.signed {
+		was[e.Key] = e
+	}
+	b.signed = nil
+	for _, c := range hubs {
+		e := was[c.Key]
+		if e == nil {
+			e = &entry[A]{Candidate: Candidate[A]{c.Key, c.Addrs, Signed}}
+		}
+		if e.move(c.Addrs); c.Key != b.self {
+			b.signed = append(b.signed, e)
+		}
+	}
+}
+
+// move takes in the addresses that the entry's source now gives.
+func (e *entry[A]) move(addrs []A) {
+	if !slices.Equal(e.Addrs, addrs) {
+		e.Addrs, e.wait = addrs, min(e.wait, aloneRetry)
 	}
 }
 
@@ -90,9 +123,8 @@ func (b *Book[A]) Learn(c Candidate[A]) {
 	}
 	bucket := b.buckets[i]
 	switch j := slices.IndexFunc(bucket, func(e *entry[A]) bool { return e.Key == c.Key }); {
-	case j >= 0 && !slices.Equal(bucket[j].Addrs, c.Addrs):
-		bucket[j].Addrs, bucket[j].wait = c.Addrs, min(bucket[j].wait, aloneRetry)
 	case j >= 0:
+		bucket[j].move(c.Addrs)
 	case len(bucket) < bucketSize:
 		b.buckets[i] = append(bucket, fresh)
 	default:
@@ -125,7 +157,7 @@ func (b *Book[A]) expendable(bucket []*entry[A]) int {
 }
 
 func (b *Book[A]) entries(yield func(*entry[A]) bool) {
-	for _, bucket := range b.buckets {
+	for _, bucket := range append(slices.Clip(b.buckets), b.signed) {
 		for _, e := range bucket {
 			if !yield(e) {
 				return
@@ -157,9 +189,10 @@ func (e *entry[A]) fail(now time.Time) {
 type Ending int
 
 const (
-	Lost     Ending = iota // it failed, or the peer left without a word
-	Full                   // one end had no room for it
-	Unwanted               // we want no more of this peer for a while
+	Lost      Ending = iota // it failed, or the peer left without a word
+	Full                    // one end had no room for it
+	Unwanted                // we want no more of this peer for a while
+	Outranked               // we have left a hub for others, and may want it again at any time
 )
 
 // Ended reports the end of a link. Only one that we made can count as lost, or
@@ -178,6 +211,7 @@ func (b *Book[A]) Ended(now time.Time, p Peer, why Ending) {
 		}
 		e.lost = time.Time{}
 		switch {
+		case why == Outranked:
 		case why != Lost:
 			e.tried, e.wait = now, fullTime
 		case now.Sub(p.Since) < aloneRetry:

@@ -2,8 +2,6 @@ package peering
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -26,6 +24,12 @@ type Interest struct {
 	Partitioned bool
 	All         bool     // the replica is a hub
 	Groups      []string // otherwise, the groups that it follows
+	Hubs        int      // how many keys the root makes hubs, whether or not they can be called
+	Reach       Reach
+	// Needed is the peers that a restored replica must hear from. They are dialled whatever their kind.
+	Needed []op.Key
+	// HubLinks, if not zero, lowers how many members of groups a hub has room for.
+	HubLinks int
 }
 
 type kind int
@@ -59,26 +63,28 @@ const (
 	ownFellows = 5
 	// fewFellows is the number of links to fellows below which a replica looks for more at the hubs.
 	fewFellows = 4
+	// leafFellows is how many links a leaf makes to fellows beyond its local network.
+	leafFellows = 2
 	// ownOutsiders is the fewest links that a replica makes to other groups, for the root.
 	ownOutsiders = 2
 
 	inboundFellows   = 10
 	inboundOutsiders = 6
-	// inboundAtHub lets one hub in a hundred devices take a link from each of the rest, with slack.
-	// It is what a hub has left after its other kinds of link, and a few that its user gave.
-	inboundAtHub = limit.Links - Inbound - inboundStrangers - Own - Spare - ownOutsiders - 4
+	// strangersAtHub lets in a roomful of new members whose grants are still on their way.
+	strangersAtHub = limit.StrangerLinks
 )
 
 // A quota is how many good links of one kind a replica should make.
 type quota struct {
 	kind          kind
 	wanted, spare int
-	// meeting, if set, makes the replica prefer the hubs that are nearest to it: see distance.
+	// meeting, if set, is a name to which the replica wants its hubs to be near: all of them if it is a hub, and otherwise one.
 	meeting string
+	// from, if set, says which sources' peers the quota covers.
+	from func(source string) bool
 }
 
-// quotas has one for each kind of peer that the replica dials. Secret is random,
-// and lasts as long as the book.
+// quotas has one for each kind of peer that the replica dials. Secret is that of the book's Ranking.
 func (in Interest) quotas(links []Peer, secret string) []quota {
 	// shortfall is how many links of its own would give the replica least good ones of that kind.
 	shortfall := func(least int, k kind) int {
@@ -97,12 +103,24 @@ func (in Interest) quotas(links []Peer, secret string) []quota {
 			{kind: outsider, wanted: max(ownOutsiders, Least-fellows), spare: 1},
 		}
 	}
-	hubs := quota{kind: hub, wanted: 1, spare: 2}
-	if fellows < Own {
-		hubs.wanted = 2 // One hub that lies could cut off a small group.
+	if in.IsLeaf(links) {
+		// Outsiders stand in for the hubs that a leaf lacks, since they may know of others.
+		return []quota{
+			{kind: hub, wanted: HubPlaces, spare: spareHubs},
+			{kind: fellow, wanted: ownFellows, spare: 1, from: func(source string) bool { return source == Local }},
+			{kind: fellow, wanted: leafFellows, spare: 1, from: func(source string) bool { return source != Local }},
+			{kind: outsider, wanted: max(HubPlaces-count(links, Peer.IsGoodHub), 0)},
+		}
 	}
-	if fellows < fewFellows && len(in.Groups) > 0 {
-		hubs.meeting = in.Groups[0]
+	hubs := quota{kind: hub, wanted: 1, spare: spareHubs}
+	switch {
+	case in.Reach == Uncallable:
+		hubs.wanted = HubPlaces
+	case fellows < fewFellows && len(in.Groups) > 0 && in.Reach == Callable:
+		// Members who each go to the hub nearest to their group's name meet there.
+		hubs.wanted, hubs.meeting = HubPlaces, in.Groups[0]
+	case fellows < Own:
+		hubs.wanted = 2 // One hub that lies could cut off a small group.
 	}
 	return []quota{
 		{kind: fellow, wanted: ownFellows, spare: 1},
@@ -115,11 +133,14 @@ func (in Interest) quotas(links []Peer, secret string) []quota {
 func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict int) {
 	isFellow := in.is(fellow)
 	room := Room{Strangers: inboundStrangers}
+	if in.All {
+		room.Strangers = strangersAtHub
+	}
 	switch {
 	case !in.Partitioned, in.All && isFellow(newcomer):
 		room.Members = Inbound
 	case in.All:
-		room.Members = inboundAtHub
+		room.Members = in.RoomAtHub()
 	case isFellow(newcomer):
 		room.Members = inboundFellows
 	default:
@@ -133,22 +154,18 @@ func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, e
 	return room.Admit(now, rivals, newcomer)
 }
 
+// RoomAtHub is how many members of groups a hub has room for.
+func (in Interest) RoomAtHub() int { return cmp.Or(in.HubLinks, limit.HubLinks) }
+
 // Stranded reports whether a replica has no good link to a hub. Its peers may then be an island.
 func (in Interest) Stranded(links []Peer) bool {
-	return in.Partitioned && count(links, func(p Peer) bool { return good(p) && p.Group == schema.EveryScope }) == 0
+	return in.Partitioned && count(links, Peer.IsGoodHub) == 0
 }
 
 // KnowsOurFellows reports whether a peer holds the grants of this replica's fellows, as it
 // must if it is to relay their calls.
 func (in Interest) KnowsOurFellows(p Peer) bool {
 	return p.Member && (!in.Partitioned || !in.is(outsider)(p))
-}
-
-// distance ranks the hubs for a name, by rendezvous hashing. Members who each go to the
-// hubs nearest to their group's name, of those that they can find, are likely to meet there.
-func distance(name string, hub op.Key) int {
-	sum := sha256.Sum256(append(hub[:], name...))
-	return int(binary.BigEndian.Uint32(sum[:]) >> 1)
 }
 
 // introducedHubs is how many hubs come early in an introduction.
@@ -173,7 +190,7 @@ func (in Interest) Introduce(asker Peer, peers []Peer) []Peer {
 	}
 	// Some of the hubs are left in their random order, in case the nearest are full.
 	slices.SortFunc(hubs[min(len(hubs), introducedHubs/2):], func(a, b Peer) int {
-		return cmp.Compare(distance(asker.Group, a.Key), distance(asker.Group, b.Key))
+		return cmp.Compare(distance(asker.Group, a.Key[:]), distance(asker.Group, b.Key[:]))
 	})
 	few := min(len(hubs), introducedHubs)
 	return slices.Concat(own, hubs[:few], rest, hubs[few:])

@@ -34,6 +34,7 @@ type device struct {
 	book     *Book[op.Key]
 	links    []Peer
 	liar     bool
+	cards    []Candidate[op.Key] // the hubs' signed addresses that it has
 	askWait  time.Duration
 	askedAt  time.Time
 }
@@ -58,11 +59,14 @@ func newSeededNetwork(seed uint64, size int, liars float64) *network {
 	var honest []op.Key
 	for i := range size {
 		d := &device{key: keyIn(int(zipf.Uint64()), i), askWait: time.Second / 2}
-		d.interest = Interest{Partitioned: true, Groups: []string{scopeOf(d.key)}}
+		d.interest = Interest{Partitioned: true, Groups: []string{scopeOf(d.key)}, Hubs: size / 100}
 		if i%100 == 50 {
 			d.key, d.interest = keyIn(hubs, i), Interest{Partitioned: true, All: true}
 		}
 		d.book = NewBook[op.Key](d.key, member, n.rand)
+		if d.interest.All {
+			d.takeCard(d.key)
+		}
 		if i > 0 {
 			d.liar = n.rand.Float64() < liars
 			d.learn("given", honest[n.rand.IntN(len(honest))])
@@ -80,13 +84,25 @@ func (d *device) learn(source string, k op.Key) {
 	d.book.Learn(Candidate[op.Key]{k, []op.Key{k}, source})
 }
 
+func (d *device) takeCard(hub op.Key) {
+	if !slices.ContainsFunc(d.cards, func(c Candidate[op.Key]) bool { return c.Key == hub }) {
+		d.cards = append(d.cards, Candidate[op.Key]{Key: hub, Addrs: []op.Key{hub}})
+		d.book.SetSigned(d.cards)
+	}
+}
+
 func (n *network) peer(d *device) Peer {
 	return Peer{Key: d.key, Group: scopeOf(d.key), Member: true, Since: n.now}
 }
 
 func (n *network) ask(asker, teller *device) {
+	for _, c := range teller.cards {
+		if !teller.liar || n.byKey[c.Key].liar {
+			asker.takeCard(c.Key)
+		}
+	}
 	peers := slices.DeleteFunc(slices.Clone(teller.links), func(p Peer) bool {
-		return p.Key == asker.key || teller.liar && !n.byKey[p.Key].liar
+		return p.Key == asker.key || teller.liar && !n.byKey[p.Key].liar || n.byKey[p.Key].interest.Reach == Uncallable
 	})
 	n.rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	for _, p := range teller.interest.Introduce(n.peer(asker), peers)[:min(len(peers), 16)] {
@@ -107,6 +123,10 @@ func (n *network) dismiss(a, b *device) {
 func (n *network) dial(from *device, c Candidate[op.Key]) {
 	n.dials++
 	to := n.byKey[c.Key]
+	if to.interest.Reach == Uncallable {
+		from.book.Dialled(n.now, c, false)
+		return
+	}
 	made := n.peer(to)
 	made.Outbound, made.Source = true, c.Source
 	from.book.Dialled(n.now, c, true)
@@ -221,6 +241,28 @@ func TestLiarsCutOffFewDevices(t *testing.T) {
 			if float64(row.cutOff) > liars*liars*float64(row.members) {
 				t.Errorf("%.0f%% liars, in groups of 4^%d: %+v", 100*liars, size, row)
 			}
+		}
+	}
+}
+
+// This is the bound of TestLiarsCutOffFewDevices, on the sum of several networks, so that no one seed decides.
+func TestLiarsCutOffFewDevicesOfSmallGroups(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	const liars, seeds = 0.3, 10
+	var all census
+	for seed := range uint64(seeds) {
+		n := newSeededNetwork(1+seed, *devices, liars)
+		n.run(time.Minute)
+		for size, row := range n.census() {
+			all[size].members += row.members
+			all[size].cutOff += row.cutOff
+		}
+	}
+	t.Log(all)
+	for size, row := range all {
+		if float64(row.cutOff) > liars*liars*float64(row.members) {
+			t.Errorf("in groups of 4^%d, %d of %d are cut off", size, row.cutOff, row.members)
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (b *Book[A]) reviewMissing(now time.Time, links []Peer) {
 
 // nextMissing is the missing peer whose turn it is, or nil. One that was lost lately is dialled as any other is.
 func (c *chooser[A]) nextMissing() *Candidate[A] {
-	if c.now.Before(c.nextSearch) || count(c.own, regained) > regainedLinks {
+	if c.now.Before(c.nextSearch) || !c.covers(Regained) || count(c.own, regained) > regainedLinks {
 		return nil
 	}
 	var next *missingPeer[A]

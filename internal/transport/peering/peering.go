@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // The slots that a replica with discovery on has for members, 30 in all.
@@ -33,6 +34,12 @@ const Least = 12
 // Regained is the source of a lost peer that was dialled only because it was lost.
 const Regained = "\x00regained"
 
+// Signed is the source of the addresses that a hub has signed, and Local that of those found on the local network.
+const (
+	Signed = "\x00signed"
+	Local  = "\x00local"
+)
+
 // strangerGrace is how long a stranger keeps its slot against other strangers:
 // enough to show a grant that has not reached us.
 const strangerGrace = 3 * time.Second
@@ -48,13 +55,19 @@ type Peer struct {
 	Source   string // the bucket that it was chosen from, or Regained
 	Since    time.Time
 	Expected bool // a member that this replica had just enrolled when it called
+	// OtherHubs is how many other hubs a member that has called a hub claims to have.
+	OtherHubs int
+	// Contested says that the caller took its slot from another.
+	Contested bool
 
 	// These matter only for a stranger who called.
-	Visits    int  // how often strangers from its network have been let in lately: see Visits
-	Insider   bool // it has proved that it has read the database, as a member must have
-	Vouched   bool // it showed a live grant before it was given its slot
-	Contested bool // it took its slot from another stranger
+	Visits  int  // how often strangers from its network have been let in lately: see Visits
+	Insider bool // it has proved that it has read the database, as a member must have
+	Vouched bool // it showed a live grant before it was given its slot
 }
+
+// IsGoodHub reports whether the link leads to a hub, and is of use.
+func (p Peer) IsGoodHub() bool { return p.Member && !p.Useless && p.Group == schema.EveryScope }
 
 // Room bounds the links that others make. Members and strangers have slots of their own, so
 // that a member who is not known yet can show its grant however many members have called.
@@ -73,30 +86,43 @@ func (r Room) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict 
 		return true, -1
 	}
 	if !newcomer.Member {
-		evict = mostVisited(links, func(p Peer) bool { return rival(p) && r.yields(now, p, newcomer) })
+		evict = oldestWithMost(links, func(p Peer) int { return p.Visits }, func(p Peer) bool { return rival(p) && r.yields(now, p, newcomer) })
 		return evict >= 0, evict
 	}
-	// A device that has just been enrolled holds nothing, and so is useless at first.
+	// A device that has just been enrolled holds nothing, and so is useless at first. It knows nobody else, so it keeps its slot.
 	isFetching := func(p Peer) bool { return p.Expected && now.Sub(p.Since) < settleTime }
-	if evict = oldest(links, func(p Peer) bool { return rival(p) && p.Useless && !isFetching(p) }); evict >= 0 {
+	mayGo := func(p Peer) bool { return rival(p) && !isFetching(p) }
+	if evict = oldest(links, func(p Peer) bool { return mayGo(p) && p.Useless }); evict >= 0 {
 		return true, evict
 	}
-	// Take from a group only what leaves it no smaller than the newcomer's.
+	leastNeedy := func(match func(Peer) bool) int {
+		return oldestWithMost(links, func(p Peer) int { return p.OtherHubs }, func(p Peer) bool { return mayGo(p) && match(p) })
+	}
 	sizes, largest := groupSizes(links, rival)
-	crowded := func(p Peer) bool { return rival(p) && sizes[p.Group] == largest }
+	isCrowded := func(p Peer) bool { return sizes[p.Group] == largest }
+	isOwnGroup := func(p Peer) bool { return p.Group == newcomer.Group }
+
+	// Take from a group only what leaves it no smaller than the newcomer's.
 	if largest >= sizes[newcomer.Group]+2 {
-		return true, oldest(links, crowded)
+		evict = leastNeedy(func(p Peer) bool { return isCrowded(p) && p.OtherHubs >= newcomer.OtherHubs })
 	}
-	if !newcomer.Expected {
-		return false, -1
+	// Take from a device only what leaves it with as many hubs as the newcomer. The claim
+	// cannot be checked, so a group wins no more than its share of the slots from other groups.
+	isBetterOff := func(p Peer) bool { return p.OtherHubs > newcomer.OtherHubs }
+	if evict < 0 {
+		evict = leastNeedy(func(p Peer) bool { return isBetterOff(p) && isOwnGroup(p) })
 	}
-	// It knows nobody else, as those who have been here for a while do. Its own group pays if it can.
-	pays := crowded
-	if sizes[newcomer.Group] > 0 {
-		pays = func(p Peer) bool { return rival(p) && p.Group == newcomer.Group }
+	won := count(links, func(p Peer) bool { return rival(p) && isOwnGroup(p) && p.Contested })
+	if evict < 0 && won*len(sizes) < slots {
+		evict = leastNeedy(isBetterOff)
 	}
-	if evict = oldest(links, func(p Peer) bool { return pays(p) && !p.Expected }); evict < 0 {
-		evict = oldest(links, pays)
+	// A device that has just been enrolled displaces one that has been here for a while. Its own group pays if it can.
+	if evict < 0 && newcomer.Expected {
+		pays := isCrowded
+		if sizes[newcomer.Group] > 0 {
+			pays = isOwnGroup
+		}
+		evict = leastNeedy(pays)
 	}
 	return evict >= 0, evict
 }
@@ -117,15 +143,15 @@ func (r Room) yields(now time.Time, holder, newcomer Peer) bool {
 	return hasHadItsTime || hasHadMoreTurns || mayBeRenewed
 }
 
-// mostVisited is the index of the oldest link that matches and whose network has had the most visits, or -1.
-func mostVisited(links []Peer, match func(Peer) bool) int {
+// oldestWithMost is the index of the oldest among the links that match and have the most of something, or -1.
+func oldestWithMost(links []Peer, amount func(Peer) int, match func(Peer) bool) int {
 	most := 0
 	for _, p := range links {
 		if match(p) {
-			most = max(most, p.Visits)
+			most = max(most, amount(p))
 		}
 	}
-	return oldest(links, func(p Peer) bool { return match(p) && p.Visits == most })
+	return oldest(links, func(p Peer) bool { return match(p) && amount(p) == most })
 }
 
 func count(links []Peer, match func(Peer) bool) (n int) {

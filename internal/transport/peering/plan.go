@@ -50,7 +50,7 @@ func good(p Peer) bool { return p.Member && !p.Useless && !regained(p) }
 // book change, and every few seconds.
 func (b *Book[A]) Plan(now time.Time, in Interest, links []Peer) (plan Plan[A]) {
 	if b.unheard == nil {
-		b.unheard = b.groups()
+		b.unheard, b.began = b.groups(), now
 	}
 	b.reviewMissing(now, links)
 	taken := map[op.Key]bool{}
@@ -69,12 +69,54 @@ func (b *Book[A]) Plan(now time.Time, in Interest, links []Peer) (plan Plan[A]) 
 			own = append(own, p)
 		}
 	}
-	for _, q := range in.quotas(links, b.secret) {
-		c := chooser[A]{Book: b, quota: q, interest: in, timers: &b.timersByKind[q.kind], now: now, alone: len(links) == 0, taken: taken}
-		c.own = slices.DeleteFunc(slices.Clone(own), func(p Peer) bool { return !in.is(q.kind)(p) })
-		c.fill(&plan)
+	base := chooser[A]{Book: b, interest: in, now: now, longestWait: lastRetry, taken: taken}
+	if len(links) == 0 {
+		base.longestWait = aloneRetry
 	}
+	for _, q := range in.quotas(links, b.ranking.Secret) {
+		c := base
+		c.quota, c.timers = q, &b.timersByKind[q.kind]
+		c.own = slices.DeleteFunc(slices.Clone(own), func(p Peer) bool { return !in.is(q.kind)(p) || !q.covers(p.Source) })
+		if q.kind != hub {
+			c.fill(&plan)
+			continue
+		}
+		if in.Stranded(links) {
+			c.longestWait = min(c.longestWait, lostRetry)
+		}
+		c.fillHubs(&plan, links)
+	}
+	base.own = own
+	base.seekNeeded(&plan)
 	return plan
+}
+
+func (q quota) covers(source string) bool { return q.from == nil || q.from(source) }
+
+// seekNeeded dials the peers that a restored replica must hear from, a few at a time, and keeps their links.
+func (c *chooser[A]) seekNeeded(plan *Plan[A]) {
+	isNeeded := func(k op.Key) bool { return slices.Contains(c.interest.Needed, k) }
+	if len(c.interest.Needed) == 0 {
+		return
+	}
+	plan.Wanting = true
+	plan.Drop = slices.DeleteFunc(plan.Drop, isNeeded)
+	for e := range c.entries {
+		if isNeeded(e.Key) && c.due(e) && count(c.own, func(p Peer) bool { return isNeeded(p.Key) }) < Own {
+			c.addDial(plan, e.Candidate)
+		}
+	}
+}
+
+// addDial counts a dial among the replica's own links until Dialled hears of its end.
+func (c *chooser[A]) addDial(plan *Plan[A], e Candidate[A]) {
+	p := Peer{Key: e.Key, Outbound: true, Source: e.Source, Since: c.now}
+	p.Group, p.Member = c.group(e.Key)
+	c.dials[e.Key] = p
+	c.taken[e.Key] = true
+	c.own = append(c.own, p)
+	delete(c.unheard, p.Group)
+	plan.Dial = append(plan.Dial, e)
 }
 
 // fill adds to a plan what the chooser's kind of link needs.
@@ -91,20 +133,13 @@ func (c *chooser[A]) fill(plan *Plan[A]) {
 		if e == nil {
 			break
 		}
-		p := Peer{Key: e.Key, Outbound: true, Source: e.Source, Since: c.now}
-		p.Group, p.Member = c.group(e.Key)
-		c.dials[e.Key] = p
-		c.taken[e.Key] = true
-		c.own = append(c.own, p)
-		delete(c.unheard, p.Group)
-		plan.Dial = append(plan.Dial, *e)
+		c.addDial(plan, *e)
 	}
 	_, crowd := groupSizes(c.own, good)
 	badlySpread := crowd > 1 && c.kind == outsider
 	plan.Wanting = plan.Wanting || count(c.own, good) < c.wanted || badlySpread
-	lacksHub := c.kind == hub && count(c.own, good) < c.wanted
 	isHub := c.kind == fellow && c.interest.All
-	plan.Searching = plan.Searching || lacksHub || isHub
+	plan.Searching = plan.Searching || isHub
 }
 
 // groups is the set of the members' groups in the book.
@@ -125,9 +160,10 @@ type chooser[A comparable] struct {
 	quota
 	interest Interest
 	now      time.Time
-	alone    bool
-	own      []Peer
-	taken    map[op.Key]bool
+	// longestWait caps every wait but shunning.
+	longestWait time.Duration
+	own         []Peer
+	taken       map[op.Key]bool
 }
 
 // surplus is the index of an own link to drop, or -1. Nothing goes until its
@@ -177,7 +213,7 @@ func (c *chooser[A]) strangerInTheWay(settled func(Peer) bool) int {
 func (c *chooser[A]) furthest(match func(Peer) bool) int {
 	found := -1
 	for i, p := range c.own {
-		if match(p) && (found < 0 || distance(c.meeting, p.Key) > distance(c.meeting, c.own[found].Key)) {
+		if match(p) && (found < 0 || distance(c.meeting, p.Key[:]) > distance(c.meeting, c.own[found].Key[:])) {
 			found = i
 		}
 	}
@@ -187,7 +223,7 @@ func (c *chooser[A]) furthest(match func(Peer) bool) int {
 // nearerHub is a candidate that is a better meeting point than our worst, or nil.
 func (c *chooser[A]) nearerHub() *Candidate[A] {
 	e, worst := c.best(anyMember), c.furthest(good)
-	if e == nil || worst < 0 || distance(c.meeting, e.Key) > distance(c.meeting, c.own[worst].Key) {
+	if e == nil || worst < 0 || distance(c.meeting, e.Key[:]) > distance(c.meeting, c.own[worst].Key[:]) {
 		return nil
 	}
 	return e
@@ -233,7 +269,7 @@ func (c *chooser[A]) next() *Candidate[A] {
 	}
 	// Each side of a partition fills its slots with its own side. Only dialling
 	// the lost peers regardless finds out that it has healed.
-	if count(c.own, regained) <= regainedLinks {
+	if c.covers(Regained) && count(c.own, regained) <= regainedLinks {
 		if e := c.bestOf(c.lost, anyMember); e != nil {
 			return &Candidate[A]{e.Key, e.Addrs, Regained}
 		}
@@ -276,7 +312,7 @@ func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) b
 	luck := map[string]int{}
 	var least [4]int
 	for e := range entries {
-		if !c.due(e) {
+		if !c.due(e) || !c.covers(e.Source) {
 			continue
 		}
 		group, member := c.group(e.Key)
@@ -287,8 +323,11 @@ func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) b
 			luck[group] = c.rand.Int()
 		}
 		cost := [4]int{groups[group], sources[e.Source]/2 + min(e.failures, Own), luck[group], c.rand.Int()}
+		if !member && e.Source == Signed {
+			cost[1]-- // A device that holds nothing yet does best to fetch from a hub.
+		}
 		if c.meeting != "" {
-			cost = [4]int{min(e.failures, Own), distance(c.meeting, e.Key)}
+			cost = [4]int{min(e.failures, Own), distance(c.meeting, e.Key[:])}
 		}
 		if best == nil || slices.Compare(cost[:], least[:]) < 0 {
 			best, least = &e.Candidate, cost
@@ -298,9 +337,6 @@ func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) b
 }
 
 func (c *chooser[A]) due(e *entry[A]) bool {
-	wait := e.wait
-	if c.alone {
-		wait = min(wait, aloneRetry)
-	}
+	wait := min(e.wait, c.longestWait)
 	return !c.taken[e.Key] && c.now.Sub(e.tried) >= wait && !c.now.Before(c.shunned[e.Key])
 }
