@@ -92,6 +92,12 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 	if f.Even && f.History.Schema == flood.Partitioned {
 		return nil, nil, errors.New("--schema groups does not take --traffic even")
 	}
+	if f.HubPlan != (HubPlan{}) && f.History.Schema != flood.Partitioned {
+		return nil, nil, errors.New("--unreachable, --hubs and --hub-links need --schema groups")
+	}
+	if f.Unreachable > 0 && f.Discovery && f.Link == "none" {
+		return nil, nil, errors.New("--unreachable with --discovery needs a link that can refuse calls: leave out --link none")
+	}
 	fixture, ctx, err := NewFixture(ctx, f.Common, nodes)
 	if err != nil {
 		return nil, nil, err
@@ -110,6 +116,12 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 	}
 	for _, node := range f.phones(f.Common, fixture.members) {
 		fixture.link.SetRates(node, link.Phone)
+	}
+	fixture.isUnreachable = f.unreachable(f.Common, fixture.members)
+	for node, isUnreachable := range fixture.isUnreachable {
+		if isUnreachable && fixture.link != nil {
+			fixture.link.RefuseCalls(node)
+		}
 	}
 	r := &Run{Fixture: fixture, Scenario: f.Scenario, field: f}
 	r.rootChains = sync.OnceValue(func() map[wire.Tag]bool { return chainPrefixes(fixture.Past.Keys(flood.AllGroups), "") })
@@ -217,6 +229,9 @@ func (r *Run) prepare(ctx context.Context, here func(node int) bool) error {
 	honest := r.honest(r.Common)
 	for i, node := range r.nodes {
 		node.Favoured = r.FavourHubs && node.Follows == flood.AllGroups
+		if r.HubLinks > 0 {
+			node.Flags = []string{"--hub-links", fmt.Sprint(r.HubLinks)}
+		}
 		if _, ok := slices.BinarySearch(honest, i); ok && here(i) {
 			nodes = append(nodes, node)
 		} else if here(i) {
@@ -261,7 +276,7 @@ func (r *Run) connect() {
 		for i, node := range r.nodes {
 			groups[i] = node.Follows
 		}
-		connect(r.nodes, cluster.GroupTopology(rng, groups, r.layout.Placement))
+		connect(r.nodes, cluster.GroupTopology(rng, groups, r.isUnreachable, r.layout.Placement))
 	}
 	if r.Discovery {
 		r.introduce()
@@ -269,17 +284,19 @@ func (r *Run) connect() {
 }
 
 // introduce gives each honest node one address in place of its peers: that of an
-// earlier one. Liars still dial whom they like.
+// earlier one that can be called. Liars still dial whom they like.
 func (r *Run) introduce() {
 	rng, honest := r.rng(streamDiscovery), r.honest(r.Common)
 	if r.Past.Schema == flood.Partitioned {
 		// The nodes are in the order of their groups, and the earliest would all be hubs.
 		rng.Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
 	}
+	callable := slices.DeleteFunc(slices.Clone(honest), func(node int) bool { return r.nodes[node].Unreachable })
+	honest = append(slices.Clone(callable), slices.DeleteFunc(honest, func(node int) bool { return !r.nodes[node].Unreachable })...)
 	for i, node := range honest {
-		known := honest[1]
+		known := callable[min(1, len(callable)-1)]
 		if i > 0 {
-			known = honest[rng.IntN(i)]
+			known = callable[rng.IntN(min(i, len(callable)))]
 		}
 		r.nodes[node].Dial = []string{r.nodes[known].Addr()}
 		r.nodes[node].Peers = nil
@@ -326,6 +343,7 @@ func (r *Run) attach(ctx context.Context) {
 		r.liveQueries = append(r.liveQueries, load.OpenLiveQuery(ctx, replica, groups[replica.Index]))
 		r.record.Replicas = append(r.record.Replicas, ReplicaRecord{
 			Node: replica.Index, Peers: replica.Peers, Churned: r.record.Restarted, Phone: slices.Contains(phones, replica.Index),
+			Unreachable: replica.Unreachable,
 		})
 	}
 }
@@ -347,6 +365,7 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	busy.Go(func() { r.problem(r.writer.Run(limited, 0, len(r.writer.Plan))) })
 	r.writeVirtually(limited, &busy)
 	r.churn(limited, &busy)
+	r.cutPower(limited, &busy)
 	r.partition(limited, &busy)
 	r.starve(limited, &busy)
 

@@ -10,7 +10,31 @@ import (
 
 	"tidewatch.example/tidewatch/internal/testing/long"
 	"tidewatch.example/tidewatch/internal/testing/program"
+	"tidewatch.example/tidewatch/lab/flood"
+	"tidewatch.example/tidewatch/lab/history"
 )
+
+func TestUnreachableMembersOutlastALyingHubAndADyingOne(t *testing.T) {
+	long.Test(t)
+	dir := t.TempDir()
+	f := Field{
+		Common: Common{
+			Seed: 1, Link: "none", Binary: program.Path(t), Cache: dir, Dir: filepath.Join(dir, "run"), History: history.Params{Schema: flood.Partitioned},
+		},
+		Scenario: Scenario{
+			Nodes: 9, Liars: 1, Rate: 100, Length: 3 * time.Second, Settle: time.Minute,
+			HubPlan: HubPlan{Unreachable: 100, Hubs: 3, LyingHubs: 1, DyingHubs: 1},
+		},
+	}
+	r, err := f.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK() || r.Get("hubs") != 3 || r.Get("unreachable") != 6 || r.Get("churned") != 1 || r.Get("pairs_missing") != 0 || r.Get("pairs") == 0 {
+		r.Print(t.Output())
+		t.Fail()
+	}
+}
 
 func TestFieldOnRealReplicas(t *testing.T) {
 	long.Test(t)

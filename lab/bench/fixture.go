@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/transport/peering"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
@@ -59,6 +60,7 @@ const (
 	streamPhones
 	streamStarved
 	streamDiscovery
+	streamUnreachable
 )
 
 func (c Common) rng(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, stream)) }
@@ -84,9 +86,10 @@ type Fixture struct {
 	Replicas []*cluster.Replica
 
 	// members has the keys of the first nodes. Later ones have the history's devices.
-	members   []history.Member
-	keys      map[int]*op.Signer // by node, in place of either
-	discovery bool               // replicas choose their own peers
+	members       []history.Member
+	keys          map[int]*op.Signer // by node, in place of either
+	discovery     bool               // replicas choose their own peers
+	isUnreachable []bool             // by node, or nil
 
 	link    *link.Link // nil without one
 	octet   byte       // without a link, keeps this run's addresses apart from other runs'
@@ -160,7 +163,7 @@ func (r *Fixture) Node(i int) cluster.Node {
 	if r.link == nil {
 		ip[1] = r.octet
 	}
-	return cluster.Node{Index: i, Signer: r.Signer(i), DB: r.Past.DB(), Follows: r.follows(i),
+	return cluster.Node{Index: i, Signer: r.Signer(i), DB: r.Past.DB(), Follows: r.follows(i), Unreachable: i < len(r.isUnreachable) && r.isUnreachable[i],
 		Dir: filepath.Join(r.Dir, fmt.Sprint("replica-", i)), Listen: netip.AddrPortFrom(netip.AddrFrom4(ip), 7000).String()}
 }
 
@@ -254,7 +257,10 @@ func (r *Fixture) AwaitLinks(ctx context.Context, liars ...cluster.Node) error {
 		carriers[replica.Follows][replica.Signer.Key()] = true
 	}
 	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
-		wanted := map[op.Key]bool{}
+		wanted, fewest := map[op.Key]bool{}, fewest
+		if replica.Unreachable {
+			fewest = min(fewest, peering.HubPlaces, len(carriers[flood.AllGroups]))
+		}
 		for _, peer := range replica.Peers {
 			if !slices.ContainsFunc(liars, func(liar cluster.Node) bool { return liar.Index == peer }) {
 				wanted[r.Signer(peer).Key()] = true

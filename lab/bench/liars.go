@@ -61,9 +61,11 @@ func (r *Fixture) signerAt(node int, l *ledger.Ledger) (liar.Pen, error) {
 
 // act puts an actor in a node until ctx ends.
 func (r *Run) act(ctx context.Context, node cluster.Node, actor liar.Actor) error {
-	return liar.Run(ctx, transport.Config{
-		Signer: node.Signer, DB: node.DB, Listen: []string{node.Listen}, Peers: node.Dial, Congestion: r.Congestion,
-	}, actor)
+	config := transport.Config{Signer: node.Signer, DB: node.DB, Listen: []string{node.Listen}, Peers: node.Dial, Congestion: r.Congestion}
+	if r.LyingHubs > 0 && node.Index < r.Nodes && node.Follows == flood.AllGroups {
+		r.asHub(&config)
+	}
+	return liar.Run(ctx, config, actor)
 }
 
 // lie plays a member who relays badly. The kinds take turns over all machines.

@@ -60,16 +60,17 @@ type Record struct {
 
 // A ReplicaRecord is one honest replica's part.
 type ReplicaRecord struct {
-	Node     int
-	Peers    []int // that it was given
-	Links    int   // that it had when the load ended
-	Phone    bool
-	Churned  bool
-	Starved  bool
-	Costs    Costs
-	Timeline ReplicaTimeline
-	State    check.State
-	DiskUsed int64 // by its folder, at the end
+	Node        int
+	Peers       []int // that it was given
+	Links       int   // that it had when the load ended
+	Phone       bool
+	Unreachable bool
+	Churned     bool
+	Starved     bool
+	Costs       Costs
+	Timeline    ReplicaTimeline
+	State       check.State
+	DiskUsed    int64 // by its folder, at the end
 	// Lags has, for each of the Tags, the lagUnits after First at which it
 	// showed here, plus one; or zero if it never did.
 	Lags []uint32

@@ -35,6 +35,8 @@ type Scenario struct {
 	// HubMachines, if set, is how many of several machines hold the hubs, and no other node.
 	HubMachines int
 
+	HubPlan
+
 	Churn float64 // percent of the honest replicas, each killed and restarted once
 
 	Partition load.Period
@@ -77,7 +79,7 @@ func (s Scenario) Check() error {
 	case s.Surge.Length() > 0 && s.SurgeFactor <= 0:
 		return errors.New("--surge must be above 0")
 	}
-	return nil
+	return s.checkHubs()
 }
 
 // faults lists the periods of the faults that there are.
@@ -109,7 +111,7 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 	order := c.rng(streamLiars).Perm(s.Nodes)
 	authors := slices.Clone(order[s.Liars:])
 	if past.Schema == flood.Partitioned {
-		drawn = withHubs(drawn)
+		drawn = s.withHubs(drawn)
 		// A hub costs ten times what a member of a small group does. Successive nodes are on
 		// successive machines, so this order gives every machine the same mix.
 		slices.Sort(authors)
@@ -123,20 +125,6 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 		byNode[author] = drawn[i]
 	}
 	return byNode, nil
-}
-
-// withHubs puts devices that follow every group in front of the members, and leaves out as
-// many at the end. They are one in a hundred, and at least one for every ten inhabited groups.
-func withHubs(members []history.Member) []history.Member {
-	inhabited := map[int]bool{}
-	for _, m := range members {
-		inhabited[m.Group] = true
-	}
-	hubs := make([]history.Member, max(percentOf(1, len(members)), percentOf(10, len(inhabited))))
-	for i := range hubs {
-		hubs[i] = history.Member{Author: i, Group: flood.AllGroups, Coordinator: true}
-	}
-	return append(hubs, members[:len(members)-len(hubs)]...)
 }
 
 func (s Scenario) schedule(c Common) load.Schedule {

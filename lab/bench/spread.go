@@ -134,6 +134,12 @@ func (r *Run) layOut(ctx context.Context, s Spread) error {
 			}
 		}
 	}
+	// Nobody is told where an unreachable node listens, and no other machine could call it there.
+	for i, node := range r.nodes {
+		if node.Unreachable {
+			r.nodes[i].Listen = fmt.Sprint("127.0.0.1:", ports[i])
+		}
+	}
 	return nil
 }
 

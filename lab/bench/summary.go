@@ -454,6 +454,7 @@ func (s *Summary) reportNetwork(r *Result) {
 	r.Set("churned", churned)
 	r.Set("mean_peers", figure(float64(links)/float64(len(s.replicas))))
 	r.Set("discovery", s.Discovery)
+	s.reportHubs(r)
 	first := s.records[0]
 	if first.Machines == 0 {
 		r.Set("linked_s", inSeconds(first.Linked))

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/transport/peering"
 	"tidewatch.example/tidewatch/lab/flood"
 )
 
@@ -15,16 +16,23 @@ import (
 const (
 	ownFellows   = 5
 	ownOutsiders = 2
+	leafFellows  = 2
 )
 
 // GroupTopology links nodes that each follow one group, or flood.AllGroups, in the shape that
 // discovery reaches. The hubs, which follow all, are linked as Topology would link them. Every other
 // node is linked to fellows from its group, to a hub, and to outsiders for the root. One with few
 // fellows has a second hub, and enough outsiders to make FewestPeers.
-func GroupTopology(rng *rand.Rand, groupOf []int, places Placement) []Edge {
+//
+// A node that is unreachable only dials: three hubs, and two fellows that can be called. IsUnreachable may be nil.
+func GroupTopology(rng *rand.Rand, groupOf []int, isUnreachable []bool, places Placement) []Edge {
 	groups := map[int][]int{}
-	var members []int
+	var members, leaves []int
 	for node, group := range groupOf {
+		if isUnreachable != nil && isUnreachable[node] {
+			leaves = append(leaves, node)
+			continue
+		}
 		groups[group] = append(groups[group], node)
 		if group != flood.AllGroups {
 			members = append(members, node)
@@ -46,6 +54,14 @@ func GroupTopology(rng *rand.Rand, groupOf []int, places Placement) []Edge {
 	g.shareOutHubs(members, hubs)
 	for _, node := range members {
 		g.dial(node, max(ownOutsiders, FewestPeers-len(g.peers[node])), members)
+	}
+	for _, node := range leaves {
+		for _, i := range rng.Perm(len(hubs))[:min(peering.HubPlaces, len(hubs))] {
+			g.link(node, hubs[i])
+		}
+		if fellows := groups[groupOf[node]]; len(fellows) > 0 {
+			g.dial(node, leafFellows, fellows)
+		}
 	}
 	return g.edges
 }
@@ -97,7 +113,7 @@ func (g *graph) shareOutHubs(members, hubs []int) {
 			if !g.canLink(node, hub) && !isLastChance {
 				continue
 			}
-			// Without discovery a hub takes fewer callers, so it makes half of these calls itself.
+			// The hub makes half of these calls, so that the lab can run builds whose hubs take few callers.
 			if g.rng.IntN(2) == 0 {
 				g.link(node, hub)
 			} else {

@@ -34,6 +34,8 @@ type Node struct {
 	Dial    []string // KEY@IP:PORT of the peers that this side dials
 	Peers   []int    // the numbers of those, and of the peers that dial this side
 	Flags   []string // further flags for serve
+	// Unreachable says that nobody can call the node.
+	Unreachable bool
 	// Favoured gives the node's process a larger share of a crowded machine.
 	Favoured bool
 }

@@ -56,7 +56,7 @@ func TestGroupTopology(t *testing.T) {
 			groupOf = append(groupOf, zipf.Group())
 		}
 		peers, callers := make([][]int, c.nodes), make([]int, c.nodes)
-		for _, e := range GroupTopology(rng, groupOf, place(c.nodes, c.machines)) {
+		for _, e := range GroupTopology(rng, groupOf, nil, place(c.nodes, c.machines)) {
 			if e.From == e.To || slices.Contains(peers[e.From], e.To) {
 				t.Fatalf("%+v: bad link %v", c, e)
 			}
@@ -73,6 +73,29 @@ func TestGroupTopology(t *testing.T) {
 			if n := len(peers[node]); n < FewestPeers || n > MostPeers || slices.Min(peers[node]) >= c.hubs {
 				t.Errorf("%+v: node %d has the peers %v", c, node, peers[node])
 			}
+		}
+	}
+}
+
+func TestUnreachableNodesOnlyDialAndHaveThreeHubs(t *testing.T) {
+	const nodes, hubs = 400, 6
+	rng := rand.New(rand.NewPCG(1, 2))
+	groupOf, isUnreachable := slices.Repeat([]int{flood.AllGroups}, hubs), make([]bool, hubs)
+	for zipf := flood.NewGenerator(rng, nil); len(groupOf) < nodes; {
+		groupOf, isUnreachable = append(groupOf, zipf.Group()), append(isUnreachable, rng.IntN(10) > 0)
+	}
+	hubLinks := make([]int, nodes)
+	for _, e := range GroupTopology(rng, groupOf, isUnreachable, nil) {
+		if isUnreachable[e.To] || isUnreachable[e.From] && e.To >= hubs && groupOf[e.To] != groupOf[e.From] {
+			t.Fatalf("bad link %v", e)
+		}
+		if e.To < hubs {
+			hubLinks[e.From]++
+		}
+	}
+	for node, links := range hubLinks {
+		if isUnreachable[node] && links != 3 {
+			t.Errorf("node %d dials %d hubs", node, links)
 		}
 	}
 }

@@ -63,10 +63,12 @@ type Link struct {
 }
 
 type device struct {
-	up, down pipe
-	received atomic.Int64 // bytes
-	cutOff   atomic.Bool
-	_        [20]byte // a cache line each
+	up, down     pipe
+	received     atomic.Int64 // bytes
+	cutOff       atomic.Bool
+	isDark       atomic.Bool
+	refusesCalls atomic.Bool
+	_            [12]byte // a cache line each
 }
 
 // Start joins that many devices. It works only inside Isolate.
@@ -101,6 +103,12 @@ func (l *Link) Partition(devices ...int) {
 		l.devices[i].cutOff.Store(slices.Contains(devices, i))
 	}
 }
+
+// RefuseCalls drops every TCP call to a device in silence, as a carrier's NAT does.
+func (l *Link) RefuseCalls(device int) { l.devices[device].refusesCalls.Store(true) }
+
+// SetDark says whether every packet to and from a device is lost, as when it has no power.
+func (l *Link) SetDark(device int, isDark bool) { l.devices[device].isDark.Store(isDark) }
 
 // Close removes the interface. Stop the devices' processes first.
 func (l *Link) Close() {

@@ -156,3 +156,30 @@ func BenchmarkPackets(b *testing.B) {
 		})
 	}
 }
+
+func TestADeviceThatRefusesCallsCanStillMakeThem(t *testing.T) {
+	l, _ := start(t, Profile{Up: 50e6, Down: 50e6}, 2)
+	l.RefuseCalls(1)
+	call := func(from, to int, patience time.Duration) error {
+		listener, err := net.Listen("tcp", port(to).String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: Addr(from).AsSlice()}, Timeout: patience}
+		conn, err := dialer.Dial("tcp", port(to).String())
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	if err := call(1, 0, 20*time.Second); err != nil {
+		t.Errorf("it cannot call out: %v", err)
+	}
+	if err := call(0, 1, time.Second); !os.IsTimeout(err) {
+		t.Errorf("a call to it gave %v", err)
+	}
+	if l.SetDark(0, true); !os.IsTimeout(call(1, 0, time.Second)) {
+		t.Error("a device with no power has answered")
+	}
+}

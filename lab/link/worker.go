@@ -29,6 +29,13 @@ type packet struct {
 	data [MTU]byte
 }
 
+// isCall reports whether an IPv4 packet opens a TCP connection.
+func (p *packet) isCall() bool {
+	const protocolOffset, flagsOffset, syn, ack = 9, 13, 0x02, 0x10
+	flags := int(p.data[0]&0x0f)*4 + flagsOffset
+	return p.data[protocolOffset] == unix.IPPROTO_TCP && flags < p.size && p.data[flags]&(syn|ack) == syn
+}
+
 // A wheel holds packets until they are due, in order within a tick.
 type wheel struct {
 	slots [slots]struct{ first, last *packet }
@@ -129,7 +136,9 @@ func (w *worker) send(p *packet, now time.Duration) bool {
 		w.overflowed.Add(1)
 		return false
 	}
-	if to, _ := w.device(p.data[16:20]); from.cutOff.Load() != to.cutOff.Load() {
+	to, _ := w.device(p.data[16:20])
+	isApart := from.cutOff.Load() != to.cutOff.Load() || from.isDark.Load() || to.isDark.Load()
+	if isApart || to.refusesCalls.Load() && p.isCall() {
 		return false
 	}
 	if rand.Float64() < w.profile.Loss {

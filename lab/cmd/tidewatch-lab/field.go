@@ -105,6 +105,11 @@ func (f *fieldFlags) register() {
 	// privileges and flatters the result. Set it when each hub would have its own processor in the field. See
 	// journal/groups-under-load.md.
 	flags.BoolVar(&s.FavourHubs, "favour-hubs", false, "with --schema groups: give hubs nine times the usual share of a crowded machine, which needs privileges")
+	flags.Float64Var(&s.Unreachable, "unreachable", 0, "with --schema groups: percent of the members whom nobody can call, as behind NAT")
+	flags.IntVar(&s.Hubs, "hubs", 0, "with --schema groups: how many nodes are hubs (default: one in a hundred, or one for ten groups)")
+	flags.IntVar(&s.LyingHubs, "lying-hubs", 0, "how many of --hubs lie, besides --liars")
+	flags.IntVar(&s.DyingHubs, "dying-hubs", 0, "how many of --hubs lose power a third of the way through, until the load ends")
+	flags.IntVar(&s.HubLinks, "hub-links", 0, "with --discovery: how many members each hub has room for (default: the product's)")
 	flags.Float64Var(&s.Rate, "rate", s.Rate, "writes a second, in all; 0 measures idling")
 	flags.Var((*seconds)(&s.Length), "seconds", "how long to measure")
 	flags.Var((*seconds)(&s.Warmup), "warmup", "how long to write before measuring")
@@ -145,7 +150,7 @@ func (f *fieldFlags) schedule() {
 
 func (f *fieldFlags) execute(ctx context.Context) error {
 	s := &f.field.Scenario
-	s.Liars = int(math.Round(f.liars * float64(s.Nodes) / 100))
+	s.Liars = int(math.Round(f.liars*float64(s.Nodes)/100)) + s.LyingHubs
 	f.schedule()
 	if err := s.Check(); err != nil {
 		return err
