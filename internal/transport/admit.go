@@ -115,15 +115,15 @@ func (m *Mesh) describe(l *Link) peering.Peer {
 	group, member := m.group(l.Peer())
 	return peering.Peer{
 		Key: l.Peer(), Group: group, Member: member, Outbound: l.outbound, Given: m.isGiven(l.Peer()),
-		Useless: l.useless.Load(), Source: l.source, Since: l.opened,
+		Useless: l.useless.Load(), Pending: l.outbound && !l.accepted.Load(), Source: l.source, Since: l.opened,
 	}
 }
 
 // acceptedPeers describes the open links, but for calls that the peer may yet turn away.
 func (m *Mesh) acceptedPeers() (peers []peering.Peer) {
 	for _, l := range m.Links() {
-		if !l.outbound || l.accepted.Load() {
-			peers = append(peers, m.describe(l))
+		if p := m.describe(l); !p.Pending {
+			peers = append(peers, p)
 		}
 	}
 	return peers
@@ -134,6 +134,7 @@ func (l *Link) noteAccepted() {
 	if !l.accepted.Load() {
 		l.accepted.Store(true)
 		l.mesh.config.Crowding.noteAccepted(l.Peer())
+		l.mesh.discovery.wake()
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -44,15 +45,16 @@ func (d *discovery) watchLAN() {
 	}
 }
 
-// keepsToThisMachine reports whether the replica listens only on loopback, or does not listen and has been given only peers there.
+// keepsToThisMachine reports whether the replica listens only on loopback, or does not listen and knows only of peers there.
+// One that knows of no peer keeps to itself only until it holds the database, since a join is about to give it the inviter.
 func (m *Mesh) keepsToThisMachine() bool {
 	addrs := m.listening
 	if len(addrs) == 0 {
 		m.mu.Lock()
-		defer m.mu.Unlock()
-		for a := range m.given {
+		for _, a := range slices.AppendSeq(slices.Clone(m.config.Known), maps.Keys(m.given)) {
 			addrs = append(addrs, a.multiaddr())
 		}
+		m.mu.Unlock()
 	}
 	return (len(addrs) > 0 || m.secret() == nil) && !slices.ContainsFunc(addrs, notLoopback)
 }

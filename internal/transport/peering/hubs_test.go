@@ -297,3 +297,14 @@ func TestLyingHubsCutOffFewLeaves(t *testing.T) {
 		t.Error("liars are chosen more often than by chance")
 	}
 }
+
+// Otherwise each call to a full hub would end the circuits on which the device relies meanwhile.
+func TestACallThatAHubMayYetTurnAwayMakesNoLeaf(t *testing.T) {
+	in := newLeaf("secret").interest
+	link := Peer{Key: hubIn(1, 1), Group: scopeOf(hubIn(1, 1)), Member: true, Outbound: true}
+	call := link
+	call.Pending = true
+	if in.IsLeaf([]Peer{call}) || !in.IsLeaf([]Peer{link}) {
+		t.Error("only a hub that has accepted its link must make a device a leaf")
+	}
+}

@@ -52,6 +52,7 @@ type Peer struct {
 	Outbound bool
 	Given    bool   // by the user, so never dropped
 	Useless  bool   // says the sync protocol
+	Pending  bool   // a link that we have made, and that the peer may yet turn away
 	Source   string // the bucket that it was chosen from, or Regained
 	Since    time.Time
 	Expected bool // a member that this replica had just enrolled when it called
@@ -66,8 +67,10 @@ type Peer struct {
 	Vouched bool // it showed a live grant before it was given its slot
 }
 
-// IsGoodHub reports whether the link leads to a hub, and is of use.
-func (p Peer) IsGoodHub() bool { return p.Member && !p.Useless && p.Group == schema.EveryScope }
+// IsGoodHub reports whether the link leads to a hub that has accepted it, and is of use.
+func (p Peer) IsGoodHub() bool {
+	return p.Member && !p.Useless && !p.Pending && p.Group == schema.EveryScope
+}
 
 // Room bounds the links that others make. Members and strangers have slots of their own, so
 // that a member who is not known yet can show its grant however many members have called.
