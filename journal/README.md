@@ -90,6 +90,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [compact-exports.md](compact-exports.md): a backup no larger than its log
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
 - [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
+- [hubs-and-leaves.md](hubs-and-leaves.md): three hubs for a phone that nobody can call, signed addresses, a full relay, and a roomful of joins
 - [groups-under-load.md](groups-under-load.md): what a process costs when 156 share a machine, and why hubs starved
 - [forty-thousand.md](forty-thousand.md): rehearsing 180 members a machine, longer steps in middling groups, and checking a run that loses a machine
 - [changing-groups.md](changing-groups.md): gaining, losing, hiding and dropping a group

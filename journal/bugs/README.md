@@ -28,7 +28,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
-- [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md): where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
 - [offline-keeper-takes-last-copy](offline-keeper-takes-last-copy.md): a keeper that is switched off leaves with the last copy of a current member's photo
@@ -224,6 +223,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [hole-punch-dials-inwards](hole-punch-dials-inwards.md): a member on the internet made a replica dial its own loopback or private network
 - [idle-peer-forgotten](idle-peer-forgotten.md): a quiet replica forgot a peer as soon as it left
 - [long-partition-is-not-found](long-partition-is-not-found.md): the halves of a long partition took hours to find each other
+- [lying-hubs-cut-off-groups](lying-hubs-cut-off-groups.md) †: where 30% lied, a fifth of the devices of small groups had no honest path to the rest
 - [own-strangers-never-go](own-strangers-never-go.md): three keys with no grant kept a replica from dialling any other key that it did not know
 - [puppets-fill-the-relay](puppets-fill-the-relay.md): one group's puppets took every place at a relay
 - [read-debt](read-debt.md): a stranger's short calls filled a replica's memory, and held up members' writes for minutes after it had left

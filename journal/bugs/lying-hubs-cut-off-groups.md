@@ -1,15 +1,19 @@
 # lying-hubs-cut-off-groups: where 30% lie, a fifth of the devices of small groups have no honest path to the rest
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** `TestLiarsCutOffFewDevices` allows 9% to be cut off after a minute, and passes on its own seed. It failed on seven of the seeds 1 to 10. Over those ten,
 24% were cut off in groups of 4 to 15, and 20% in groups of 16 to 63. So it is the system that falls short, and the test is unchanged.
-Nothing is lost, but those devices sync only with each other until their links change. [groups.md](../../docs/groups.md#running-hubs) has the figures for 40,000 devices.
+Nothing is lost, but those devices sync only with each other until their links change. [finding-a-group.md](../finding-a-group.md) has the figures for 40,000 devices.
 
 **Cause.** The bound supposes that each of a device's two hubs lies with the liars' share. But a liar introduces only liars, and an honest device introduces all, so liars are chosen more often than that.
 Most who were cut off knew of no honest hub. In one run the honest hubs had not found each other either. A hub that passes nothing on looks like one whose group is quiet, so nobody leaves it.
 
-**Fix.** None. Four changes were built, and run on those ten networks of 1,200 devices.
+**Fix.** Hubs sign their addresses, every member passes those on, and a device that has heard of few of the root's hubs goes on asking. [hubs-and-leaves.md](../hubs-and-leaves.md) has each part's share.
+On the ten networks, 4.0% are now cut off in groups of 4 to 15, and 4.6% in groups of 16 to 63. Among 8,000 devices it is 4.4% and 5.2%, and nobody where 5% lie. It was not run with 40,000.
+A device whose hubs and fellows all lie is still cut off until one of its places changes, and for good if it has only ever met liars.
+
+Five attempts came before that. Four changes were built, and run on those ten networks of 1,200 devices.
 
 | change | cut off in groups of 4 to 15 | of 16 to 63 | seeds that fail |
 | --- | --- | --- | --- |
@@ -50,8 +54,8 @@ A fourth attempt changed only which known hub a device picks, on the same ten ne
 A fifth attempt, in the model, had every device ask its callers for peers, as hubs do, go on asking every 4 s, and move towards its own choice of hubs. On eight networks of 1,200 that cut off 7.8% and 6.8%, which is within the test's bound.
 But among 8,000 it cut off 18% and 15%, and left 27% of the devices with no hub, in place of 14%. With devices and hubs also moving towards their own choice of outsiders, it cut off 16% and 13%. Neither was kept.
 
-**Test.** `TestBugLiarsCutOffManyDevicesOfSmallGroups` in internal/transport/peering/bug_lying_hubs_cut_off_groups_test.go is expected to fail.
+**Test.** `TestLiarsCutOffFewDevicesOfSmallGroups` in internal/transport/peering, and `TestALyingFirstHubCutsNobodyOff` in internal/transport.
 
-**Cost.** None.
+**Cost.** A device with fewer than four fellows keeps three hubs, not two. An `Ask` has 4 bytes for each hub.
 
 **Attempts to break it.** None yet.
