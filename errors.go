@@ -116,7 +116,6 @@ var codes = []struct {
 	{invite.ErrNotNew, ErrForbidden},
 	{invite.ErrUnavailable, ErrCatchingUp},
 	{invite.ErrCutOff, ErrCatchingUp},
-	{invite.ErrUnfollowed, ErrCatchingUp},
 	{invite.ErrTooMany, ErrOverloaded},
 	{enrol.ErrUnreachable, ErrTimeout},
 	{context.DeadlineExceeded, ErrTimeout},

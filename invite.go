@@ -112,8 +112,8 @@ type Replacement struct {
 
 // Replace revokes a lost device, and issues a ticket for the same roles and name.
 // The roles are chosen as in [DB.Renewals], and the result warns of any that are left out.
-// When a device joins with it, this one also hands over the lost device's rows: it
-// writes the new key into each column that a policy compares with author().
+// The device that joins with the ticket inherits the lost device's identity, and so its rows: see [Grant.Replaces].
+// If the role cannot hand that on, the result warns that the rows stay with the lost key.
 func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
 	var notReady error
 	if len(r.After) > 0 {

@@ -4,9 +4,11 @@ import "tidewatch.example/tidewatch/internal/core/op"
 
 // A Status describes a replica. Position, Cancelled, Heads and StateHash are of one moment.
 type Status struct {
-	DB   op.ID  `json:"db"`
-	Key  op.Key `json:"key"`
-	Name string `json:"name,omitempty"`
+	DB  op.ID  `json:"db"`
+	Key op.Key `json:"key"`
+	// ActsAs is what author() gives on this device: its key, or the key that it has inherited from a lost device.
+	ActsAs op.Key `json:"acts_as"`
+	Name   string `json:"name,omitempty"`
 	// Home is the scope that this device was enrolled for, whatever grants a thief has added: that of its last
 	// ticket, or else of its first write, or else of a grant from the founders. It is empty if there is none of these.
 	Home string `json:"home,omitempty"`

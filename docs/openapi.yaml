@@ -1061,6 +1061,7 @@ components:
         key: {$ref: "#/components/schemas/Hex"}
         role: {type: string}
         scope: {type: string}
+        replaces: {$ref: "#/components/schemas/Hex"}
     GrantState:
       allOf:
         - {$ref: "#/components/schemas/Grant"}
@@ -1372,6 +1373,7 @@ components:
       properties:
         rules: {type: integer}
         upgrade_needed: {type: boolean}
+        acts_as: {$ref: "#/components/schemas/Hex"}
         home: {type: string}
         allowance: {type: object, nullable: true, properties: {left: {type: integer, format: int64}, each: {type: integer, format: int64}, reserve: {type: integer, format: int64}}}
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}

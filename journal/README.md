@@ -26,7 +26,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [the-cost-of-parents.md](the-cost-of-parents.md): why there cannot be fewer, and validating by the few that differ
 - [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
 - [choosing-a-cut.md](choosing-a-cut.md): a cut cancels only what the revoker chose
-- [handover.md](handover.md): the rule by which a replaced device's rows go to its successor
+- [heirs.md](heirs.md): a replacement inherits the lost key's identity, and who may hand that on
+- [handover.md](handover.md): the earlier rule, by which a replaced device's rows were copied to its successor
 - [membership-in-the-root.md](membership-in-the-root.md): membership in the root
 - [members-in-memory.md](members-in-memory.md): other groups' members in a phone's memory
 - [membership-checked.md](membership-checked.md): an independent check of membership, successions and accepted grants

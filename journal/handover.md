@@ -1,5 +1,7 @@
 # Handing a replaced device's rows over
 
+[Heirs](heirs.md) have replaced this design. What it says of listing copies still holds for writes under rules 1 to 3.
+
 ## The problem
 
 The handover was one event, at the join. A cut can move at any time after that, and each way of moving it had its own bug: a thief's value stayed in the copy, a correction outlasted a wider cut, a dismissal outlasted a correction, and a row that came back stayed with the lost key.

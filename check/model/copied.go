@@ -14,13 +14,13 @@ import (
 
 const mostHandovers = 8
 
-// Copied lists the ids of the conflicts of that kind, in order.
+// Copied lists the ids of the conflicts of that kind, in order. No write under rules 4 hands a row over.
 func (m *Model) Copied() (ids []string) {
 	m.refresh()
 	h := hindsight{m, map[*entry]*Model{}}
 	for _, r := range m.tables[app.Assignments] {
 		for _, w := range r.liveWrites() {
-			if m.isInRow(w) && h.isListed(w) {
+			if w.rulesNumber < 4 && m.isInRow(w) && h.isListed(w) {
 				ids = append(ids, fmt.Sprint(w.ID, ".", w.place))
 			}
 		}

@@ -176,7 +176,7 @@ func replacement(s *stage) {
 	phone.run("join", ticket)
 	phone.start()
 	phone.await("SELECT id FROM shifts WHERE who = author()", "[[monday]]")
-	phone.expect("SELECT name, role, scope FROM tidewatch_grants WHERE key = author()", "[[Vera volunteer north]]")
+	phone.expect("SELECT name, role, scope FROM tidewatch_grants WHERE acts_as = author() AND status = 'live'", "[[Vera volunteer north]]")
 	phone.write("UPDATE shifts SET note = 'still mine'")
 	s.agree(founder, phone)
 	founder.expect("SELECT note FROM shifts", "[[still mine]]")

@@ -50,10 +50,17 @@ func Decode(data []byte) (*Op, error) {
 		if isLong {
 			r.Byte()
 		}
+		hasHeirs := isLong && bytes.HasPrefix(r.Rest, []byte{0})
+		if hasHeirs {
+			r.Byte()
+		}
 		o.Grants = List(r, func() Grant {
 			g := Grant{Key: r.ID(), Role: r.Text(), Scope: r.Text()}
 			if isLong && r.Uint() > 0 {
 				g.Base = ref()
+			}
+			if hasHeirs {
+				g.As = r.ID()
 			}
 			return g
 		})

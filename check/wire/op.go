@@ -98,6 +98,7 @@ type Grant struct {
 	Key         ID
 	Role, Scope string
 	Base        Ref // zero if it has none
+	As          ID  // the identity that it hands on, or zero
 }
 
 func (g Grant) hasBase() bool { return g.Base != Ref{} }
@@ -383,7 +384,11 @@ func (o *Op) body(b Buffer) Buffer {
 	case Rows:
 		b = b.changes(o.Changes)
 	case Grants:
-		isLong := slices.ContainsFunc(o.Grants, Grant.hasBase)
+		hasHeirs := slices.ContainsFunc(o.Grants, func(g Grant) bool { return g.As != ID{} })
+		isLong := hasHeirs || slices.ContainsFunc(o.Grants, Grant.hasBase)
+		if hasHeirs {
+			b = b.Count(0)
+		}
 		if isLong {
 			b = b.Count(0)
 		}
@@ -394,6 +399,9 @@ func (o *Op) body(b Buffer) Buffer {
 				b = o.refs(b, []Ref{g.Base})
 			} else if isLong {
 				b = b.Count(0)
+			}
+			if hasHeirs {
+				b = b.ID(g.As)
 			}
 		}
 	case Revocation:

@@ -37,17 +37,17 @@ func (j *Judge) namedLike(g authority.Grant) []authority.GrantID {
 	x := j.savedBarriers()
 	known := x.inRoot[g.Key]
 	if len(known.unread) == 0 {
-		return known.byHeld[g.Held]
+		return known.byHeld[g.Right()]
 	}
 	if known.byHeld == nil {
 		known.byHeld = map[schema.Held][]authority.GrantID{}
 	}
 	for _, id := range known.unread {
 		named, _ := j.roster.Grant(id)
-		known.byHeld[named.Held] = append(known.byHeld[named.Held], id)
+		known.byHeld[named.Right()] = append(known.byHeld[named.Right()], id)
 	}
 	x.inRoot[g.Key] = namedGrants{byHeld: known.byHeld}
-	return known.byHeld[g.Held]
+	return known.byHeld[g.Right()]
 }
 
 // IsOverruled reports whether a revocation in the root overrules a grant.

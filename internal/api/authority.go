@@ -89,10 +89,11 @@ func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ an
 }
 
 type grant struct {
-	Key   string `json:"key"`
-	Role  string `json:"role"`
-	Scope string `json:"scope"`
-	Name  string `json:"name"`
+	Key      string `json:"key"`
+	Role     string `json:"role"`
+	Scope    string `json:"scope"`
+	Name     string `json:"name"`
+	Replaces string `json:"replaces"`
 }
 
 type grantRequest struct {
@@ -111,7 +112,13 @@ func (s *server) resolveGrants(in []grant) ([]tidewatch.Grant, error) {
 		if err != nil {
 			return nil, err
 		}
-		grants = append(grants, tidewatch.Grant{Key: key, Role: g.Role, Scope: g.Scope, Name: g.Name})
+		var lost tidewatch.Key
+		if g.Replaces != "" {
+			if lost, err = s.db.FindKey(g.Replaces); err != nil {
+				return nil, err
+			}
+		}
+		grants = append(grants, tidewatch.Grant{Key: key, Role: g.Role, Scope: g.Scope, Name: g.Name, Replaces: lost})
 	}
 	return grants, nil
 }

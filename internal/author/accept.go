@@ -29,7 +29,7 @@ const (
 	isAskedFor               // by a ticket, or by name
 	isFounders               // no single thief can make such a grant
 	isUsed                   // by its chains already, or the grant was the first to arrive
-	isFamiliar               // the granter made a grant that has one of the grounds above, or is the device itself
+	isFamiliar               // the granter made a grant that has one of the grounds above, or is the device itself; and the grant brings no new identity
 	wasHeld                  // see Consent.Held
 	isUnaccepted
 )
@@ -64,6 +64,7 @@ func (own acceptance) sort(grants []authority.Grant) (accepted, others []authori
 func (own acceptance) grounds() map[authority.GrantID]ground {
 	a, made := own.a, own.a.desk.Authority().MadeGrants(own.key)
 	grounds, familiar := map[authority.GrantID]ground{}, map[op.Key]bool{own.key: true}
+	identities := map[op.Key]bool{{}: true}
 	began, firstWork := own.beginning()
 	if firstWork != 0 {
 		familiar[a.desk.AuthorAt(began.Pos())] = true // That grant may have been cancelled since.
@@ -85,12 +86,12 @@ func (own acceptance) grounds() map[authority.GrantID]ground {
 			grounds[g.ID] = isUnaccepted
 			continue
 		}
-		familiar[a.desk.AuthorAt(g.ID.Pos())] = true
+		familiar[a.desk.AuthorAt(g.ID.Pos())], identities[g.As] = true, true
 	}
 	for _, g := range made {
 		switch {
 		case grounds[g.ID] != isUnaccepted:
-		case familiar[a.desk.AuthorAt(g.ID.Pos())]:
+		case familiar[a.desk.AuthorAt(g.ID.Pos())] && identities[g.As]:
 			grounds[g.ID] = isFamiliar
 		case slices.Contains(a.consent.Held, a.log.ID(g.ID.Pos())):
 			grounds[g.ID] = wasHeld

@@ -73,7 +73,7 @@ func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 	c := a.desk.Catalog()
 	others := slices.DeleteFunc(slices.Clone(r.theirs), func(g authority.Grant) bool { return includes(c, renewed, g) })
 	renewed, others = r.considered(renewed), r.considered(others)
-	renewal := Renewal{Roles: ledger.AppendHeld(nil, renewed), Warning: a.describeLeftOut(others)}
+	renewal := Renewal{Roles: rightsOf(renewed), Warning: a.describeLeftOut(others)}
 	if err := cmp.Or(a.desk.Err(), err); err != nil {
 		return Renewal{}, err
 	}
@@ -81,6 +81,13 @@ func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 		return Renewal{}, fmt.Errorf("%w: there is nothing to renew: %s", schema.ErrForbidden, renewal.Warning)
 	}
 	return renewal, nil
+}
+
+func rightsOf(grants []authority.Grant) (rights []schema.Held) {
+	for _, g := range grants {
+		rights = append(rights, g.Right())
+	}
+	return rights
 }
 
 func (r *renewer) considered(grants []authority.Grant) []authority.Grant {
@@ -113,7 +120,7 @@ func (r *renewer) named() ([]authority.Grant, error) {
 // onlyRole is the one role that a revoked key has ever held. Of several, one may be a thief's, or have been taken away long before.
 func (r *renewer) onlyRole() ([]authority.Grant, error) {
 	first := r.theirs[0]
-	if at := slices.IndexFunc(r.theirs, func(g authority.Grant) bool { return g.Held != first.Held }); at >= 0 {
+	if at := slices.IndexFunc(r.theirs, func(g authority.Grant) bool { return g.Right() != first.Right() }); at >= 0 {
 		return nil, fmt.Errorf("%w: the device %s is revoked already, and has been both %s and %s so name the role that its successor gets (--role)",
 			schema.ErrConstraint, r.Target.Short(), r.describe(first), r.describe(r.theirs[at]))
 	}
@@ -130,15 +137,15 @@ func (r *renewer) sound() ([]authority.Grant, error) {
 		return renewed, nil
 	}
 	first, rivals := enrolment[0], 0
-	roles := ledger.AppendHeld(nil, r.considered(renewed))
+	roles := rightsOf(r.considered(renewed))
 	for _, rival := range r.theirs {
-		isSame := func(g authority.Grant) bool { return g.Held == rival.Held }
+		isSame := func(g authority.Grant) bool { return g.Right() == rival.Right() }
 		if slices.ContainsFunc(enrolment, isSame) || !r.mayGrant(rival) {
 			continue
 		}
 		// A thief can plant any number, so only the first few are looked into.
 		if rivals++; rivals <= limit.RivalGrants {
-			otherwise := ledger.AppendHeld(nil, r.considered(r.given([]authority.Grant{rival})))
+			otherwise := rightsOf(r.considered(r.given([]authority.Grant{rival})))
 			if len(otherwise) == 0 || slices.Equal(otherwise, roles) || a.precedes(first.ID.Pos(), rival.ID.Pos()) {
 				continue
 			}

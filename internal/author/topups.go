@@ -13,7 +13,7 @@ import (
 // BasesAtOnce is how many top-ups one operation has room for, since the maker of each base is a parent.
 const BasesAtOnce = limit.Parents / 2
 
-// BaseOf is the base for a new grant in a partition: its key's earliest live grant with the same terms, which is
+// BaseOf is the base for a new grant in a partition: its key's earliest live grant with the same role, scope and partition, which is
 // the one that a revoker is likeliest to know. It is zero if there is none, or if the rules have no bases.
 func (a *Author) BaseOf(g op.Grant, partition string) op.GrantRef {
 	c, state := a.desk.Catalog(), a.desk.Authority()
@@ -21,7 +21,7 @@ func (a *Author) BaseOf(g op.Grant, partition string) op.GrantRef {
 	var alike []authority.GrantID
 	looked := 0
 	for id := range state.LiveGrantsIn(g.Key, g.Scope) {
-		if held, _ := state.Grant(id); held.Held == (schema.Held{Role: role, Scope: g.Scope}) && held.Partition == partition {
+		if held, _ := state.Grant(id); held.Right() == (schema.Held{Role: role, Scope: g.Scope}) && held.Partition == partition {
 			alike = append(alike, id)
 		}
 		if looked++; looked == limit.Uses { // A thief may have given the key millions.

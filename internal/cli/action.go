@@ -183,11 +183,15 @@ with id. If the new device can reach this device, invite is easier.`,
 		Args:    takes(3, 3),
 	}
 	name := cmd.Flags().String("name", "", "what to call the device")
+	replaces := cmd.Flags().String("replaces", "", "the `KEY` of a lost device, whose identity and rows the device inherits; this revokes nothing")
 	return action{
 		cmd:      cmd,
 		onDevice: true,
 		request: func(args []string) (request, error) {
 			body := client.Object{"key": args[0], "role": args[1], "scope": args[2], "name": *name}
+			if *replaces != "" {
+				body["replaces"] = *replaces
+			}
 			return request{http.MethodPost, "/v1/grants", body, client.Object{"grants": []any{body}}}, nil
 		},
 		done: "Granted, by operation %s.",

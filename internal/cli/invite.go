@@ -91,8 +91,8 @@ func replaceCommand(g *globals) *cobra.Command {
 		Use:   "replace DEVICE --since TIME | --keep-through OP | --keep-none | --keep-all",
 		Short: "Revoke a lost device, and make a ticket for its successor",
 		Long: `Revoke a device, and print a ticket for the same name and roles. The device that joins
-with the ticket also takes over the rows that the policies reserve for the old device,
-such as its assignments. Choose the cut as for revoke.`,
+with the ticket inherits the old device's identity, and so its rows, such as its assignments.
+That takes a role that is REPLACEABLE, or a founder. Choose the cut as for revoke.`,
 		Example: "  tidewatch replace Vera --since 14:00    stolen at two\n  tidewatch replace Vera --keep-all       dropped in the river",
 		Args:    takes(1, 1),
 	}

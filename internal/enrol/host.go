@@ -1,5 +1,5 @@
-// Package enrol lets devices in. An Inviter issues tickets, makes their grants, and hands a lost device's rows
-// to its replacement. A Joiner spends a ticket, and remembers what it came to. Package invite has the tickets themselves.
+// Package enrol lets devices in. An Inviter issues tickets and makes their grants, also for a lost device's
+// replacement. A Joiner spends a ticket, and remembers what it came to. Package invite has the tickets themselves.
 package enrol
 
 import (
@@ -10,15 +10,12 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A Host is the running replica on which a device invites or joins.
 type Host interface {
 	// Signer is this device's key.
 	Signer() *op.Signer
-	// Life ends when the replica stops.
-	Life() context.Context
 	// Call runs f with the replica's files open. Every other method is called only within f.
 	Call(ctx context.Context, f func(context.Context) error) error
 	// CatchingUp says why the replica does not answer yet, or returns nil.
@@ -35,10 +32,6 @@ type Host interface {
 
 	// Latest is the snapshot that readers get now. The caller releases it.
 	Latest() *replica.Snapshot
-	// Rows runs a query.
-	Rows(ctx context.Context, query sandbox.Statement) ([][]op.Value, error)
-	// Execute saves statements as one transaction.
-	Execute(ctx context.Context, statements []sandbox.Statement, after []op.ID, requestID string) (replica.Result, error)
 	// Named lists the devices that bear a name.
 	Named(ctx context.Context, name string) ([]apitype.Namesake, error)
 

@@ -3,6 +3,7 @@ package enrol
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
@@ -22,7 +23,7 @@ func (in *Inviter) Renewals(ctx context.Context, request author.RenewalRequest) 
 	return grants, warning, err
 }
 
-// OfferToReplace is what a ticket for a lost device's successor is good for: the same roles and name. It warns of any roles that it leaves out.
+// OfferToReplace is what a ticket for a lost device's successor is good for: the same roles and name. It warns of any roles that it leaves out, and of rows that stay with the lost key.
 func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalRequest) (_ invite.Offer, warning string, _ error) {
 	offer := invite.Offer{Label: "replaces " + lost.Target.Short(), Replaces: lost.Target}
 	tickets, err := in.Tickets()
@@ -38,6 +39,7 @@ func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalReques
 		offer.Rights = append(offer.Rights, invite.Right{Role: g.Role, Scope: g.Scope})
 	}
 	names, err := call(ctx, in.host, func(ctx context.Context) (map[op.Key]string, error) {
+		in.host.Inspect(func(r *replica.Replica) { warning = strings.Trim(warning+"; "+warnOfRowsLeft(r, offer), "; ") })
 		latest := in.host.Latest()
 		defer latest.Release()
 		return latest.Names(ctx, []op.Key{lost.Target})

@@ -8,7 +8,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // enrolling is the node as package enrol sees it.
@@ -26,11 +25,6 @@ func (e enrolling) Save(stage func(*replica.Replica) error) error {
 
 func (e enrolling) StageAction(now time.Time, a replica.Action) (replica.Result, error) {
 	return e.stageAction(now, a)
-}
-
-func (e enrolling) Rows(ctx context.Context, query sandbox.Statement) ([][]op.Value, error) {
-	found, err := e.Query(ctx, Query{Statement: query, IsUnmarked: true})
-	return found.Rows, err
 }
 
 // HoldsEarlierGrants reports whether the replica would hold a grant that it had made for an offer in
@@ -89,6 +83,7 @@ func (e enrolling) noteTickets(enrolments ...invite.Enrolment) {
 func (n *Node) Accept(ctx context.Context, maker op.ID) error {
 	return n.do(ctx, func(context.Context) error {
 		defer n.alerts.expire()
+		defer n.shown.askAgain() // The grant may change what author() gives.
 		return n.save(func(time.Time) error { return n.replica.Accept(maker) })
 	})
 }

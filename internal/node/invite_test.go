@@ -10,8 +10,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// A replacement's join was cut after its grant, and the new key asks again.
-func TestARepeatedJoinHandsOverRowsOnlyWhileItsGrantAndItsTicketStand(t *testing.T) {
+// An earlier build's inviter was stopped after a replacement's grant, and the new key asks again.
+func TestARepeatedJoinMakesNoFurtherGrantAndWritesNoRow(t *testing.T) {
 	for _, meanwhile := range []string{"nothing", "a revocation", "a void"} {
 		t.Run(meanwhile, func(t *testing.T) {
 			h := foundHost(t)
@@ -21,22 +21,20 @@ func TestARepeatedJoinHandsOverRowsOnlyWhileItsGrantAndItsTicketStand(t *testing
 			date := time.Now().Add(-time.Hour).UnixMilli()
 			offer := invite.Offer{Rights: []invite.Right{{Role: "clerk", Scope: "*"}}, Uses: 1}
 			claim := invite.Claim{Offer: offer, Key: next, Date: date, FirstDate: date}
-			_, _, err := h.Inviter.Honour(claim)
+			first, _, err := h.Inviter.Honour(claim)
 			must(0, err)
 
 			claim.Replaces = lost
-			want := lost
 			switch meanwhile {
 			case "a revocation":
 				must(h.Do(h.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: next, KeepNone: true}}))
 			case "a void":
 				claim.Lapsed = invite.ErrVoid
-			default:
-				want = next
 			}
-			_, _, err = h.Inviter.Honour(claim)
-			must(0, err)
-			h.wantNotes(want.String())
+			if again, _, err := h.Inviter.Honour(claim); err != nil || again != first {
+				t.Errorf("the grant was %s, and is now %s, %v", first.Short(), again.Short(), err)
+			}
+			h.wantNotes(lost.String())
 		})
 	}
 }

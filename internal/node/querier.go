@@ -83,6 +83,7 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 			return apitype.Rows{}, nil, err
 		}
 	}
+	identity := snapshot.Identity()
 	result, reads, err := q.timedOn(ctx, snapshot)
 	if mayLackValues := err == nil && reads.HasValues && reads.Unsynced; mayLackValues && !q.isLive {
 		keeper := r.keeper.Load()
@@ -98,7 +99,7 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 	covered.Synced = covered.Synced && !reads.Unsynced
 	basis := basisOf(latest)
 	return newRows(result, position, covered), func(s *replica.Snapshot) bool {
-		if reads.HasValues && r.shown.valueChanges.Load() != valueChanges {
+		if reads.HasValues && r.shown.valueChanges.Load() != valueChanges || s.Identity() != identity {
 			return true
 		}
 		if q.past() {

@@ -59,6 +59,11 @@ func (s *shown) wakeWatchers() {
 // noteValues wakes the live queries that have read erasable values.
 func (s *shown) noteValues() {
 	s.valueChanges.Add(1)
+	s.askAgain()
+}
+
+// askAgain wakes the watchers that now want the latest snapshot, after a change that no snapshot brings.
+func (s *shown) askAgain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wakeWatchers()

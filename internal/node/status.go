@@ -58,6 +58,7 @@ func (n *Node) Status() (apitype.Status, error) {
 			return apitype.Status{}, err
 		}
 		defer snapshot.Release()
+		s.ActsAs = snapshot.Identity()
 		s.Waiting = int(logged - min(logged, snapshot.Position()))
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot), snapshot.Hash()

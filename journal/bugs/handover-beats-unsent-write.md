@@ -1,6 +1,6 @@
 # handover-beats-unsent-write: a handover can still wipe a row that the successor has written and not sent
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking the fix of [handover-wipes-members-count](handover-wipes-members-count.md), on real processes.
 
@@ -12,3 +12,5 @@ The same happens with no kill, if the joiner has written under a grant that the 
 **Fix.** None was tried, for lack of time. Left to try: the joiner knows whether it has written, so its request could name its last operations, and the inviter hand nothing over until it has those.
 
 **Test.** `TestBugAHandoverBeatsAWriteUnderAGrantThatTheInviterLacks`, in internal/testing/acceptance/members, is expected to fail. It shows the second case.
+
+**Closed by** [heirs](../heirs.md): a replacement inherits the lost key, and no row is copied. The test is `TestAJoinBeatsNoWriteUnderAGrantThatTheInviterLacks`, in internal/testing/acceptance/members.

@@ -1,6 +1,6 @@
 # revived-row-stays-with-lost-key: a row that the thief had deleted comes back under the revoked key
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by.** An independent try at breaking the fix of [replace-launders-thiefs-write](replace-launders-thiefs-write.md), on real processes.
 
@@ -20,3 +20,5 @@ What stays of it is a warning. An inviter that changes the cut names the tables 
 **Cost.** A revocation of a replaced key reads the tables that have owners.
 
 **An independent try at breaking it.** 424 random moves of a replaced key's cut, moves on other devices, a successor that had entered the row again, and a key replaced twice; the moves held, and the rest showed repeated-handover-wipes-offline-count, repeated-handover-replaces-successors-row, second-replace-feeds-first-successor and recut-hides-handover-warning.
+
+**Closed by** [heirs](../heirs.md): a replacement inherits the lost key, and no row is copied. The test is `TestARowThatACutBringsBackIsTheHeirs`, in internal/testing/acceptance/members.

@@ -163,6 +163,8 @@ export interface Grant {
   scope: string;
   /** What its holder is called. That is only a claim, by whoever wrote it. */
   name?: string;
+  /** A lost device, whose identity the key inherits. The role must be `REPLACEABLE`, unless a founder grants it. */
+  replaces?: Key;
 }
 
 interface Ways {
@@ -369,6 +371,8 @@ export interface Conditions {
 export interface Status extends Required<Conditions> {
   db: Id;
   key: Key;
+  /** What `author()` gives on this device: its key, or the key that it has inherited from a lost device. */
+  acts_as: Key;
   name?: string;
   /** The scope that this device was enrolled for, whatever grants a thief has added. Missing if that is not known. */
   home?: string;

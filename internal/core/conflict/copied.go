@@ -8,7 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// A replacement hands a row over by deleting it and inserting its values under the new owner's key. Those values are then
+// Before rules 4, a replacement handed a row over by deleting it and inserting its values under the new owner's key. Those values are then
 // the inviter's own write. If a write to the old row is cancelled afterwards, the insert is listed, with the values that it
 // would have had. To apply the conflict writes those just behind the insert, with the insert's time: a correction.
 // The insert and its corrections together are the copy, which is listed whenever it differs from what the live writes give.
@@ -93,7 +93,8 @@ func (s *Scan) originalOf(row *Row, insert *Write, fellows []*Write, handovers i
 	}
 	oldKey := old[0].Key
 	isLapsedNull := func(column *schema.Column) bool { return s.hasCopiedLapsedNull(insert, oldKey, column) }
-	if !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(row.Table.Columns, isLapsedNull) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
+	// A correction of the last copy may rest on the writes that an earlier handover copied, so only the last can be plainly right.
+	if handovers == mostHandovers && !slices.ContainsFunc(old, mayBeWrong) && !slices.ContainsFunc(row.Table.Columns, isLapsedNull) && !slices.ContainsFunc(fellows, insert.mayBeCorrectedBy) {
 		return o
 	}
 	all := slices.Clone(old)

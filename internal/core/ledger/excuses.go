@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -41,9 +42,10 @@ type barredChain struct {
 
 // A standby is all that matters of a grant which a write has not used, as it meets one need.
 type standby struct {
-	need  schema.Need
-	past  versionSet // of the operation that made it
-	reach authority.Reach
+	need     schema.Need // with no identity
+	identity op.Key      // that the grant gives its holder
+	past     versionSet  // of the operation that made it
+	reach    authority.Reach
 }
 
 // grounds is what the verdicts on a chain's barred writes rest on. A thief can make thousands of
@@ -182,7 +184,7 @@ func (j *policyJudge) withStandbys(barred []Pos, chain oplog.Author, state *auth
 		}
 		reach := state.Reach(g.ID, authority.Chain(chain))
 		inScope, inAny := schema.Need{Role: g.Role, Scope: g.Scope}, schema.Need{Role: g.Role, InAnyScope: true}
-		for _, next := range []standby{{inScope, past, reach}, {inAny, past, reach}} {
+		for _, next := range []standby{{inScope, g.Identity(g.Key), past, reach}, {inAny, g.Identity(g.Key), past, reach}} {
 			if !listed[next] {
 				listed[next] = true
 				c.standbys[next.need], c.makers = append(c.standbys[next.need], next), append(c.makers, g.ID.Pos())
@@ -236,12 +238,14 @@ func (c *barredChain) excuses(w write, o authority.Op, permits permissionGiven, 
 	}
 	var unmet []schema.Need
 	answers := map[schema.Need]bool{}
-	isListed := func(need schema.Need) bool {
-		isMet, known := answers[need]
+	isListed := func(asked schema.Need) bool {
+		need := asked
+		need.Identity = op.Key{}
+		isMet, known := answers[asked]
 		if candidates := c.standbys[need]; !known && len(candidates) > 0 {
-			at := slices.IndexFunc(candidates, counts)
+			at := slices.IndexFunc(candidates, func(g standby) bool { return cmp.Or(asked.Identity, g.identity) == g.identity && counts(g) })
 			isMet = at >= 0
-			answers[need] = isMet
+			answers[asked] = isMet
 			if isMet {
 				c.grounds.relied[candidates[at]] = true
 			}
@@ -252,7 +256,7 @@ func (c *barredChain) excuses(w write, o authority.Op, permits permissionGiven, 
 		return isMet
 	}
 	meets := func(need schema.Need) bool {
-		return isListed(need) || !need.InAnyScope && isListed(schema.Need{Role: need.Role, Scope: schema.EveryScope})
+		return isListed(need) || !need.InAnyScope && isListed(schema.Need{Role: need.Role, Scope: schema.EveryScope, Identity: need.Identity})
 	}
 	for i := range w.rows {
 		unmet = unmet[:0]

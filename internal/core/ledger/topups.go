@@ -12,7 +12,7 @@ import (
 // HasBases reports whether a grant may name a base under a catalog's rules. Package authority says what a base does.
 func HasBases(c *schema.Catalog) bool { return c.Rules() >= 3 }
 
-// resolveBases gives each grant that an act makes the base that it names, if the log has that grant with the same key and terms.
+// resolveBases gives each grant that an act makes the base that it names, if the log has that grant and the two are alike.
 func (r Roster) resolveBases(made []authority.Grant, body op.Grants) {
 	var places []int
 	for i, g := range body {
@@ -23,10 +23,15 @@ func (r Roster) resolveBases(made []authority.Grant, body op.Grants) {
 	// In this order, each cancelled maker is read once.
 	slices.SortFunc(places, func(i, j int) int { return body[i].Base.Compare(body[j].Base) })
 	for _, i := range places {
-		if base, found := r.l.grantByRef(body[i].Base); found && base.Key == made[i].Key && base.Terms == made[i].Terms {
+		if base, found := r.l.grantByRef(body[i].Base); found && mayBeBaseOf(base, made[i]) {
 			made[i].Base = base.ID
 		}
 	}
+}
+
+// mayBeBaseOf leaves identities aside, so that a revocation also ends a concurrent top-up which has another identity.
+func mayBeBaseOf(base, g authority.Grant) bool {
+	return base.Key == g.Key && base.Right() == g.Right() && base.Partition == g.Partition
 }
 
 // checkBases follows resolveBases.

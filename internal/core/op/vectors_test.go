@@ -63,6 +63,8 @@ func TestVectors(t *testing.T) {
 	add("malformed", malformedBonds())
 	add("good", []sample{{"a grant with a base", signed(toppedUp).Encode()}})
 	add("malformed", malformedBases())
+	add("good", []sample{{"a grant with an identity", signed(inherited).Encode()}})
+	add("malformed", malformedHeirs())
 	want := append(must(json.MarshalIndent(map[string]any{"operations": vectors}, "", "  ")), '\n')
 	if *update {
 		if err := os.WriteFile(vectorsFile, want, 0o644); err != nil {

@@ -39,6 +39,7 @@ type Need struct {
 	Role       RoleID
 	Scope      string
 	InAnyScope bool
+	Identity   op.Key // that the grant must give its holder, or zero if any will do
 }
 
 // PermitsGiven is Permits for an author who may have further grants, too many to list. Meets reports whether one of those meets a need.

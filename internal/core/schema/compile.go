@@ -134,6 +134,7 @@ func (c *compiler) flush() {
 	c.script = script{}
 	forEach(s.roles, c.role)
 	forEach(s.allowances, c.raiseAllowance)
+	forEach(s.replaceable, c.makeReplaceable)
 	forEach(s.tables, c.table)
 	forEach(s.columns, c.column)
 	forEach(s.keys, c.key)

@@ -30,7 +30,7 @@ func Diff(current *Catalog, text string) (_ Migration, err error) {
 		change := compile(current, op.ID(current.hash), 0, text)
 		change.refuseNearTypes(current)
 		change.requireParents()
-		return Migration{Text: text, Steps: p.outline()}, nil
+		return Migration{Text: text, Steps: p.outline(), Warnings: change.catalog.warningsSince(current)}, nil
 	}
 	d := differ{current: current, end: len(text)}
 	if current.fitsOneText() {
@@ -120,8 +120,7 @@ func (d *differ) migration() (m Migration) {
 		m.Steps = append(m.Steps, s.description)
 	}
 	m.Text = text.String()
-	known := d.current.warnings()
-	m.Warnings = slices.DeleteFunc(d.wanted.catalog.warnings(), func(w string) bool { return slices.Contains(known, w) })
+	m.Warnings = d.wanted.catalog.warningsSince(d.current)
 	_, err := Compile(d.current, op.ID(d.current.hash), 0, m.Text)
 	if e, ok := errors.AsType[*Error](err); ok {
 		next, _ := slices.BinarySearch(offsets, e.offset+1)
@@ -142,12 +141,16 @@ func (d *differ) roles() {
 		at, old := d.wanted.made[r.ID], d.current.roleNames[fold(r.Name)]
 		if old == nil {
 			d.emit(at, speller{catalog: wanted}.role(r), "create role %s", r.Name)
-		} else if was.rank(old) != now.rank(r) {
+			continue
+		}
+		if was.rank(old) != now.rank(r) {
 			refuse(at, "keep "+was.rank(old)+", and add new roles below those that exist",
 				"who grants %s cannot change: past grants and revocations were judged by it", r.Name)
-		} else if old.allowance != r.allowance {
+		}
+		if old.allowance != r.allowance {
 			d.allowance(at, old, r)
 		}
+		d.replaceable(at, old, r)
 	}
 }
 

@@ -60,6 +60,10 @@ type evaluator struct {
 	meets  func(Need) bool // if not nil, it is asked for what the held grants lack
 	places []place
 
+	// identity is what author() means. A definition sets it as it begins to judge, and sets isNarrowed if only the grants with that identity count.
+	identity   op.Key
+	isNarrowed bool
+
 	// unknown says that the value just computed rests on a column that the
 	// change does not write. Only AND and OR can clear it.
 	unknown bool
@@ -122,7 +126,7 @@ func (e *evaluator) eval(n *node) op.Value {
 	case n.op == opCast:
 		return n.affinity.cast(x)
 	case n.op == opIsAuthor:
-		return boolean(x.Type() == op.TypeText && spells(x.Text(), &e.author))
+		return boolean(x.Type() == op.TypeText && spells(x.Text(), &e.identity))
 	}
 	return boolean(!isTrue(x))
 }
@@ -218,7 +222,7 @@ func (e *evaluator) hasRole(n *node) bool {
 		}
 	}
 	for i := range e.held {
-		if h := &e.held[i]; (len(n.args) == 0 || covers(h.Scope, scope)) && slices.Contains(n.roles, h.Role) {
+		if h := &e.held[i]; (len(n.args) == 0 || covers(h.Scope, scope)) && slices.Contains(n.roles, h.Role) && e.counts(h) {
 			return true
 		}
 	}
@@ -228,6 +232,9 @@ func (e *evaluator) hasRole(n *node) bool {
 	need := Need{Scope: scope}
 	if len(n.args) == 0 {
 		need = Need{InAnyScope: true}
+	}
+	if e.isNarrowed {
+		need.Identity = e.identity
 	}
 	for _, need.Role = range n.roles {
 		if e.meets(need) {

@@ -26,6 +26,8 @@ type definition struct {
 	ofIDs []ColumnID
 	// orphaned says that it reads a column that a concurrent version dropped. It then allows nothing.
 	orphaned bool
+	// testsAuthor says that its verdict can depend on the writer's identity.
+	testsAuthor bool
 }
 
 // boundTo gives the definition with a table's present numbering.
@@ -137,6 +139,7 @@ func (c *compiler) definition(t *Table, d policyDecl) func(*Table) definition {
 		d.check.resolve(c.catalog, t, clauseWithCheck)
 	}
 	unbound := definition{version: c.version.Op, verbs: d.verbs, using: rule{expr: d.using}, check: rule{expr: d.check}}
+	unbound.testsAuthor = d.using.testsAuthor() || d.check.testsAuthor()
 	unbound.ofIDs = t.ids(updatableColumns(t, d.of))
 	define := unbound.boundTo
 	refuseTraps(t, define(t), d.name.at)

@@ -92,7 +92,7 @@ func holding(c *Catalog, grants string) (held []Held) {
 		if !ok {
 			panic("no role " + name)
 		}
-		held = append(held, Held{role, scope})
+		held = append(held, Held{Role: role, Scope: scope})
 	}
 	return held
 }

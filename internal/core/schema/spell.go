@@ -109,10 +109,14 @@ func (s speller) columns(numbers []int) string {
 }
 
 func (s speller) role(r *Role) string {
-	if !r.allowance.declared() {
-		return s.rank(r)
+	text := s.rank(r)
+	if r.allowance.declared() {
+		text += " " + r.allowance.String()
 	}
-	return s.rank(r) + " " + r.allowance.String()
+	if r.isReplaceable {
+		text += " REPLACEABLE"
+	}
+	return text
 }
 
 // rank spells the part of CREATE ROLE that can never change.

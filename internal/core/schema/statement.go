@@ -12,6 +12,7 @@ import (
 type script struct {
 	roles       []roleDecl
 	allowances  []allowanceDecl // of ALTER ROLE
+	replaceable []token         // the roles that CREATE ROLE or ALTER ROLE declares so
 	tables      []tableDecl
 	partitions  []partitionDecl
 	columns     []columnDecl
@@ -61,11 +62,9 @@ func (c *compiler) statement() {
 	case c.seesAny(ignored...):
 		c.skipUntil(";")
 	case c.accept("CREATE ROLE"):
-		s.roles = append(s.roles, c.parser.role())
+		c.createRole()
 	case c.accept("ALTER ROLE"):
-		role := c.name("role")
-		c.expect("ALLOWANCE")
-		s.allowances = append(s.allowances, allowanceDecl{role, c.allowance()})
+		c.alterRole()
 	case c.accept("CREATE POLICY"):
 		s.policies = append(s.policies, c.parser.policy(false))
 	case c.accept("CREATE OR REPLACE POLICY"):
@@ -120,14 +119,34 @@ func (c *compiler) create() {
 	}
 }
 
-func (p *parser) role() roleDecl {
-	d := roleDecl{name: p.newName("role")}
-	p.expect("GRANTED BY")
-	p.each(func() { d.grantedBy = append(d.grantedBy, p.name("role")) })
-	if p.accept("ALLOWANCE") {
-		d.allowance = p.allowance()
+func (c *compiler) createRole() {
+	d := roleDecl{name: c.newName("role")}
+	c.expect("GRANTED BY")
+	c.each(func() { d.grantedBy = append(d.grantedBy, c.name("role")) })
+	d.allowance, _ = c.roleOptions(d.name)
+	c.script.roles = append(c.script.roles, d)
+}
+
+func (c *compiler) alterRole() {
+	role := c.name("role")
+	raised, isReplaceable := c.roleOptions(role)
+	if raised.declared() {
+		c.script.allowances = append(c.script.allowances, allowanceDecl{role, raised})
+	} else if !isReplaceable {
+		c.unexpected("write ALLOWANCE or REPLACEABLE")
 	}
-	return d
+}
+
+// roleOptions reads ALLOWANCE and REPLACEABLE, in either order, and notes the second in the script.
+func (c *compiler) roleOptions(role token) (a allowance, isReplaceable bool) {
+	isReplaceable = c.accept("REPLACEABLE")
+	if c.accept("ALLOWANCE") {
+		a = c.allowance()
+	}
+	if isReplaceable = isReplaceable || c.accept("REPLACEABLE"); isReplaceable {
+		c.script.replaceable = append(c.script.replaceable, role)
+	}
+	return a, isReplaceable
 }
 
 func (p *parser) policyName() policyName {

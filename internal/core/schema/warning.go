@@ -17,9 +17,17 @@ func Warnings(text string) []string {
 	return Merge([]*Version{version}).warnings()
 }
 
-// warnings finds the policies that let a role insert a parent and not delete it. Nobody can
+func (c *Catalog) warnings() []string { return slices.Concat(c.insertWarnings(), c.heirWarnings()) }
+
+// warningsSince lists the warnings that an earlier catalog did not have.
+func (c *Catalog) warningsSince(earlier *Catalog) []string {
+	known := earlier.warnings()
+	return slices.DeleteFunc(c.warnings(), func(w string) bool { return slices.Contains(known, w) })
+}
+
+// insertWarnings finds the policies that let a role insert a parent and not delete it. Nobody can
 // prove that a row did not exist, so an insert can replace it, and that removes its children.
-func (c *Catalog) warnings() (warnings []string) {
+func (c *Catalog) insertWarnings() (warnings []string) {
 	for _, t := range c.Tables {
 		pointsAtIt := func(fk ForeignKey) bool { return fk.Parent == t.ID }
 		child := find(c.Tables, func(child *Table) bool { return slices.ContainsFunc(child.ForeignKeys, pointsAtIt) })

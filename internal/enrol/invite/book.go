@@ -64,7 +64,7 @@ type Offer struct {
 	Name    string    `json:"name,omitempty"`  // for the new device
 	// NameAsked says that the inviter did not choose Name. The device that claims a place did, or whoever named the one that is replaced.
 	NameAsked bool `json:"name_asked,omitempty"`
-	// Replaces is a lost device, whose rows pass to the new one.
+	// Replaces is a lost device, whose identity passes to the new one.
 	Replaces op.Key `json:"replaces,omitzero"`
 	// Request stands for the id of the request that made the ticket, if it had one. The
 	// secret then follows from Salt and the inviter's private key, so a retry can be given it again.

@@ -16,10 +16,9 @@ var (
 	ErrRefused = errors.New("the inviter may no longer grant that role")
 	ErrRevoked = errors.New("this folder's key has been revoked, and whoever has a copy of it would be let back in too; " +
 		"join from a new folder, with the same ticket")
-	ErrNotNew = errors.New("this folder's key has had a role before, and the lost device's rows could replace what it has written; " +
+	ErrNotNew = errors.New("this folder's key has had a role before, and a device cannot be both itself and the lost device; " +
 		"join from a new folder, with the same ticket")
 	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
-	ErrUnfollowed  = errors.New("the inviter cannot hand over the lost device's rows, since it does not follow their group, or has yet to fetch it; try again once it has")
 	ErrCutOff      = errors.New("the inviter has restarted since it issued this ticket, and has met none of its peers, so it cannot tell " +
 		"whether the ticket was used; try again once it has, or have it issue a new ticket while it is serving")
 )
@@ -39,7 +38,7 @@ type reply struct {
 var refusals = map[string]error{
 	"spent": ErrSpent, "no room": ErrNoRoom,
 	"wrong": ErrWrong, "used": ErrUsed, "void": ErrVoid, "expired": ErrExpired, "refused": ErrRefused,
-	"cut off": ErrCutOff, "revoked": ErrRevoked, "unfollowed": ErrUnfollowed, "not new": ErrNotNew,
+	"cut off": ErrCutOff, "revoked": ErrRevoked, "not new": ErrNotNew,
 }
 
 // Reply is the inviter's answer, given what Redeem returned.

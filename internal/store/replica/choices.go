@@ -38,6 +38,9 @@ func (r *Replica) beginChoices() {
 
 func (r *Replica) tellConsent() {
 	r.Author.SetConsent(author.Consent{Tickets: r.tickets, Accepted: r.choices.Accepted, Held: r.choices.Held})
+	if r.box != nil {
+		r.noteIdentity()
+	}
 }
 
 // NoteTicket accepts, until the folder is closed, the grants that a ticket came to. It reports whether that is news.

@@ -18,7 +18,7 @@ import (
 
 func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 	fs := disktest.New()
-	must(Found(fs, founder, op.Genesis{Rules: 1, Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: examples.FloodGroups}, epoch))
+	must(Found(fs, founder, op.Genesis{Rules: 1, Founders: []op.Key{founder.Key()}, Threshold: 1, Schema: ledgertest.SchemaUnder(1, examples.FloodGroups)}, epoch))
 	d := openDevice(t, fs, founder)
 	defer d.Close()
 	grant := func(name, role, scope string) apitype.Grant {

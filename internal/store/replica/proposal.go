@@ -31,6 +31,8 @@ func (r *Replica) Propose(now time.Time, a Action) (apitype.Proposal, error) {
 	if len(a.Grants) > 0 { // The ledger refuses them if one operation cannot make them all.
 		grants := op.Grants(mapped(a.Grants, grantBody))
 		for i, g := range grants {
+			role, _ := r.Ledger.Catalog().Role(g.Role)
+			grants[i].As, _, _ = r.identityFor(a.Grants[i], schema.Held{Role: role, Scope: g.Scope}, byFounders) // The plan has passed it.
 			grants[i].Base = r.Author.BaseOf(g, schema.Root)
 		}
 		plan.bodies = []op.Body{grants}

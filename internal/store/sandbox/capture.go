@@ -72,7 +72,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 // captureUpdate records an update. Named is what its SET clause does, or nil if it is a foreign key's action.
 func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named []setKind, skipsEqual bool) error {
 	if slices.ContainsFunc(t.Key, func(n int) bool { return old[n] != values[n] }) {
-		return s.changes.move(t, old, values, s.frames.top().began, s.movesCounts)
+		return s.changes.move(t, old, values, s.frames.top().began)
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)

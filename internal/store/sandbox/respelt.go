@@ -315,8 +315,8 @@ var errNoProgram = errors.New("SQLite cannot compile it")
 
 // engineTables stand in for those that a view or a trigger may read beside the app's.
 const engineTables = `
-	CREATE TABLE tidewatch_issued (id, op, key, role, scope, granted_by, time, status, role_id, allowance, local);
-	CREATE TABLE tidewatch_grants (id, op, key, role, scope, granted_by, time, status, name, allowance, spent);
+	CREATE TABLE tidewatch_issued (id, op, key, role, scope, granted_by, time, status, role_id, allowance, local, acts_as);
+	CREATE TABLE tidewatch_grants (id, op, key, role, scope, granted_by, time, status, name, allowance, spent, acts_as);
 	CREATE TABLE tidewatch_revocations (op, grant_id, key, role, scope, revoked_by, time, keep_through, status);
 	CREATE TABLE tidewatch_forks (key, branches, suspended, partition);
 	CREATE TABLE tidewatch_names (key, role, scope, partition, name, asked);

@@ -25,9 +25,10 @@ const createAuthority = `
 		pos INTEGER PRIMARY KEY, status TEXT, ends INTEGER, op TEXT, author TEXT, time INTEGER
 	);
 	CREATE TABLE tidewatch_local_cuts (pos INTEGER PRIMARY KEY, cut TEXT);
-	CREATE TABLE tidewatch_local_grants (local INTEGER PRIMARY KEY, pos INTEGER, id TEXT, key TEXT, role_id BLOB, scope TEXT, base INTEGER);
+	CREATE TABLE tidewatch_local_grants (local INTEGER PRIMARY KEY, pos INTEGER, id TEXT, key TEXT, role_id BLOB, scope TEXT, base INTEGER, heir_of TEXT);
 	CREATE UNIQUE INDEX _tw_grants_by_id ON tidewatch_local_grants (id);
 	CREATE INDEX _tw_grants_by_key ON tidewatch_local_grants (key);
+	CREATE INDEX _tw_grants_by_identity ON tidewatch_local_grants (coalesce(heir_of, key));
 	CREATE TABLE tidewatch_local_endings (local INTEGER, pos INTEGER, PRIMARY KEY (local, pos)) WITHOUT ROWID;
 	CREATE TABLE tidewatch_local_roles (role_id BLOB PRIMARY KEY, role TEXT, allowance INTEGER) WITHOUT ROWID;
 
@@ -35,12 +36,12 @@ const createAuthority = `
 		iif(EXISTS (
 			SELECT 1 FROM tidewatch_local_endings e CROSS JOIN tidewatch_local_acts USING (pos) WHERE e.local IN (g.local, g.base) AND ends
 		), 'revoked', 'live') AS status,
-		role_id, allowance, local
+		role_id, allowance, local, coalesce(heir_of, key) AS acts_as
 		FROM tidewatch_local_grants g CROSS JOIN tidewatch_local_acts a USING (pos) CROSS JOIN tidewatch_local_roles USING (role_id)
 		WHERE a.status IS NOT NULL;
 	CREATE VIEW tidewatch_grants AS SELECT id, op, key, role, scope, granted_by, time, status,
 		(SELECT name FROM tidewatch_names n WHERE (n.key, n.role, n.scope) = (g.key, g.role_id, g.scope) ORDER BY partition) AS name,
-		iif(allowance IS NULL, NULL, tidewatch_allowance(local, role_id)) AS allowance, tidewatch_spent(local) AS spent
+		iif(allowance IS NULL, NULL, tidewatch_allowance(local, role_id)) AS allowance, tidewatch_spent(local) AS spent, acts_as
 		FROM tidewatch_issued g ORDER BY id;
 	CREATE VIEW tidewatch_revocations AS SELECT op, id AS grant_id, key, role, scope, author AS revoked_by, time,
 		(SELECT cut FROM tidewatch_local_cuts WHERE pos = e.pos) AS keep_through, status
@@ -57,7 +58,7 @@ const (
 	putVerdict   literal = `UPDATE tidewatch_local_acts SET status = nullif(?, ''), ends = ? WHERE pos = ?`
 	putAct       literal = `INSERT INTO tidewatch_local_acts VALUES (?, NULL, 0, ?, ?, ?)`
 	putCut       literal = `INSERT INTO tidewatch_local_cuts VALUES (?, ?)`
-	putGrant     literal = `INSERT INTO tidewatch_local_grants VALUES (?, ?, ?, ?, ?, ?, ?)`
+	putGrant     literal = `INSERT INTO tidewatch_local_grants VALUES (?, ?, ?, ?, ?, ?, ?, ?)`
 	putEnding    literal = `INSERT INTO tidewatch_local_endings VALUES (?, ?)`
 	putFork      literal = `INSERT OR REPLACE INTO tidewatch_forks VALUES (?, ?, ?, ?)`
 	deleteFork   literal = `DELETE FROM tidewatch_forks WHERE key = ? AND partition = ?`
@@ -183,7 +184,11 @@ func (f *fold) storeAct(v ledger.View, p Pos) {
 	d.exec(putAct, pos, hexOf(a.ID), hexOf(a.Author), op.Int(a.Time))
 	for _, g := range a.Makes {
 		ref := op.GrantRef{Op: a.ID, Index: uint32(g.ID.Index())}
-		f.emit(grantsTable, nil, []op.Value{op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope), op.Int(int64(g.Base))})
+		var heirOf op.Value
+		if g.As != (op.Key{}) {
+			heirOf = hexOf(g.As)
+		}
+		f.emit(grantsTable, nil, []op.Value{op.Int(int64(g.ID)), pos, hexOf(ref.ID()), hexOf(g.Key), op.Blob(g.Role[:]), op.Text(g.Scope), op.Int(int64(g.Base)), heirOf})
 	}
 	if len(a.Revokes) == 0 {
 		return

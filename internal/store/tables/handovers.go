@@ -9,10 +9,14 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
+// Before rules 4, a lost device's rows were copied to its replacement. This file finds those writes in old histories.
 // An insert hands a row over if its operation deletes a key of the same table that differs only in one owner.
 
 // handoversIn gives, for the place of each such insert, the place of the first such delete.
 func handoversIn(o *rowsOp) (deletes map[int]int) {
+	if o.catalog.HasHeirs() {
+		return nil
+	}
 	var hasVerb [op.Delete + 1]bool
 	for place := range o.rows {
 		hasVerb[o.rows[place].Verb] = true
@@ -133,8 +137,11 @@ type tableIn struct {
 	table   *schema.Table
 }
 
-// ownersOutsideKey lists the owners that an update can set.
+// ownersOutsideKey lists the owners that a handover's update can set.
 func (f *fold) ownersOutsideKey(c *schema.Catalog, t *schema.Table) []int {
+	if c.HasHeirs() {
+		return nil
+	}
 	owners, isKnown := f.owners[tableIn{c, t}]
 	if !isKnown {
 		const most = 1024 // a liar can cite many combinations of schema changes

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
@@ -28,7 +29,7 @@ func InitSharedUnderRules(dir, schema string, rules uint32, otherFounders []tide
 	must(tidewatch.DeviceKey(dir))
 	folder := must(disk.Dir(dir))
 	signer := must(replica.ReadKey(folder))
-	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: threshold, Schema: schema}
+	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: threshold, Schema: ledgertest.SchemaUnder(rules, schema)}
 	id := must(replica.Found(folder, signer, genesis, time.Now()))
 	must(0, node.NoteFounding(folder, signer.Key()))
 	return id

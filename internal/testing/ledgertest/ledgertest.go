@@ -8,6 +8,7 @@ package ledgertest
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/access"
@@ -31,11 +32,19 @@ func Genesis(schema string, threshold int, founders ...*op.Signer) op.Verified {
 
 // GenesisUnder is Genesis for a database that begins under the given rules number.
 func GenesisUnder(rules uint32, schema string, threshold int, founders ...*op.Signer) op.Verified {
-	g := op.Genesis{Rules: rules, Threshold: threshold, Schema: schema}
+	g := op.Genesis{Rules: rules, Threshold: threshold, Schema: SchemaUnder(rules, schema)}
 	for _, f := range founders {
 		g.Founders = append(g.Founders, f.Key())
 	}
 	return must(Sign(founders[0], op.Draft{Seq: 1, Body: g}))
+}
+
+// SchemaUnder is an example schema as it was under a rules number. Before rules 4, no role was REPLACEABLE.
+func SchemaUnder(rules uint32, schema string) string {
+	if rules >= 4 {
+		return schema
+	}
+	return strings.ReplaceAll(schema, " REPLACEABLE;", ";")
 }
 
 func must[T any](v T, err error) T {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -202,8 +203,14 @@ func (j *judge) barred(n *node) bool {
 	rows, _ := n.Body.(op.Rows)
 	forbid := func(barriers ...*node) bool {
 		c := j.h.catalog(barriersOf(append(barriers, n)))
-		held := append(j.h.held(n), j.standbys(n, barriers)...)
-		return slices.ContainsFunc(rows, func(ch op.Change) bool { return !c.Permits(n.catalog, &ch, n.Author, held) })
+		standbys := j.standbys(n, barriers)
+		meets := func(need schema.Need) bool {
+			return slices.ContainsFunc(standbys, func(g schema.Held) bool {
+				hasIdentity := need.Identity == op.Key{} || need.Identity == cmp.Or(g.As, n.Author)
+				return g.Role == need.Role && (need.InAnyScope || c.Covers(g.Scope, need.Scope)) && hasIdentity
+			})
+		}
+		return slices.ContainsFunc(rows, func(ch op.Change) bool { return !c.PermitsGiven(n.catalog, &ch, n.Author, j.h.held(n), meets) })
 	}
 	var concurrent []*node
 	for _, v := range j.barriers {

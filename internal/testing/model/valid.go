@@ -200,12 +200,16 @@ func (h *History) validGrants(n *node, grants op.Grants) error {
 		}
 		if g.HasBase() {
 			base, _ := h.grant(g.Base)
-			if n.catalog.Rules() < 3 || base != (grant{g.Key, schema.Held{Role: role, Scope: g.Scope}}) || h.byID[g.Base.Op].Partition != n.Partition {
+			if n.catalog.Rules() < 3 || base.key != g.Key || base.Role != role || base.Scope != g.Scope || h.byID[g.Base.Op].Partition != n.Partition {
 				return errors.New("a grant has a base that is not alike, or is under rules 1 or 2")
 			}
 		}
 		if !h.mayManage(n, schema.Held{Role: role, Scope: g.Scope}) {
 			return fmt.Errorf("it may not grant %s in %s", g.Role, g.Scope)
+		}
+		mayHandOn := n.catalog.IsReplaceable(role) || slices.Contains(n.Uses, h.foundersGrant())
+		if g.HasAs() && (n.catalog.Rules() < 4 || g.As == g.Key || !mayHandOn) {
+			return errors.New("it may not name that heir")
 		}
 	}
 	return nil
@@ -290,7 +294,7 @@ func (h *History) grant(ref op.GrantRef) (grant, bool) {
 	}
 	g := grants[ref.Index]
 	role, _ := maker.catalog.Role(g.Role)
-	return grant{g.Key, schema.Held{Role: role, Scope: g.Scope}}, true
+	return grant{g.Key, schema.Held{Role: role, Scope: g.Scope, As: g.As}}, true
 }
 
 // works holds if an operation in that partition may use a grant that exists.

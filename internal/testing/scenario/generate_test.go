@@ -81,6 +81,7 @@ func (g *generator) found(genesis op.Genesis) {
 	for _, f := range g.founders {
 		genesis.Founders = append(genesis.Founders, f.Key())
 	}
+	genesis.Schema = ledgertest.SchemaUnder(genesis.Rules, genesis.Schema)
 	slices.SortFunc(genesis.Founders, op.Key.Compare)
 	g.try(g.actors[0], must(ledgertest.Sign(g.actors[0].Signer, op.Draft{Seq: 1, Body: genesis})), true)
 	for _, a := range g.actors {

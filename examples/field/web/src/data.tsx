@@ -96,6 +96,8 @@ export interface Shelter {
 /** One device's grants of one role. A top-up is a further grant, so there may be several. */
 export interface Person {
   key: string;
+  /** What rows call this person: the key of their first phone. Work is assigned to this, and not to `key`. */
+  acts_as: string;
   name: string | null;
   role: string;
   scope: string;
@@ -112,9 +114,13 @@ export const outranks = (role: string, other: string) => ranks.indexOf(role) < r
 export const rolesBelow = (role: string) => ranks.filter((other) => outranks(role, other));
 
 export const peopleSql = (where: string) => `
-  SELECT key, name, role, scope, granted_by, max(status = 'live') AS live,
+  SELECT key, coalesce(max(nullif(acts_as, key)), key) AS acts_as, name, role, scope, granted_by, max(status = 'live') AS live,
     1.0 * sum(iif(status = 'live', allowance - spent, NULL)) / max(allowance) AS "left"
   FROM tidewatch_grants WHERE ${where} GROUP BY key, role, scope ORDER BY live DESC, name IS NULL, name, key`;
+
+/** The name of whoever has an identity, as their present phone bears it. */
+export const nameSql = (identity: string, where: string) =>
+  `(SELECT name FROM tidewatch_grants WHERE acts_as = ${identity} AND name IS NOT NULL AND ${where} ORDER BY status <> 'live', name DESC LIMIT 1)`;
 
 /** This device, with its highest role in the group that it works for. */
 export interface Me extends Person {
@@ -214,7 +220,7 @@ function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { la
   const listed = useLive<Person>(peopleSql("key = ?"), [key]);
   const { shelters, unsynced } = useShelters(layout, status);
   const founder = useFounder(status);
-  const nobody: Person = { key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
+  const nobody: Person = { key, acts_as: key, name: null, role: "no role", scope: "", granted_by: "", live: 0, left: null };
   const grants = founder ? [{ ...nobody, role: "founder", scope: "*", live: 1 }] : listed.rows;
   const sheltering = [...new Set(shelters.map((s) => s.org))];
   const groupsOf = (grant: Person) => grant.scope === "*" ? sheltering : [grant.scope];
@@ -234,6 +240,7 @@ function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { la
   const best = grants.filter((grant) => !org || covers(grant, org)).toSorted((a, b) => b.live - a.live || ranks.indexOf(a.role) - ranks.indexOf(b.role))[0];
   const me: Me = {
     ...best ?? nobody, // a grant that was cancelled is not listed
+    acts_as: grants.find((grant) => covers(grant, org) && grant.acts_as === status.acts_as)?.acts_as ?? key, // a later group may know only the key
     name: status.name ?? null, left: allowance && Number(allowance.left) / Number(allowance.each),
     org, orgs, chooseOrg, holds, reports: holds("volunteer", org), coordinates: holds("coordinator", org),
   };

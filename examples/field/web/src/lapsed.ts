@@ -6,9 +6,9 @@ import { useTidewatch } from "tidewatch/react";
 
 import { useWorld } from "./data";
 
-async function findSettled(db: Tidewatch, notices: Change[]): Promise<Change[]> {
+async function findSettled(db: Tidewatch, key: string, notices: Change[]): Promise<Change[]> {
   if (notices.length === 0) return [];
-  const { rows } = await db.query("SELECT id, kind FROM tidewatch_conflicts WHERE author = author()", [], { stale: true });
+  const { rows } = await db.query("SELECT id, kind FROM tidewatch_conflicts WHERE author = ?", [key], { stale: true });
   return notices.filter((notice) => !rows.some(({ id, kind }) => id === notice.conflict && kind === notice.kind));
 }
 
@@ -23,7 +23,7 @@ const restFactor = 9;
 
 /** Checks the notices whenever they or the database have changed, and calls `onLapsed` with those that no longer hold. */
 export function useLapsing(notices: Change[], onLapsed: (lapsed: Change[]) => void) {
-  const db = useTidewatch(), { position, state_hash } = useWorld().status;
+  const db = useTidewatch(), { key, position, state_hash } = useWorld().status;
   const now = { notices, onLapsed, version: `${position} ${state_hash}` };
   const latest = useRef(now);
   useEffect(() => void (latest.current = now));
@@ -31,7 +31,7 @@ export function useLapsing(notices: Change[], onLapsed: (lapsed: Change[]) => vo
     const stop = new AbortController();
     let checked: typeof now | undefined;
     async function check(wanted: typeof now) {
-      const settled = await findSettled(db, wanted.notices.filter((notice) => notice.conflict));
+      const settled = await findSettled(db, key, wanted.notices.filter((notice) => notice.conflict));
       if (settled.length > 0) wanted.onLapsed(settled);
       let hasFailed = false;
       for (const lost of wanted.notices.filter((notice) => notice.overwritten)) {
@@ -48,5 +48,5 @@ export function useLapsing(notices: Change[], onLapsed: (lapsed: Change[]) => vo
       }
     })();
     return () => stop.abort();
-  }, [db]);
+  }, [db, key]);
 }

@@ -5,7 +5,7 @@ import { useEffect, useRef, useState } from "react";
 import { TidewatchError, type ValueInfo } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { ago, nameOf, useRows, useWorld, useWrite } from "./data";
+import { ago, nameOf, nameSql, useRows, useWorld, useWrite } from "./data";
 import { Meter, useAttempt } from "./parts";
 
 interface Subject {
@@ -54,14 +54,14 @@ function Album({ of, org, id, title }: Subject) {
   const [attempt, problem, busy] = useAttempt();
   const chooser = useRef<HTMLInputElement>(null);
   const photos = useRows<Photo>(
-    `SELECT org, id, taker AS key, (SELECT max(name) FROM tidewatch_grants WHERE key = taker) AS name, taken, picture
+    `SELECT org, id, taker AS key, ${nameSql("taker", "scope IN (org, '*')")} AS name, taken, picture
      FROM photos WHERE org = ? AND ${of} = ? ORDER BY taken DESC`,
     [org, id],
   );
   async function add(file: File) {
     const picture = await db.putValue(await shrink(file), status.partitions ? { group: org } : {});
     const photoId = crypto.getRandomValues(new Uint32Array(2)).join("-");
-    await write(`INSERT INTO photos (org, id, ${of}, taker, taken, picture) VALUES (?, ?, ?, author(), ?, ?)`, [org, photoId, id, Date.now(), picture]);
+    await write(`INSERT INTO photos (org, id, ${of}, taker, taken, picture) VALUES (?, ?, ?, ?, ?, ?)`, [org, photoId, id, me.acts_as, Date.now(), picture]);
   }
   function choose(input: HTMLInputElement) {
     const file = input.files?.[0];
@@ -114,7 +114,7 @@ function Picture({ photo }: { photo: Photo }) {
     if (info?.here && !isDrawn && !busy) void show();
   }, [info?.here]);
   const remove = () => attempt(() => write("DELETE FROM photos WHERE org = ? AND taker = ? AND id = ?", [photo.org, photo.key, photo.id]));
-  const mayRemove = me.holds(photo.key === me.key ? "volunteer" : "coordinator", photo.org);
+  const mayRemove = me.holds(photo.key === me.acts_as ? "volunteer" : "coordinator", photo.org);
   return (
     <figure className="photo">
       <canvas ref={canvas} role="img" aria-label={`Photo by ${nameOf(photo)}`} hidden={!isDrawn} />
@@ -125,7 +125,7 @@ function Picture({ photo }: { photo: Photo }) {
       {problem}
       <figcaption className="spread">
         <small className="grow">{nameOf(photo)} · {ago(photo.taken)}</small>
-        {info && photo.key === me.key && <span className={`chip ${info.shared ? "good" : "warn"}`}>{info.shared ? "Sent" : info.sent > 0 ? "Sending" : "Only on this phone"}</span>}
+        {info && photo.key === me.acts_as && <span className={`chip ${info.shared ? "good" : "warn"}`}>{info.shared ? "Sent" : info.sent > 0 ? "Sending" : "Only on this phone"}</span>}
         {mayRemove && !isRemoving && <button className="link" onClick={() => setRemoving(true)}>Remove</button>}
       </figcaption>
       {isRemoving && (

@@ -2,7 +2,7 @@ import { ChevronRight, MapPin, Plus, X } from "lucide-react";
 import { useState } from "react";
 import { useTidewatch } from "tidewatch/react";
 
-import { Empty, nameOf, peopleSql, type Person, useRows, useWorld, useWrite } from "./data";
+import { Empty, nameOf, nameSql, peopleSql, type Person, useRows, useWorld, useWrite } from "./data";
 import { Confirm, Form, Sheet, useAttempt } from "./parts";
 import { Photos } from "./photos";
 
@@ -41,7 +41,7 @@ export function useMyTasks() {
     `SELECT t.org, t.id, t.title, t.priority, s.name AS place, a.status
      FROM ${openTasks} JOIN assignments a ON (a.org, a.task) = (t.org, t.id) WHERE a.volunteer = ?
      ORDER BY a.status IN ('done', 'declined'), t.priority, t.title`,
-    [useWorld().me.key],
+    [useWorld().me.acts_as],
   );
 }
 
@@ -58,7 +58,7 @@ export function Tasks() {
   const { me } = useWorld(), write = useWrite(), mine = useMyTasks();
   const [attempt, problem] = useAttempt();
   const answer = (task: Task, status: string) =>
-    attempt(() => write("UPDATE assignments SET status = ? WHERE org = ? AND task = ? AND volunteer = ?", [status, task.org, task.id, me.key]));
+    attempt(() => write("UPDATE assignments SET status = ? WHERE org = ? AND task = ? AND volunteer = ?", [status, task.org, task.id, me.acts_as]));
   return (
     <section className="page">
       {(mine.length > 0 || !me.coordinates) && <h3>Your tasks</h3>}
@@ -94,8 +94,8 @@ const markTask = "UPDATE tasks SET status = ? WHERE org = ? AND id = ?";
 
 function useAssignments(org: string) {
   return useRows<Assignment>(
-    `SELECT task, volunteer AS key, (SELECT max(name) FROM tidewatch_grants WHERE key = volunteer AND scope = org) AS name, status,
-       EXISTS (SELECT 1 FROM tidewatch_grants g WHERE g.key = volunteer AND g.status = 'live') AS live
+    `SELECT task, volunteer AS key, ${nameSql("volunteer", "scope = org")} AS name, status,
+       EXISTS (SELECT 1 FROM tidewatch_grants g WHERE g.acts_as = volunteer AND g.status = 'live') AS live
      FROM assignments WHERE org = ? ORDER BY name`,
     [org],
   );
@@ -156,7 +156,7 @@ function DoneLately() {
     `SELECT org, id, title, (SELECT count(*) FROM assignments a WHERE (a.org, a.task) = (t.org, t.id) AND a.status = 'declined') AS declined
      FROM tasks t WHERE status <> 'open' AND (org = ? OR (org, id) IN (SELECT org, task FROM assignments WHERE volunteer = ?))
      ORDER BY tidewatch_time('tasks', org, id) DESC LIMIT ?`,
-    [me.coordinates ? me.org : null, me.key, most + 1],
+    [me.coordinates ? me.org : null, me.acts_as, most + 1],
   );
   const reopen = (task: DoneTask) => attempt(() => write(markTask, ["open", task.org, task.id]));
   return (
@@ -225,7 +225,7 @@ function AssignSheet({ task, assignments, onClose }: { task?: Task; assignments:
           Who
           <select name="volunteer" required={Boolean(task)} onChange={(e) => setChosen(e.target.value)}>
             <option value="">Nobody yet</option>
-            {volunteers.map((v) => <option key={v.key} value={v.key}>{nameOf(v)}</option>)}
+            {volunteers.map((v) => <option key={v.key} value={v.acts_as}>{nameOf(v)}</option>)}
           </select>
         </label>
         {earlier && (

@@ -72,7 +72,7 @@ func TestADeviceWithRowsInTwoGroupsCanBeReplaced(t *testing.T) {
 	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
-	WantRows(t, `[[2]]`, must(c.Hub.Query(ctx, `SELECT count(*) FROM assignments WHERE volunteer = ?`, phone.Key())))
+	wantOwn(c, phone, `SELECT count(*) FROM assignments WHERE volunteer = author() => [[2]]`)
 }
 
 func TestNoTicketLetsARevokedKeyBackIn(t *testing.T) {
@@ -146,7 +146,7 @@ func TestTheTableOfGrantsShowsWhichARaiseHasReached(t *testing.T) {
 	}
 }
 
-func TestAReplacementHandsOverColumnsThatACheckTies(t *testing.T) {
+func TestAReplacementOwnsColumnsThatACheckTies(t *testing.T) {
 	ctx, dir, lost := t.Context(), t.TempDir(), must(tidewatch.DeviceKey(t.TempDir()))
 	c := &County{T: t, Id: must(tidewatch.Init(dir, `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE plain (id TEXT PRIMARY KEY, owner TEXT, editor TEXT, CHECK (id = 'open' OR owner = editor));
@@ -161,12 +161,12 @@ func TestAReplacementHandsOverColumnsThatACheckTies(t *testing.T) {
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 
-	const owned = `SELECT owner = ?1, editor = ?1 FROM plain UNION ALL SELECT owner = ?1, editor = ?1 FROM keyed ORDER BY 2`
-	WantRows(t, `[[1 0] [1 1] [1 1]]`, must(c.Hub.Query(ctx, owned, phone.Key())))
+	wantOwn(c, phone, `SELECT owner = author(), editor = author() FROM plain UNION ALL SELECT owner = author(), editor = author() FROM keyed ORDER BY 2 => [[1 0] [1 1] [1 1]]
+		UPDATE keyed SET editor = author()`)
 }
 
 // A lost device owns notes, with lines under them and marks on those. Another member has pinned one note.
-func TestAReplacementHandsOverColumnsThatAPolicyComparesThroughAFunction(t *testing.T) {
+func TestAReplacementOwnsColumnsThatAPolicyComparesThroughAFunction(t *testing.T) {
 	t.Parallel()
 	const text = `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE tasks (id INTEGER PRIMARY KEY, assignee TEXT, creator TEXT);
@@ -182,11 +182,11 @@ func TestAReplacementHandsOverColumnsThatAPolicyComparesThroughAFunction(t *test
 	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
-	const owned = `SELECT count(*) FROM tasks, people WHERE coalesce(assignee, creator) = ?1 AND key = ?1`
-	WantRows(t, `[[2]]`, must(c.Hub.Query(ctx, owned, phone.Key())))
+	wantOwn(c, phone, `SELECT count(*) FROM tasks, people WHERE coalesce(assignee, creator) = author() AND key = author() => [[2]]
+		DELETE FROM people`)
 }
 
-func TestAReplacementHandsOverRowsThatPointAtOneAnother(t *testing.T) {
+func TestAReplacementOwnsRowsThatPointAtOneAnother(t *testing.T) {
 	const text = `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE notes (org TEXT, owner TEXT, id TEXT, editor TEXT, PRIMARY KEY (org, owner, id)) %[1]s;
 		CREATE TABLE lines (org TEXT, owner TEXT, note TEXT, id TEXT, PRIMARY KEY (org, owner, note, id),
@@ -199,7 +199,6 @@ func TestAReplacementHandsOverRowsThatPointAtOneAnother(t *testing.T) {
 		CREATE POLICY own ON lines USING (owner = author());
 		CREATE POLICY own ON marks USING (owner = author());
 		CREATE POLICY members ON pins USING (has_role('member', org));`
-	// With groups, one transaction cannot move them all.
 	for name, partitioning := range map[string]string{"without groups": "", "with groups": "PARTITION BY (org)"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -219,8 +218,9 @@ func TestAReplacementHandsOverRowsThatPointAtOneAnother(t *testing.T) {
 
 			const owned = `SELECT (SELECT count(*) FROM notes WHERE owner = ?1), (SELECT count(*) FROM notes WHERE editor = ?1),
 				(SELECT count(*) FROM lines WHERE owner = ?1), (SELECT count(*) FROM marks WHERE owner = ?1), (SELECT count(*) FROM pins WHERE whose = ?1)`
-			WantRows(t, `[[4 2 4 2 2]]`, must(c.Hub.Query(ctx, owned, phone.Key())))
-			WantRows(t, `[[0 0 0 0 0]]`, must(c.Hub.Query(ctx, owned, lost)))
+			wantOwn(c, phone, `UPDATE notes SET editor = author() WHERE org = 'south' AND id = 'full'`)
+			WantRows(t, `[[4 2 4 2 2]]`, must(phone.Query(ctx, owned, must(phone.Status()).ActsAs)))
+			WantRows(t, `[[0 0 0 0 0]]`, must(phone.Query(ctx, owned, phone.Key())))
 		})
 	}
 }

@@ -2,12 +2,32 @@ package members_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
+
+const shifts = `CREATE ROLE member GRANTED BY founder;
+	CREATE TABLE shifts (id TEXT, who TEXT, hours INTEGER, PRIMARY KEY (id, who));
+	CREATE TABLE totals (who TEXT PRIMARY KEY, hours COUNTER);
+	CREATE POLICY own ON shifts USING (who = author());
+	CREATE POLICY own ON totals USING (who = author());`
+
+func foundWithHub(t *testing.T, schema string) *County {
+	dir := t.TempDir()
+	c := &County{T: t, Id: must(tidewatch.Init(dir, schema))}
+	c.Hub = c.Open(dir, tidewatch.Options{})
+	return c
+}
+
+// replaceKeepingAll replaces a key, and gives the phone that has joined in its place.
+func replaceKeepingAll(c *County, lost tidewatch.Key) *tidewatch.DB {
+	_, ticket, err := c.Hub.Replace(c.T.Context(), tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
+	phone := c.Open(c.T.TempDir(), tidewatch.Options{})
+	must(phone.Join(c.T.Context(), must(ticket, err)))
+	return phone
+}
 
 const totalsInGroups = `CREATE ROLE member GRANTED BY founder;
 	CREATE TABLE totals (org TEXT DEFAULT 'north', who TEXT, hours COUNTER, PRIMARY KEY (org, who)) PARTITION BY (org);
@@ -62,11 +82,17 @@ func (l *lostPhone) recut(kept int) tidewatch.Result {
 	return must(l.Hub.Revoke(l.T.Context(), move))
 }
 
-func (l *lostPhone) offlineMember() *tidewatch.DB {
-	member, _ := l.Enrol("member", "north")
-	must(0, errors.Join(member.Ready(l.T.Context()), member.Pause()))
-	Carry(l.T, l.Hub, member)
-	return member
+// wantOwn plays a transcript on a phone, once that has all that the hub has.
+func wantOwn(c *County, phone *tidewatch.DB, transcript string) {
+	c.T.Helper()
+	must(0, phone.Ready(c.T.Context()))
+	Carry(c.T, c.Hub, phone)
+	Play(c.T, phone, transcript)
+}
+
+func (l *lostPhone) wantOwnHours(phone *tidewatch.DB, want string) {
+	l.T.Helper()
+	wantOwn(l.County, phone, `SELECT hours FROM totals WHERE who = author() => `+want)
 }
 
 func (l *lostPhone) wantHours(owner tidewatch.Key, want string) {
@@ -74,40 +100,15 @@ func (l *lostPhone) wantHours(owner tidewatch.Key, want string) {
 	WantRows(l.T, want, must(l.Hub.Query(l.T.Context(), `SELECT hours FROM totals WHERE who = ?`, owner)))
 }
 
-func TestAChangeOfAReplacedKeysCutWarnsOfTheRowsThatComeBack(t *testing.T) {
-	for _, schema := range []string{shifts, totalsInGroups} {
-		l := losePhone(t, schema)
-		tight, ticket := l.replace(0)
-		last := replaceKeepingAll(l.County, must(l.join(ticket)).Key()).Key().String()
-		if warning := must(l.Hub.Revoke(t.Context(), l.keeping(1))).Warning; warning != "" {
-			t.Errorf("no row has come back, and the warning is %q", warning)
-		}
-		for _, changed := range []tidewatch.Result{must(l.Hub.Do(t.Context(), tidewatch.Action{Withdraw: tight.Op})), l.recut(2)} {
-			if !strings.Contains(changed.Warning, "totals") || !strings.Contains(changed.Warning, last) {
-				t.Errorf("the warning is %q", changed.Warning)
-			}
-		}
-	}
-}
-
-func TestAMoveOfTheCutLeavesWhatTheSuccessorHasEnteredOffline(t *testing.T) {
+func TestAMoveOfTheCutKeepsWhatTheSuccessorHasEnteredOffline(t *testing.T) {
 	l := losePhone(t, shifts)
 	phone := l.successor(3)
 	must(0, errors.Join(phone.Ready(t.Context()), phone.Pause()))
 	must(phone.Exec(t.Context(), `INSERT INTO totals VALUES (author(), 30)`))
 	l.recut(1)
 	Carry(t, phone, l.Hub)
-	l.wantHours(phone.Key(), `[[30]]`)
-}
-
-func TestAHandoverDisplacesNoRowOfTheSuccessors(t *testing.T) {
-	l := losePhone(t, strings.Replace(shifts, "who TEXT PRIMARY KEY", "who TEXT PRIMARY KEY ON CONFLICT REPLACE", 1))
-	phone := l.Open(t.TempDir(), tidewatch.Options{})
-	must(l.Hub.Exec(t.Context(), `INSERT INTO totals VALUES (?, 7)`, phone.Key()))
-	_, ticket := l.replace(1)
-	must(phone.Join(t.Context(), ticket))
-	l.wantHours(phone.Key(), `[[7]]`)
-	l.wantHours(l.key, `[[4]]`)
+	l.wantOwnHours(phone, `[[34]]`)
+	Play(t, l.Hub, `SELECT kind FROM tidewatch_conflicts => [["entered_again"]]`)
 }
 
 func TestAMoveThatKeepsTheLiveWorkRevivesNothing(t *testing.T) {
@@ -127,7 +128,7 @@ func TestOnlyTheFirstDeviceToJoinSucceedsAKey(t *testing.T) {
 		for i := range tickets {
 			_, tickets[i] = l.replace(1)
 		}
-		l.wantHours(must(l.join(tickets[used])).Key(), `[[4]]`)
+		l.wantOwnHours(must(l.join(tickets[used])), `[[4]]`)
 		WantCode(t, tidewatch.ErrTicketVoid, second(l.join(tickets[1-used])))
 	}
 }
@@ -140,22 +141,6 @@ func TestATicketToReplaceADeviceIsVoidWhileThatIsNotRevoked(t *testing.T) {
 		t.Errorf("the ticket is %s", status)
 	}
 	WantCode(t, tidewatch.ErrTicketVoid, second(l.join(ticket)))
-}
-
-func TestACopyIsListedWhileADeleteThatItsHandoverTookForCancelledIsLive(t *testing.T) {
-	for _, schema := range []string{shifts, totalsInGroups} {
-		l := losePhone(t, schema)
-		l.successor(2)
-		for range 2 {
-			l.recut(2)
-			Play(t, l.Hub, `SELECT * FROM tidewatch_conflicts => []`)
-			l.recut(3)
-			Play(t, l.Hub, `SELECT count(*) FROM tidewatch_conflicts WHERE kind = 'copied' AND recounts = '{}' => [[1]]`)
-		}
-		id := must(l.Hub.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
-		must(l.Hub.Settle(t.Context(), tidewatch.Settlement{Conflict: id, Decision: tidewatch.Dismiss}))
-		Play(t, l.Hub, `SELECT * FROM tidewatch_conflicts => []`)
-	}
 }
 
 func TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain(t *testing.T) {
@@ -173,7 +158,7 @@ func TestAKeyThatHasBeenAMemberAgainHasNoSuccessorUntilItIsReplacedAgain(t *test
 			t.Errorf("the warning is %q", warning)
 		}
 		l.wantHours(l.key, `[[7]]`)
-		l.wantHours(l.successor(3).Key(), `[[7]]`)
+		l.wantOwnHours(l.successor(3), `[[7]]`)
 	}
 }
 
@@ -182,5 +167,27 @@ func TestAMemberCannotSucceedAKeyAndTheTicketStaysGood(t *testing.T) {
 	member, _ := l.Enrol("member", "north")
 	_, ticket := l.replace(1)
 	WantCode(t, tidewatch.ErrForbidden, second(member.Join(t.Context(), ticket)))
-	l.wantHours(must(l.join(ticket)).Key(), `[[4]]`)
+	l.wantOwnHours(must(l.join(ticket)), `[[4]]`)
+}
+
+func TestADeviceThatIsRevokedAlreadyCanStillBeReplaced(t *testing.T) {
+	c, ctx := foundWithHub(t, shifts), t.Context()
+	stolen, _ := c.Enrol("member", "north")
+	honest := must(stolen.Exec(ctx, `INSERT INTO shifts VALUES ('monday', author(), 9)`))
+	Await(t, c.Hub, must(stolen.Exec(ctx, `UPDATE shifts SET hours = 99`)))
+	must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: stolen.Key(), KeepThrough: []tidewatch.ID{*honest.Op}}))
+	phone := replaceKeepingAll(c, stolen.Key())
+	wantOwn(c, phone, `SELECT hours FROM shifts WHERE who = author() => [[9]]`)
+}
+
+func TestARevokedDeviceThatHadTwoRolesIsReplacedOnlyInOneThatIsNamed(t *testing.T) {
+	c, lost := NewCounty(t), tidewatch.Revocation{Key: must(tidewatch.DeviceKey(t.TempDir())), KeepAll: true}
+	for _, role := range []string{"coordinator", "volunteer"} {
+		c.Grant(lost.Key, role, "north")
+		must(c.Hub.Revoke(t.Context(), lost))
+	}
+	_, _, err := c.Hub.Replace(t.Context(), tidewatch.Replacement{Revocation: lost})
+	WantCode(t, tidewatch.ErrConstraint, err)
+	_, _, err = c.Hub.Replace(t.Context(), tidewatch.Replacement{Revocation: lost, Role: "volunteer"})
+	must(0, err)
 }

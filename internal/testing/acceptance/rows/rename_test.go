@@ -91,7 +91,7 @@ func TestAThiefsInsertMakesNoRenamedCountsAddUp(t *testing.T) {
 	p.want(`[[40]]`, `SELECT n FROM t`)
 }
 
-func TestAReplacementStillHandsOverRowsWithCounters(t *testing.T) {
+func TestAReplacementOwnsRowsWithCounters(t *testing.T) {
 	t.Parallel()
 	const schema = `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE people (key TEXT PRIMARY KEY, shifts COUNTER);
@@ -107,5 +107,6 @@ func TestAReplacementStillHandsOverRowsWithCounters(t *testing.T) {
 	_, ticket, err := c.Hub.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: lost, KeepAll: true}})
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
-	WantRows(t, `[[1 3 12]]`, must(c.Hub.Query(ctx, `SELECT key = ?, shifts, n FROM people JOIN hours ON who = key`, phone.Key())))
+	must(0, phone.Ready(ctx))
+	WantRows(t, `[[1 3 12]]`, must(phone.Query(ctx, `SELECT key = author(), shifts, n FROM people JOIN hours ON who = key`)))
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A member who is offline edits a row that has a lost device's key in its own, and that points at one of that device's.
-func TestAnEditThatAHandoverStrandsIsAConflict(t *testing.T) {
+func TestAReplacementStrandsNoEdit(t *testing.T) {
 	const text = `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE people (key TEXT PRIMARY KEY);
 		CREATE TABLE remarks (about TEXT REFERENCES people, id INTEGER, text TEXT, PRIMARY KEY (about, id));
@@ -35,7 +35,8 @@ func TestAnEditThatAHandoverStrandsIsAConflict(t *testing.T) {
 	phone := c.Open(t.TempDir(), tidewatch.Options{})
 	must(phone.Join(ctx, must(ticket, err)))
 	carry(other, c.Hub)
-	WantRows(t, `[["edited"]]`, must(c.Hub.Query(ctx, `SELECT written ->> 'text' FROM tidewatch_conflicts WHERE author = ?`, other.Key())))
-	must(0, settle(t, c.Hub, "stranded", applyTo(phone.Key(), 1)))
-	WantRows(t, `[["edited"]]`, must(c.Hub.Query(ctx, `SELECT text FROM remarks WHERE about = ?`, phone.Key())))
+	must(0, phone.Ready(ctx))
+	carry(c.Hub, phone)
+	Play(t, phone, `SELECT text FROM remarks WHERE about = author() => [["edited"]]
+		SELECT * FROM tidewatch_conflicts => []`)
 }
