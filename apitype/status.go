@@ -11,6 +11,7 @@ type Status struct {
 	Name   string `json:"name,omitempty"`
 	// Home is the scope that this device was enrolled for, whatever grants a thief has added: that of its last
 	// ticket, or else of its first write, or else of a grant from the founders. It is empty if there is none of these.
+	// Once the device has left that scope, Home is the scope of the live grants that it has accepted, or empty if they have several.
 	Home string `json:"home,omitempty"`
 
 	// Ready says that it answers reads and writes.

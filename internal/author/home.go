@@ -1,6 +1,7 @@
 package author
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
@@ -45,10 +46,30 @@ func (a *Author) precedes(early, late Pos) bool {
 	return a.ancestry[pair]
 }
 
-// Home is the scope that the history shows a key to have been enrolled for: that of the grant that it
-// began with, or else of its first live grant from the founders. No thief can change either. It is
-// empty if there is no such grant.
-func (a *Author) Home(k op.Key) string {
+// Home is the scope that a key works in, by grants that no thief can choose. That is the scope that the key was enrolled for,
+// unless the key has left that scope and has accepted a grant elsewhere. Then it is the scope of those grants, or empty if they have several.
+// LastTicket is the scope of the last ticket that the key's device has spent, if any.
+func (a *Author) Home(k op.Key, lastTicket string) string {
+	if tickets := a.consent.Tickets; len(tickets) > 0 && a.desk.Find(tickets[len(tickets)-1]) == 0 {
+		return lastTicket // Its grant has yet to arrive.
+	}
+	home := cmp.Or(lastTicket, a.enrolledFor(k))
+	if home == "" {
+		return ""
+	}
+	accepted := a.acceptedGrants(k)
+	worksAtHome := func(g authority.Grant) bool { return a.desk.Catalog().Covers(g.Scope, home) }
+	switch {
+	case len(accepted) == 0 || slices.ContainsFunc(accepted, worksAtHome):
+		return home
+	case slices.ContainsFunc(accepted, func(g authority.Grant) bool { return g.Scope != accepted[0].Scope }):
+		return ""
+	}
+	return accepted[0].Scope
+}
+
+// enrolledFor is the scope of the grant that a key began with, or else of its first live grant from the founders, or empty.
+func (a *Author) enrolledFor(k op.Key) string {
 	if chain, known := a.firstChain(k); known {
 		g, _ := a.desk.Grant(a.desk.FirstUse(chain))
 		return g.Scope

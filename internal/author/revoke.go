@@ -195,6 +195,7 @@ func (p *planner) plan(tips []Pos) (err error) {
 	}
 	p.end(theirs)
 	p.checkUnseenGrants(theirs, unwritable)
+	p.warnOfGrantsLeft()
 	if p.moves {
 		if err := p.withdrawStanding(theirs); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,7 +37,7 @@ func (n *Node) Status() (apitype.Status, error) {
 		if n.peers.lastSyncMs != 0 {
 			s.LastSyncMs = new(n.peers.lastSyncMs)
 		}
-		s.Home = cmp.Or(n.ticketScope, n.replica.Author.Home(n.key))
+		s.Home = n.replica.Author.Home(n.key, n.ticketScope)
 		s.DB, s.Orphans = n.replica.Ledger.DB(), n.engine.Orphans()
 		s.Peers, s.Behind = n.describePeers(peers), n.lacking(now, peers)
 		lag, why := n.overload(now, s.Behind)

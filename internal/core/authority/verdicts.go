@@ -79,11 +79,12 @@ func (v Verdicts) RevokedInOne(other Verdicts) (grants []GrantID) {
 }
 
 // Spent is the most that the live operations under a grant have cost on any one counter of a partition.
-// Barred says how much of that on a chain is cancelled for other reasons than its grants.
-func (v Verdicts) Spent(g GrantID, barred func(Chain) uint64) (spent uint64) {
+// LeftOut says how much of a counter is cancelled for other reasons than its grants, or is outside the view.
+func (v Verdicts) Spent(g GrantID, leftOut func(Chain, Counter) uint64) (spent uint64) {
 	for _, account := range v.spending.under(g) {
-		ordinary := account.live[Ordinary]
-		spent = max(spent, ordinary-min(ordinary, barred(account.chain)), account.live[Membership])
+		for counter, cost := range account.live {
+			spent = max(spent, cost-min(cost, leftOut(account.chain, Counter(counter))))
+		}
 	}
 	return spent
 }

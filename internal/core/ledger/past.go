@@ -128,7 +128,7 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	v.excuses = excuses{}.revised(j, p.authority, true)
 	p.authority.Omit(omitted)
 	v.setVerdicts(p.authority.Verdicts(), p.authority, j, false)
-	v.Cancelled = v.Cancelled.Union(notAt)
+	v.Cancelled, v.costs = v.Cancelled.Union(notAt), new(viewCosts)
 	v.absent, v.hidden = notAt, bitmap.Set{}.With(hidden, nil)
 	if len(p.at) > 0 {
 		v.Catalog = s.schemas.under(p.atVersions)

@@ -315,7 +315,7 @@ func TestAHomeIsNotAThiefsChoice(t *testing.T) {
 	g.enrol(g.lead, "unknown", "volunteer", "north")
 	r := g.replica(t)
 	for name, want := range map[string]string{"wrote": "north", "founders'": "north", "unknown": ""} {
-		if home := r.Home(signer(name).Key()); home != want {
+		if home := r.Home(signer(name).Key(), ""); home != want {
 			t.Errorf("%s: the home is %q, want %q", name, home, want)
 		}
 	}

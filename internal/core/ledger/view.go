@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -35,15 +34,15 @@ type View struct {
 	// Following is the groups whose rows the device shows. It bears on no verdict.
 	Following Following
 
-	source      source
-	controlOps  []Pos // the acts, ascending; there may be more than Len allows
-	verdicts    authority.Verdicts
-	bars        bars
-	excuses     excuses
-	barred      bitmap.Set   // the writes that policy changes cancel, as Cancelled has them
-	barredCosts *barredCosts // nil if nothing has ever been cancelled
-	history     history
-	forks       forkList
+	source     source
+	controlOps []Pos // the acts, ascending; there may be more than Len allows
+	verdicts   authority.Verdicts
+	bars       bars
+	excuses    excuses
+	barred     bitmap.Set // the writes that policy changes cancel, as Cancelled has them
+	costs      *viewCosts // nil if nothing has ever been cancelled
+	history    history
+	forks      forkList
 
 	// In a past view, these are the operations outside at, and the barriers outside from.
 	absent, hidden bitmap.Set
@@ -57,7 +56,7 @@ func (v *View) setVerdicts(verdicts authority.Verdicts, state *authority.State, 
 	x := v.excuses.revised(j, state, grantsChanged)
 	barred := x.left
 	if !bitmap.Same(verdicts.Cancelled, v.verdicts.Cancelled) || !bitmap.Same(barred, v.barred) {
-		v.Cancelled, v.barredCosts = verdicts.Cancelled.Union(barred), new(barredCosts)
+		v.Cancelled, v.costs = verdicts.Cancelled.Union(barred), new(viewCosts)
 	}
 	v.verdicts, v.bars, v.excuses, v.barred = verdicts, j.bars, x, barred
 	v.Lapsed, v.AuthorityHash = verdicts.Lapsed, verdicts.Hash()
@@ -83,39 +82,6 @@ func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(
 
 // IsFounders reports whether an operation uses the founders' grant.
 func (v View) IsFounders(p Pos) bool { return slices.Contains(v.source.Op(p).Uses, authority.Founders) }
-
-// Spent is the most that the live operations under a grant have cost in any one partition.
-func (v View) Spent(g authority.GrantID) uint64 {
-	var barred map[grantChain]uint64
-	if v.barred.Len() > 0 {
-		v.barredCosts.once.Do(func() { v.barredCosts.sums = v.sumBarred() })
-		barred = v.barredCosts.sums
-	}
-	return v.verdicts.Spent(g, func(c authority.Chain) uint64 { return barred[grantChain{g, c}] })
-}
-
-// barredCosts is the cost of the writes that only a policy change cancels. It is worked out when
-// it is first needed, and shared by the views that have the same verdicts.
-type barredCosts struct {
-	once sync.Once
-	sums map[grantChain]uint64
-}
-
-type grantChain struct {
-	grant authority.GrantID
-	chain authority.Chain
-}
-
-func (v *View) sumBarred() map[grantChain]uint64 {
-	sums := map[grantChain]uint64{}
-	for p := range v.barred.Minus(v.verdicts.Cancelled).All() {
-		o := v.source.Op(p)
-		for _, g := range o.Uses {
-			sums[grantChain{g, o.Chain}] += o.Cost
-		}
-	}
-	return sums
-}
 
 // A Grant describes one grant. The founders' has no Key.
 type Grant struct {
