@@ -115,6 +115,9 @@ type Replica struct {
 
 // Open runs the replica in dir until Close. The options may be null.
 func Open(dir string, options *Options) (*Replica, error) {
+	if err := checkZone(); err != nil {
+		return nil, err
+	}
 	if options == nil {
 		options = NewOptions()
 	}
