@@ -197,3 +197,17 @@ func TestTheEditorRecountsBesideOtherEditsAndTheSQLBoxDoesNot(t *testing.T) {
 	runSQL(page, "UPDATE supplies SET quantity = 40, place = 'barn', note = 'wet'", "holds 35")
 	runSQL(page, "UPDATE supplies SET quantity = 35, place = 'barn', note = 'wet'", "is no recount")
 }
+
+func TestCloseAsksBeforeItDiscardsADraft(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, cotsSchema)
+	r.exec(addCots)
+	page.Open(r.link()).See("cots")
+	page.Press("Edit")
+	page.Enter("place", "gym")
+	page.Press("Close")
+	page.Press("Keep writing")
+	page.Press("Save")
+	page.SeeNo("Edit a row")
+	r.wantRows(`SELECT place FROM supplies`, `[["gym"]]`)
+}

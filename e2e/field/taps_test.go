@@ -194,6 +194,8 @@ func TestAVolunteerDecidesOnStockThatWasEnteredTwice(t *testing.T) {
 	phone := w.pickUp(b, vera, dir)
 	phone.See("Your change at Riverside Gym may be counted twice")
 	phone.Press("Decide")
+	phone.See("entered 30. The number is now 60.")
+	phone.Picture("field-entered-twice")
 	phone.Press("It was a count of everything")
 	phone.Press("Make it 30")
 	phone.See("Nothing needs a decision")

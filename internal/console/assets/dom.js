@@ -58,7 +58,7 @@ export function painter(parent, draw) {
   };
 }
 
-/** dialog opens a modal sheet. Its signal aborts when it closes. Escape, or a click outside, asks before it discards typed text. */
+/** dialog opens a modal sheet. Its signal aborts when it closes. However its user leaves it, it asks before it discards typed text. */
 export function dialog(title, ...children) {
   const life = new AbortController();
   const opener = document.activeElement?.dataset.key; // it may have been redrawn by then
@@ -82,7 +82,7 @@ export function dialog(title, ...children) {
       element.remove();
       if (opener) document.querySelector(`[data-key="${CSS.escape(opener)}"]`)?.focus();
     },
-  }, h("div.sheet", h("header", h("h2", title), h("button.quiet", { onclick: close }, "Close")), children));
+  }, h("div.sheet", h("header", h("h2", title), h("button.quiet", { onclick: leave }, "Close")), children));
   document.body.append(element);
   element.showModal();
   return { close, signal: life.signal };

@@ -12,7 +12,7 @@ import { TidewatchProvider, useStatus, useTidewatch } from "tidewatch/react";
 
 import { useDeviceConditions } from "./conditions";
 import { nameOf, peopleSql, type Person, useRows, useUnanswered, useWorld, WorldProvider } from "./data";
-import { ignoreDoubleTaps } from "./gestures";
+import { followMovedCounts, ignoreDoubleTaps } from "./gestures";
 import { Notices } from "./notices";
 import { hasEngine, Joined, startReplica, useEvictable } from "./own";
 import { Avatar, Boundary, useAttempt } from "./parts";
@@ -140,5 +140,6 @@ async function start() {
   root.render(<Joined replica={await startReplica(retryForMs)}>{app}</Joined>);
 }
 
+followMovedCounts();
 ignoreDoubleTaps();
 start().catch((error) => root.render(<p className="empty">The app cannot start: {error.message}.</p>));

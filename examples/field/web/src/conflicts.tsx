@@ -4,7 +4,7 @@ import { useEffect, useState } from "react";
 import { type Conflict, type ConflictKind, type Settlement, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
-import { clock, nameOf, useWorld, useWrite } from "./data";
+import { clock, nameOf, useRows, useWorld, useWrite } from "./data";
 import { describeChange, type Explained, useExplained } from "./describe";
 import { Confirm, Form, Sheet, useAttempt } from "./parts";
 
@@ -62,6 +62,31 @@ const beginnings: Record<string, string> = {
   supplies: "INSERT INTO supplies (org, shelter_org, shelter, item) VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
 };
 
+/** Finds a row of each table that has a note and a count, by its key. */
+const rowsByKey: Record<string, string> = {
+  shelters: "occupancy AS count, note FROM shelters WHERE (org, id) = (?, ?)",
+  reports: "occupancy AS count, note FROM reports WHERE (org, shelter) = (?, ?)",
+  supplies: "quantity AS count, note FROM supplies WHERE (org, shelter_org, shelter, item) = (?, ?, ?, ?)",
+};
+
+/** The other entries that a count was added to, and what the row has now. */
+function Sum({ conflict }: { conflict: Conflict }) {
+  const [row] = useRows<{ count: number }>(`SELECT ${rowsByKey[conflict.table_name]}`, conflict.key);
+  const others = conflict.others.slice(-3), explained = useExplained(others.map(({ op }) => op));
+  return (
+    <p>
+      {others.map(({ op, author, amounts }, i) => <small key={op}>{nameOf({ key: author, name: explained?.[i]?.author_name })} entered {String(Object.values(amounts)[0] ?? 0)}.</small>)}
+      {row && <b>The number is now {row.count}.</b>}
+    </p>
+  );
+}
+
+/** A move that would replace the note of the row that it goes to. */
+interface NoteClash {
+  target: Target;
+  theirs: string;
+}
+
 function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<Conflict[]> }) {
   const db = useTidewatch(), write = useWrite(), { shelters } = useWorld();
   const [op] = useExplained([conflict.op]) ?? [], change = changeOf(op, conflict.id);
@@ -82,6 +107,16 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
     const what = { supplies: conflict.key[3], reports: "headcount" }[conflict.table_name] ?? "entry";
     throw `That shelter has no ${what} on this phone yet, so nothing was moved. This change stays here, and can be moved once it has.`;
   });
+  const [clash, setClash] = useState<NoteClash>(), moved = conflict.written.note;
+  /** Moves the change, unless that would replace a note other than the one that has been `seen`. */
+  async function moveOrAsk(target: Target, seen = "") {
+    const replacesNote = typeof moved === "string" && target.row && (moved !== "" || change?.verb !== "insert");
+    const found = replacesNote ? await db.query(`SELECT ${rowsByKey[conflict.table_name]}`, target.row, { stale: true }) : undefined;
+    const theirs = String(found?.rows[0]?.note ?? "");
+    if (theirs === "" || theirs === seen || theirs === moved) return moveTo(target);
+    setClash({ target: { row: target.row }, theirs });
+    if (seen) throw "Its note has just changed, so nothing was moved. Look again.";
+  }
   async function applyRecount() {
     const now = (await reload()).find(({ id }) => id === conflict.id);
     if (now && Object.values(now.recounts)[0] !== recount) throw "The number has just changed, so nothing was done. Look again, and confirm.";
@@ -95,8 +130,9 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
         <small>{[change?.subject, nameOf({ key: conflict.author, name: op?.author_name }), clock(conflict.time)].filter(Boolean).join(" · ")}</small>
       </span>
       <p>This {outcomes[kind].fate}. {outcomes[kind].why}</p>
+      {recount !== undefined && conflict.table_name in rowsByKey && <Sum conflict={conflict} />}
       {move && (
-        <Form action="Move it there" onSubmit={({ shelter }) => moveTo(move(conflict, ...JSON.parse(shelter!) as [string, string]))}>
+        <Form action="Move it there" onSubmit={({ shelter }) => moveOrAsk(move(conflict, ...JSON.parse(shelter!) as [string, string]))}>
           <select name="shelter" aria-label="Another shelter" required>
             <option value="">Choose another shelter</option>
             {shelters.map((s) => <option key={`${s.org}/${s.id}`} value={JSON.stringify([s.org, s.id])}>{s.name}</option>)}
@@ -104,6 +140,14 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
         </Form>
       )}
       {kind === "barred" && <Form action="Do it after all" onSubmit={() => settle("apply")} />}
+      {clash && (
+        <Sheet title="That shelter has a note already" onClose={() => setClash(undefined)}>
+          <dl><dt>There now</dt><dd>“{clash.theirs}”</dd><dt>To be moved</dt><dd>{moved ? `“${moved}”` : "No note"}</dd></dl>
+          <Form action={moved ? "Keep both" : "Keep its note"} onSubmit={() => moveOrAsk({ ...clash.target, set: { note: `${clash.theirs} ${moved}`.trim() } }, clash.theirs)} />
+          <Form action="Replace its note" onSubmit={() => moveOrAsk(clash.target, clash.theirs)} />
+          <button onClick={() => setClash(undefined)}>Go back</button>
+        </Sheet>
+      )}
       {kind === "hidden" && <Form action="Bring it back" onSubmit={() => settle("apply")} />}
       {kind === "copied" && <Form action="Undo that here too" onSubmit={() => settle("apply")} />}
       {recount !== undefined && (

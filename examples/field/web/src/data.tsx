@@ -187,7 +187,7 @@ function homeOf({ home }: Status, grants: Person[]): string | undefined {
 function useOrg(status: Status, reached: string[], suggested?: string): [org: string, choose: (org: string) => void] {
   const [earlier] = useState(() => kept("org", status));
   const [latest, choose] = useState<string>();
-  const chosen = latest ?? reached.find((org) => org === earlier);
+  const chosen = reached.find((org) => org === (latest ?? earlier));
   useEffect(() => {
     if (chosen !== undefined) keep("org", status, chosen);
   }, [chosen]);
@@ -226,15 +226,15 @@ function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { la
   const groupsOf = (grant: Person) => grant.scope === "*" ? sheltering : [grant.scope];
 
   // A grant for every group says nothing of which to work for, unless there is only one. That stays when others come.
-  const scope = founder ? "*" : homeOf(status, grants);
+  const live = grants.filter((grant) => grant.live), present = live.length > 0 ? live : grants;
+  const scope = founder ? "*" : homeOf(status, present);
   const [onlyGroup, setOnlyGroup] = useState<string>();
   if (onlyGroup === undefined && sheltering.length === 1) setOnlyGroup(sheltering[0]);
-  const [org, chooseOrg] = useOrg(status, grants.flatMap(groupsOf), scope === "*" ? onlyGroup : scope);
+  const [org, chooseOrg] = useOrg(status, present.flatMap(groupsOf), scope === "*" ? onlyGroup : scope);
   if (listed.loading || founder === undefined && grants.length === 0 && status.ready) return <p className="empty">Starting…</p>;
   if (grants.length === 0 && listed.error) return <p className="empty">This phone's rights cannot be read just now.</p>;
   if (grants.length === 0 && (status.behind > 0 || !status.ready)) return <p className="empty">Fetching the database…</p>;
 
-  const live = grants.filter((grant) => grant.live);
   const holds = (role: string, group: string) => group !== "" && live.some((grant) => covers(grant, group) && !outranks(role, grant.role));
   const orgs = [...new Set(live.flatMap(groupsOf))].toSorted();
   const best = grants.filter((grant) => !org || covers(grant, org)).toSorted((a, b) => b.live - a.live || ranks.indexOf(a.role) - ranks.indexOf(b.role))[0];

@@ -25,6 +25,33 @@ export function ignoreDoubleTaps() {
   }, { capture: true });
 }
 
+const repeatMs = 1000;
+
+/**
+ * Gives a repeated tap to the control that counted the last one, if that control has been pushed from under the finger
+ * meanwhile, as by a note or a photo that arrives above it.
+ */
+export function followMovedCounts() {
+  let last: { control: HTMLButtonElement; box: DOMRect; timeStamp: number } | undefined;
+  addEventListener("click", (tap) => {
+    if (tap.detail === 0) return; // It came from the keyboard, or from here.
+    const control = (tap.target as Element).closest<HTMLButtonElement>("[data-repeats] button");
+    const isWithin = ({ left, right, top, bottom }: DOMRect) => left <= tap.x && tap.x <= right && top <= tap.y && tap.y <= bottom;
+    if (last && tap.timeStamp - last.timeStamp < repeatMs && isWithin(last.box) && !isWithin(last.control.getBoundingClientRect())) {
+      tap.preventDefault();
+      tap.stopImmediatePropagation();
+      last.timeStamp = tap.timeStamp;
+      if (last.control.isConnected) last.control.click();
+    } else if (last?.control === control && isWithin(last.box)) {
+      last.timeStamp = tap.timeStamp;
+    } else {
+      last = control ? { control, box: control.getBoundingClientRect(), timeStamp: tap.timeStamp } : undefined;
+    }
+  }, { capture: true });
+  // A finger that scrolls has moved the control itself.
+  for (const gesture of ["wheel", "pointercancel"]) addEventListener(gesture, () => last = undefined, { capture: true, passive: true });
+}
+
 /** What closes each open sheet, with the topmost last. */
 const closers: (() => void)[] = [];
 

@@ -17,6 +17,23 @@ async function isBack(db: Tidewatch, lost: Change): Promise<boolean> {
   return winner.status === "cancelled";
 }
 
+/** How many later operations on its row are looked through for a decision on a write. */
+const mostLater = 20;
+
+/** Whether a write that lost to a removal has been moved to another row since, or this phone has decided on it. */
+async function isDecided(db: Tidewatch, key: string, lost: Change): Promise<boolean> {
+  const { changes: [own, ...rest] = [] } = await db.explain(lost.op);
+  if (!own || rest.length > 0) return false; // The app writes one row at a time, and the notice may be of another.
+  let looked = 0;
+  for await (const { op } of db.log({ table: own.table, row: own.row })) {
+    if (op === lost.op || ++looked > mostLater) break;
+    const { author, status, changes: [marker, application] = [] } = await db.explain(op);
+    const isOfOwn = marker?.marker && status === "live" && String(marker.sets.map(({ value }) => value)) === String(own.sets.map(({ value }) => value));
+    if (isOfOwn && (application || author === key)) return true;
+  }
+  return false;
+}
+
 const leastRestMs = 500, longestRestMs = 20_000;
 /** The list of conflicts reads every row, so a check rests this many times as long as it took. */
 const restFactor = 9;
@@ -35,7 +52,8 @@ export function useLapsing(notices: Change[], onLapsed: (lapsed: Change[]) => vo
       if (settled.length > 0) wanted.onLapsed(settled);
       let hasFailed = false;
       for (const lost of wanted.notices.filter((notice) => notice.overwritten)) {
-        if (await isBack(db, lost).catch(() => void (hasFailed = true))) wanted.onLapsed([lost]);
+        const hasLapsed = async () => await isBack(db, lost) || await isDecided(db, key, lost);
+        if (await hasLapsed().catch(() => void (hasFailed = true))) wanted.onLapsed([lost]);
       }
       if (!hasFailed) checked = wanted;
     }

@@ -102,6 +102,39 @@ export function Form({ action, onSubmit, children }: { action: string; onSubmit(
   return <form onSubmit={submit}>{children}{problem}<button className="primary" disabled={busy}>{action}</button></form>;
 }
 
+export type Option = [value: string, text: string];
+
+interface ChoiceProps {
+  label: string;
+  name: string;
+  /** The first is chosen to begin with. */
+  options: Option[];
+  required: boolean;
+  /** What to say of the chosen option, once that has left the list. */
+  ifGone: string;
+  onChange?(value: string): void;
+}
+
+/** A choice among rows that other phones may remove. A browser would then choose the first instead. This asks for another choice. */
+export function Choice({ label, name, options, required, ifGone, onChange }: ChoiceProps) {
+  const [chosen, setChosen] = useState<Option | undefined>(options[0]);
+  const isGone = !options.some(([value]) => value === chosen?.[0]);
+  function choose({ value, selectedIndex }: HTMLSelectElement) {
+    setChosen(options[isGone ? selectedIndex - 1 : selectedIndex]);
+    onChange?.(value);
+  }
+  return (
+    <label>
+      {label}
+      <select name={name} required={required || isGone} value={isGone ? "" : chosen![0]} onChange={(event) => choose(event.target)}>
+        {isGone && <option value="" disabled>Choose another</option>}
+        {options.map(([value, text]) => <option key={value} value={value}>{text}</option>)}
+      </select>
+      {isGone && chosen && <span className="banner warn" role="alert">{chosen[1]} {ifGone}.</span>}
+    </label>
+  );
+}
+
 interface ConfirmProps {
   question: string;
   /** What will be lost. */

@@ -1,10 +1,13 @@
 import { LocateFixed } from "lucide-react";
 import { useState } from "react";
 
+import { useCounting } from "./counting";
 import { count, Empty, type Shelter, useRows, useWorld, useWrite } from "./data";
+import { supplies } from "./layout";
 import { isRoomKnown, kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
 import { Photos } from "./photos";
+import { useSteady } from "./steady";
 
 function roomText(s: Shelter) {
   if (s.closed) return "Closed";
@@ -13,7 +16,7 @@ function roomText(s: Shelter) {
   return room(s) === 0 ? "Full" : count(room(s), "place");
 }
 
-const mean = (numbers: number[]) => numbers.reduce((a, b) => a + b) / numbers.length;
+const mean = (numbers: number[]) => numbers.reduce((a, b) => a + b, 0) / numbers.length;
 
 const page = 50;
 
@@ -37,12 +40,13 @@ function Nearby({ onPick }: { onPick(shelter: Shelter): void }) {
   const [moved, setMoved] = useState<Place>();
   const [search, setSearch] = useState(""), [most, setMost] = useState(page);
   const [attempt, problem] = useAttempt();
-  if (shelters.length === 0) return <Empty>No shelters have been entered yet.</Empty>;
-
   const here = moved ?? { lat: mean(shelters.map((s) => s.lat)), lon: mean(shelters.map((s) => s.lon)) };
   const chanceOfRoom = (s: Shelter) => s.closed ? 0 : isRoomKnown(s) ? Number(room(s) > 0) : 0.5;
   const found = shelters.filter((s) => folded(s.name).includes(folded(search)));
-  const nearest = found.toSorted((a, b) => chanceOfRoom(b) - chanceOfRoom(a) || kilometres(here, a) - kilometres(here, b)).slice(0, most);
+  const sorted = found.toSorted((a, b) => chanceOfRoom(b) - chanceOfRoom(a) || kilometres(here, a) - kilometres(here, b));
+  const nearest = useSteady(sorted.slice(0, most), (s) => JSON.stringify([s.org, s.id]));
+  if (shelters.length === 0) return <Empty>No shelters have been entered yet.</Empty>;
+
   const locate = () => attempt(() => new Promise<void>((resolve, reject) => navigator.geolocation.getCurrentPosition(
     ({ coords }) => resolve(setMoved({ lat: coords.latitude, lon: coords.longitude })),
     () => reject("Your position is not available. Tap the map where you are."),
@@ -57,7 +61,7 @@ function Nearby({ onPick }: { onPick(shelter: Shelter): void }) {
         {problem}
         <h3>Nearest with room{!moved && <small>Tap the map where you are</small>}</h3>
         {shelters.length > 10 && <input type="search" aria-label="Find a shelter" placeholder="Find a shelter" value={search} onChange={(e) => setSearch(e.target.value)} />}
-        <ul className="list">
+        <ul className="list" data-steady>
           {nearest.map((s) => (
             <li key={`${s.org}/${s.id}`}>
               <button className="row" onClick={() => onPick(s)}>
@@ -107,17 +111,11 @@ function ShelterSheet({ shelter: s, isGone, onClose }: ShelterProps & { onClose(
 
 /** A shelter's headcount and its note. */
 function Report({ shelter: s, isGone }: ShelterProps) {
-  const { me, layout } = useWorld(), write = useWrite();
+  const { me, layout } = useWorld(), countAt = useCounting(layout.headcount);
   const [attempt, problem] = useAttempt();
   const [editing, setEditing] = useState(false);
   const reports = me.holds("volunteer", s.org);
-  const countIn = (people: number) => attempt(async () => {
-    const shelter = { org: s.org, id: s.id }, add = () => write(layout.countIn, { ...shelter, people });
-    const { rows_affected } = await add();
-    if (rows_affected > 0 || people < 0 || !layout.beginReport) return;
-    await write(layout.beginReport, shelter);
-    await add();
-  });
+  const countIn = (people: number) => attempt(() => countAt({ org: s.org, id: s.id }, s.occupancy, people));
   if (isGone && !editing) return null;
   return (
     <>
@@ -155,18 +153,16 @@ function NoteForm({ shelter: s, isGone, onSaved }: ShelterProps & { onSaved(): v
 }
 
 function Stock({ shelter: s, isGone }: ShelterProps) {
-  const { me, status } = useWorld(), write = useWrite();
+  const { me, status } = useWorld(), countAt = useCounting(supplies);
   const [attempt, problem] = useAttempt();
   const [adding, setAdding] = useState(false);
   const stock = useRows<{ org: string; item: string; quantity: number }>(
     "SELECT org, item, quantity FROM supplies WHERE shelter_org = ? AND shelter = ? ORDER BY item, org",
     [s.org, s.id],
   );
-  const add = (org: string, item: string, by: number) => write(
-    `INSERT INTO supplies (org, shelter_org, shelter, item, quantity) VALUES (:org, :shelter_org, :shelter, :item, :by)
-     ON CONFLICT DO UPDATE SET quantity = quantity + :by WHERE :by > 0 OR quantity > 0`,
-    { org, shelter_org: s.org, shelter: s.id, item, by },
-  );
+  const shown = useSteady(stock, ({ org, item }) => JSON.stringify([org, item]));
+  const quantityOf = (org: string, item: string) => stock.find((had) => had.org === org && had.item === item)?.quantity ?? 0;
+  const add = (org: string, item: string, by: number) => countAt({ org, shelter_org: s.org, shelter: s.id, item }, quantityOf(org, item), by);
   // With one spelling, two phones that add the same item offline make one row.
   const spelt = (item: string) => stock.find((had) => had.org === me.org && folded(had.item) === folded(item))?.item ?? item.replace(/^./u, (first) => first.toUpperCase());
   if (isGone && !adding) return null;
@@ -183,9 +179,9 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
         </Form>
       )}
       {problem}
-      {stock.length === 0 && <Empty className="quiet">{status.partitions ? "Your group has no stock here." : "Nothing is stocked here."}</Empty>}
-      <ul className="list">
-        {stock.map(({ org, item, quantity }) => (
+      {shown.length === 0 && <Empty className="quiet">{status.partitions ? "Your group has no stock here." : "Nothing is stocked here."}</Empty>}
+      <ul className="list" data-steady>
+        {shown.map(({ org, item, quantity, isGone: isRemoved }) => (
           <li key={`${org}/${item}`} className="row">
             <span className="grow">{item}{org !== me.org && <small>the {org} group's</small>}</span>
             {quantity < 10 && <span className="chip warn">Low</span>}
@@ -193,7 +189,7 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
               value={quantity}
               less={`Take one: ${item}`}
               more={`Return one: ${item}`}
-              onStep={me.holds("volunteer", org) ? (by) => attempt(() => add(org, item, by)) : undefined}
+              onStep={me.holds("volunteer", org) && !isRemoved ? (by) => attempt(() => add(org, item, by)) : undefined}
             />
           </li>
         ))}

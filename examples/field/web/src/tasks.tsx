@@ -3,8 +3,9 @@ import { useState } from "react";
 import { useTidewatch } from "tidewatch/react";
 
 import { Empty, nameOf, nameSql, peopleSql, type Person, useRows, useWorld, useWrite } from "./data";
-import { Confirm, Form, Sheet, useAttempt } from "./parts";
+import { Choice, Confirm, Form, type Option, Sheet, useAttempt } from "./parts";
 import { Photos } from "./photos";
+import { useSteady } from "./steady";
 
 interface Task {
   org: string;
@@ -34,6 +35,8 @@ interface Assignment {
   live: number;
 }
 
+const idOf = ({ org, id }: Pick<Task, "org" | "id">) => JSON.stringify([org, id]);
+
 const openTasks = "tasks t JOIN shelters s ON (s.org, s.id) = (t.shelter_org, t.shelter) AND t.status = 'open'";
 
 export function useMyTasks() {
@@ -55,7 +58,7 @@ function Heading({ task }: { task: Task }) {
 }
 
 export function Tasks() {
-  const { me } = useWorld(), write = useWrite(), mine = useMyTasks();
+  const { me } = useWorld(), write = useWrite(), mine = useSteady(useMyTasks(), idOf);
   const [attempt, problem] = useAttempt();
   const answer = (task: Task, status: string) =>
     attempt(() => write("UPDATE assignments SET status = ? WHERE org = ? AND task = ? AND volunteer = ?", [status, task.org, task.id, me.acts_as]));
@@ -67,12 +70,12 @@ export function Tasks() {
       {mine.map((task) => {
         const { label, tone, next, back } = stages[task.status]!;
         return (
-          <article className="card" key={`${task.org}/${task.id}`}>
+          <article className="card" data-steady key={`${task.org}/${task.id}`}>
             <div className="spread"><Heading task={task} /><span className={`chip ${tone}`}>{label}</span></div>
             {me.holds("volunteer", task.org) && (
               <div className="buttons">
-                {next && <button className="primary" aria-label={`${next[1]}: ${task.title}`} onClick={() => answer(task, next[0])}>{next[1]}</button>}
-                {back && <button aria-label={`${back[1]}: ${task.title}`} onClick={() => answer(task, back[0])}>{back[1]}</button>}
+                {next && <button disabled={task.isGone} className="primary" aria-label={`${next[1]}: ${task.title}`} onClick={() => answer(task, next[0])}>{next[1]}</button>}
+                {back && <button disabled={task.isGone} aria-label={`${back[1]}: ${task.title}`} onClick={() => answer(task, back[0])}>{back[1]}</button>}
               </div>
             )}
             <Photos of="task" org={task.org} id={task.id} title={task.title} />
@@ -111,8 +114,8 @@ function Board() {
   const { me } = useWorld(), write = useWrite();
   const [attempt, problem] = useAttempt();
   const [assigning, setAssigning] = useState<Task | "new">();
-  const tasks = useRows<Task>(`SELECT t.org, t.id, t.title, t.priority, s.name AS place FROM ${openTasks} WHERE t.org = ? ORDER BY t.priority, t.title`, [me.org]);
-  const assignments = useAssignments(me.org);
+  const open = useRows<Task>(`SELECT t.org, t.id, t.title, t.priority, s.name AS place FROM ${openTasks} WHERE t.org = ? ORDER BY t.priority, t.title`, [me.org]);
+  const tasks = useSteady(open, idOf), assignments = useAssignments(me.org);
   const finish = (task: Task) => attempt(() => write(markTask, ["done", task.org, task.id]));
   const unassign = (a: Assignment) => write("DELETE FROM assignments WHERE org = ? AND task = ? AND volunteer = ?", [me.org, a.task, a.key]);
   return (
@@ -121,7 +124,7 @@ function Board() {
       {problem}
       {tasks.length === 0 && <Empty>No task is open.</Empty>}
       {tasks.map((task) => (
-        <article className="card" key={task.id}>
+        <article className="card" data-steady key={task.id}>
           <Heading task={task} />
           {assignments.filter((a) => a.task === task.id).map((a) => (
             <div className="spread" key={a.key}>
@@ -133,8 +136,8 @@ function Board() {
             </div>
           ))}
           <div className="buttons">
-            <button aria-label={`Assign: ${task.title}`} onClick={() => setAssigning(task)}>Assign</button>
-            <button onClick={() => finish(task)}>Mark as done</button>
+            <button disabled={task.isGone} aria-label={`Assign: ${task.title}`} onClick={() => setAssigning(task)}>Assign</button>
+            <button disabled={task.isGone} onClick={() => finish(task)}>Mark as done</button>
           </div>
           <Photos of="task" org={task.org} id={task.id} title={task.title} />
         </article>
@@ -216,18 +219,13 @@ function AssignSheet({ task, assignments, onClose }: { task?: Task; assignments:
           <>
             <label>What needs doing<input name="title" required maxLength={200} /></label>
             <div className="pair">
-              <label>Where<select name="shelter" required>{shelters.map((s) => <option key={`${s.org}/${s.id}`} value={JSON.stringify([s.org, s.id])}>{s.name}</option>)}</select></label>
+              <Choice label="Where" name="shelter" required options={shelters.map((s) => [JSON.stringify([s.org, s.id]), s.name])} ifGone="has just been removed" />
               <label>Priority<select name="priority" defaultValue={3}><option value={1}>Urgent</option><option value={3}>Normal</option><option value={5}>Can wait</option></select></label>
             </div>
           </>
         )}
-        <label>
-          Who
-          <select name="volunteer" required={Boolean(task)} onChange={(e) => setChosen(e.target.value)}>
-            <option value="">Nobody yet</option>
-            {volunteers.map((v) => <option key={v.key} value={v.acts_as}>{nameOf(v)}</option>)}
-          </select>
-        </label>
+        <Choice label="Who" name="volunteer" required={Boolean(task)} onChange={setChosen} ifGone="is no longer a volunteer here"
+          options={[["", "Nobody yet"], ...volunteers.map((v): Option => [v.acts_as, nameOf(v)])]} />
         {earlier && (
           <label className="banner warn spread" key={chosen + earlier.status}>
             <input type="checkbox" name="replaces" value={earlier.status} aria-label="Ask again" required />
