@@ -1156,9 +1156,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [top-up-drains-first-reserve](top-up-drains-first-reserve.md): after a top-up, a granter's reserve may not pay to revoke everyone
 - [twin-starves-on-slow-line](twin-starves-on-slow-line.md): while a folder and its copy both run, their backlogs barely reach a hub on slow lines
 - [two-submitters-subtract-twice](two-submitters-subtract-twice.md): two devices submitted one drop, and a count of 40 became −60
-- [handover-beats-unsent-write](handover-beats-unsent-write.md): a handover can still wipe a row that the successor has written and not sent †
-- [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key †
-- [twice-copied-row-misses-wider-cut](twice-copied-row-misses-wider-cut.md): a row that was handed over twice, and corrected, is not listed when the cut widens †
 - [two-successors](two-successors.md): two tickets to replace one key each let a device in
 - [unchanged-schema-wipes-tables](unchanged-schema-wipes-tables.md): the founding file empties its tables when it is given to `migrate`
 - [unfetched-group-does-not-stop-key-change](unfetched-group-does-not-stop-key-change.md): a hub that had never fetched a group changed a key of the root, and the group's rows vanished
@@ -1180,6 +1177,14 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did †
 - [resumed-stream-misses-overwrite](resumed-stream-misses-overwrite.md): a stream that was resumed while a winner was cancelled for the second time never told of its overwrite
+- [handover-beats-unsent-write](handover-beats-unsent-write.md): a handover can still wipe a row that the successor has written and not sent †
+- [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key †
+- [twice-copied-row-misses-wider-cut](twice-copied-row-misses-wider-cut.md): a row that was handed over twice, and corrected, is not listed when the cut widens †
+- [revoke-hides-grant-in-other-group](revoke-hides-grant-in-other-group.md): `revoke` said nothing of a stolen key's role in another group †
+- [home-names-group-that-was-left](home-names-group-that-was-left.md): the status's `home` named a group that the device had left †
+- [past-view-spent](past-view-spent.md): a past view's `spent` counted later operations †
+- [phone-localtime-is-utc](phone-localtime-is-utc.md): on phones, SQL's `'localtime'` was UTC †
+- [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved †
 - [failed-dump-leaves-tables](failed-dump-leaves-tables.md): a large dump that failed part of the way left its tables behind †
