@@ -226,9 +226,6 @@ func devicesCommand(g *globals) *cobra.Command {
 					t.Add(fmt.Sprintf("%.12s", row[0].Text()), row[1].Text(), row[2].Text(), row[3].Text(), granter, row[5].Text(), left)
 				}
 				t.Print(g.out, "")
-				if rows.Groups != nil && !slices.Contains(rows.Groups, "*") {
-					fmt.Fprintln(g.notes, "The members of groups that this device does not follow are left out.")
-				}
 			})
 		}),
 	}

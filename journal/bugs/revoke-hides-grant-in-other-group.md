@@ -6,6 +6,6 @@
 
 **Cause.** A revocation ends only what its author outranks, and the tables leave out the members of other groups.
 
-**Fix.** The plan warns of each role that the key keeps, from the ledger, which has them all. So do its dry run and `replace`. `devices` says that it leaves groups out. The other group's coordinator still gets no alert: a volunteer who only leaves one group makes the same revocation.
+**Fix.** The plan warns of each role that the key keeps, from the ledger, which has them all. So do its dry run and `replace`. The other group's coordinator still gets no alert: a volunteer who only leaves one group makes the same revocation.
 
 **Test.** `TestARevocationNamesTheRolesThatItLeavesInOtherGroups`, in internal/testing/acceptance/members.

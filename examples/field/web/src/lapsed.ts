@@ -12,9 +12,11 @@ async function findSettled(db: Tidewatch, key: string, notices: Change[]): Promi
   return notices.filter((notice) => !rows.some(({ id, kind }) => id === notice.conflict && kind === notice.kind));
 }
 
-async function isBack(db: Tidewatch, lost: Change): Promise<boolean> {
+/** Whether the winner is cancelled, or has removed the row, which the notice of a stranded change says better. */
+async function isBackOrToldTwice(db: Tidewatch, lost: Change, notices: Change[]): Promise<boolean> {
   const winner = await db.explain(lost.by!);
-  return winner.status === "cancelled";
+  const isStranded = notices.some(({ op, kind }) => op === lost.op && kind === "stranded");
+  return winner.status === "cancelled" || isStranded && Boolean(winner.changes?.some(({ verb }) => verb === "delete"));
 }
 
 /** How many later operations on its row are looked through for a decision on a write. */
@@ -52,7 +54,7 @@ export function useLapsing(notices: Change[], onLapsed: (lapsed: Change[]) => vo
       if (settled.length > 0) wanted.onLapsed(settled);
       let hasFailed = false;
       for (const lost of wanted.notices.filter((notice) => notice.overwritten)) {
-        const hasLapsed = async () => await isBack(db, lost) || await isDecided(db, key, lost);
+        const hasLapsed = async () => await isBackOrToldTwice(db, lost, wanted.notices) || await isDecided(db, key, lost);
         if (await hasLapsed().catch(() => void (hasFailed = true))) wanted.onLapsed([lost]);
       }
       if (!hasFailed) checked = wanted;

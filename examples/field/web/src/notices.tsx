@@ -82,22 +82,19 @@ function useNotices() {
 
 export function Notices() {
   const { notices, dismiss } = useNotices();
-  // A write whose row was removed is told of twice. The notice that leads to a decision says it better.
-  const isStranded = ({ op }: Change) => notices.some((other) => other.op === op && other.kind === "stranded");
-  const withTwins = (...changes: Change[]) => notices.filter((other) => changes.some((change) => other === change || other.overwritten && change.kind === "stranded" && other.op === change.op));
   const cancelled = notices.filter((change) => !change.overwritten && !change.conflict);
-  const [first, ...rest] = notices.filter((change) => change.conflict || change.overwritten && !isStranded(change));
+  const [first, ...rest] = notices.filter((change) => change.overwritten || change.conflict);
   // The sheet outlasts the notice that opened it, which a decision ends.
   const [deciding, setDeciding] = useState<Change>();
   function endDeciding() {
-    dismiss(...withTwins(...notices.filter((change) => change === deciding)));
+    dismiss(...notices.filter((change) => change === deciding));
     setDeciding(undefined);
   }
   return (
     <div className="notices" role="status">
       {cancelled.length > 0 && <Cancelled changes={cancelled} onDismiss={() => dismiss(...cancelled)} />}
       {first && (first.conflict
-        ? <Conflicted key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(...withTwins(first))} onDecide={() => setDeciding(first)} />
+        ? <Conflicted key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(first)} onDecide={() => setDeciding(first)} />
         : <Overwritten key={noticeId(first)} change={first} more={rest.length} onDismiss={() => dismiss(first)} />)}
       {deciding && <ConflictsSheet onClose={endDeciding} />}
     </div>
