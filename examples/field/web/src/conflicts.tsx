@@ -142,7 +142,8 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
       {kind === "barred" && <Form action="Do it after all" onSubmit={() => settle("apply")} />}
       {clash && (
         <Sheet title="That shelter has a note already" onClose={() => setClash(undefined)}>
-          <dl><dt>There now</dt><dd>“{clash.theirs}”</dd><dt>To be moved</dt><dd>{moved ? `“${moved}”` : "No note"}</dd></dl>
+          <p><small>There now</small>“{clash.theirs}”</p>
+          <p><small>To be moved</small>{moved ? `“${moved}”` : "No note"}</p>
           <Form action={moved ? "Keep both" : "Keep its note"} onSubmit={() => moveOrAsk({ ...clash.target, set: { note: `${clash.theirs} ${moved}`.trim() } }, clash.theirs)} />
           <Form action="Replace its note" onSubmit={() => moveOrAsk(clash.target, clash.theirs)} />
           <button onClick={() => setClash(undefined)}>Go back</button>
