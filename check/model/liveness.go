@@ -48,12 +48,12 @@ func (m *Model) Heads() (heads []wire.ID) {
 	return heads
 }
 
-// isLive is the protocol's live(op), given the verdicts that it depends on.
-func (m *Model) isLive(e *entry) bool {
+// isUpheld reports whether an operation is live, or is only barred, given the verdicts that it depends on.
+func (m *Model) isUpheld(e *entry) bool {
 	if e.Kind == wire.Proof {
 		return m.Live(e.Suspends.Op)
 	}
-	return !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.upholds(g, e) }) && !m.isBarred(e)
+	return !slices.ContainsFunc(e.Uses, func(g wire.Ref) bool { return !m.upholds(g, e) })
 }
 
 // upholds is the protocol's upholds(g, op).
@@ -113,7 +113,11 @@ func (m *Model) updateCut(r *entry) {
 
 // rejudge brings e's verdict up to date, and then all that depend on it.
 func (m *Model) rejudge(e *entry) {
-	live := m.isLive(e)
+	if upheld := m.isUpheld(e); upheld != e.upheld {
+		e.upheld = upheld
+		m.updateHistory(e)
+	}
+	live := e.upheld && (e.Kind == wire.Proof || !m.isBarred(e))
 	if live == e.live {
 		return
 	}
@@ -125,7 +129,6 @@ func (m *Model) rejudge(e *entry) {
 	} else {
 		m.alive--
 	}
-	m.updateHistory(e)
 	if m.rejudged[e] {
 		delete(m.rejudged, e)
 	} else {
@@ -177,7 +180,7 @@ func (m *Model) updateMarked(barrier *entry) {
 }
 
 func (m *Model) isWanted(e *entry) bool {
-	return e.live || slices.ContainsFunc(m.markedBy[e.Mark()], func(barrier *entry) bool { return m.Stands(barrier.ID) })
+	return e.upheld || slices.ContainsFunc(m.markedBy[e.Mark()], func(barrier *entry) bool { return m.Stands(barrier.ID) })
 }
 
 // A membership says whether an operation is in a history, and how many of its children are.

@@ -72,6 +72,7 @@ type entry struct {
 	rulesNumber uint64
 	lost        losses // in its catalog, or by the operation itself
 
+	upheld    bool // by all its grants, so that it is live unless it is barred
 	live      bool
 	liveSince int
 	forbidden bool // by the policy barriers, if it had only the grants that it uses

@@ -101,7 +101,7 @@ func (m *Model) reviewSettlements() {
 			}
 		}
 		for _, w := range r.writes {
-			if w.live || slices.ContainsFunc(w.Uses, func(g wire.Ref) bool { return !m.upholds(g, w.entry) }) {
+			if w.live || !w.upheld {
 				continue
 			}
 			if application := m.chosen(w, false); application != nil && application.rulesNumber >= 4 { // The write is barred.
