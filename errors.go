@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/node"
@@ -39,6 +40,7 @@ const (
 	ErrConstraint     Code = "constraint"      // a row breaks the schema
 	ErrTooLarge       Code = "too_large"       // beyond a size limit
 	ErrCatchingUp     Code = "catching_up"     // the replica lacks what its peers have; try again
+	ErrLostWrite      Code = "lost_write"      // an earlier write that the SessionToken named is missing; the next call goes on without it
 	ErrOverloaded     Code = "overloaded"      // too much is queued; try again
 	ErrTimeout        Code = "timeout"         // the context ended, or the SQL ran too long
 	ErrClosed         Code = "closed"          // the DB is closed
@@ -100,6 +102,8 @@ var codes = []struct {
 }{
 	{node.ErrStopped, ErrCatchingUp}, // it is being repaired; DB.wrap knows if it is closed
 	{node.ErrCatchingUp, ErrCatchingUp},
+	{node.ErrLostWrite, ErrLostWrite},
+	{receipt.ErrInvalid, ErrBadRequest},
 	{node.ErrOverloaded, ErrOverloaded},
 	{sandbox.ErrBusy, ErrOverloaded},
 	{replica.ErrSchemaChanged, ErrOverloaded},

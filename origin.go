@@ -28,6 +28,16 @@ func detectCopy(dir string, folder disk.FS, key Key) bool {
 	return true
 }
 
+// A pulse is the node's [node.Pulse] in the folder of that name.
+type pulse string
+
+func (dir pulse) Note(p coverage.Progress) { local.Pulse(string(dir), p.Generation, p.Saved) }
+
+func (dir pulse) Last() (p coverage.Progress) {
+	p.Generation, p.Saved = local.Pulsed(string(dir))
+	return p
+}
+
 // markAfterStart marks a folder that is no copy as in use here.
 func (db *DB) markAfterStart(n *node.Node) {
 	if node.BeganAsCopy(n) {

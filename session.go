@@ -30,8 +30,11 @@ func statementResultOf(r sandbox.Result) StatementResult {
 // A Session takes SQL as a SQLite connection does: each statement is a transaction of
 // its own, unless BEGIN or SAVEPOINT has opened one. It is what a driver is built on. It
 // is for one goroutine at a time, and holds nothing between transactions.
+//
+// Its calls carry its [SessionToken], unless their contexts have another.
 type Session struct {
 	db       *DB
+	token    *SessionToken
 	tally    sandbox.Tally
 	saved    Result
 	commits  int
@@ -45,7 +48,21 @@ type Session struct {
 }
 
 // Session opens a session. The caller must Close it.
-func (db *DB) Session() *Session { return &Session{db: db} }
+func (db *DB) Session() *Session { return db.SessionWith(new(SessionToken)) }
+
+// SessionWith opens a session that goes on from an earlier one's token, or shares a token with others.
+func (db *DB) SessionWith(token *SessionToken) *Session { return &Session{db: db, token: token} }
+
+// Token is the session's token, which each call brings up to date.
+func (s *Session) Token() *SessionToken { return s.token }
+
+// withToken gives a call the session's token, unless its context has one.
+func (s *Session) withToken(ctx context.Context) context.Context {
+	if SessionOf(ctx) != nil {
+		return ctx
+	}
+	return WithSession(ctx, s.token)
+}
 
 // ForbidWrites makes the session refuse, from its next transaction on, whatever would change the database.
 //
@@ -85,7 +102,7 @@ func (s *Session) Run(ctx context.Context, sql string, args ...any) (StatementRe
 		return StatementResult{}, err
 	}
 	statement.Tally = s.tally
-	result, err := s.run(ctx, statement)
+	result, err := s.run(s.withToken(ctx), statement)
 	if err != nil {
 		return StatementResult{}, s.db.wrap(err)
 	}
@@ -150,7 +167,7 @@ func (s *Session) runInside(ctx context.Context, kind sandbox.Kind, st sandbox.S
 	switch {
 	case err != nil || len(s.savepoints) == 0:
 	case commits:
-		err = s.commit()
+		err = s.commit(ctx)
 	case kind == sandbox.Savepoint:
 		s.savepoints = append(s.savepoints, name)
 	case kind == sandbox.Release && named > 0:
@@ -174,7 +191,7 @@ func (s *Session) control(ctx context.Context, kind sandbox.Kind, sql string) er
 	case kind == sandbox.Commit && s.tx == nil:
 		return errorf(ErrSyntax, "cannot commit - no transaction is active")
 	case kind == sandbox.Commit:
-		return s.commit()
+		return s.commit(ctx)
 	case s.tx == nil:
 		return errorf(ErrSyntax, "cannot rollback - no transaction is active")
 	}
@@ -226,12 +243,12 @@ func (s *Session) mendable() error {
 }
 
 // commit ends the transaction, unless the client can still mend it.
-func (s *Session) commit() error {
+func (s *Session) commit(ctx context.Context) error {
 	if err := s.mendable(); err != nil {
 		return err
 	}
 	defer s.Close()
-	saved, err := s.tx.Commit()
+	saved, err := s.tx.CommitFor(SessionOf(ctx))
 	if err == nil {
 		s.saved = resultOf(saved)
 		s.commits++
@@ -274,7 +291,7 @@ func (s *Session) Rerun(ctx context.Context, statements []Statement, replace fun
 		}
 	}
 	bound[0].Tally = s.tallyAtBegin
-	saved, err := s.db.node.Load().Execute(ctx, bound, nil, "")
+	saved, err := s.db.node.Load().Execute(s.withToken(ctx), bound, nil, "")
 	if err != nil {
 		return s.db.wrap(err)
 	}
@@ -322,5 +339,5 @@ func SQLiteCode(err error) string {
 
 var sqliteCodes = map[Code]string{
 	ErrConstraint: "SQLITE_CONSTRAINT", ErrForbidden: "SQLITE_AUTH", ErrTooLarge: "SQLITE_TOOBIG", ErrDiskFull: "SQLITE_FULL",
-	ErrOverloaded: "SQLITE_BUSY", ErrCatchingUp: "SQLITE_BUSY", ErrTimeout: "SQLITE_INTERRUPT",
+	ErrOverloaded: "SQLITE_BUSY", ErrCatchingUp: "SQLITE_BUSY", ErrLostWrite: "SQLITE_ABORT", ErrTimeout: "SQLITE_INTERRUPT",
 }

@@ -266,12 +266,11 @@ func Open(dir string, o Options) (*DB, error) {
 		local.MarkAsCopy(dir)
 	}
 	db.isUnmarkedCopy.Store(o.Copied || isDetectedCopy)
-	afterOwnSave := func() { local.Pulse(dir) }
 	n, err := node.Start(node.Config{
 		Folder: folder, Scratch: filepath.Join(dir, scratchFolder, "verifying"), Signer: signer, DB: o.DB, Logger: o.Logger, Offline: o.Offline,
 		ValuesPath: filepath.Join(dir, valuesFolder), Values: values.Settings(o.Values),
 		Listen: o.Listen, AnyPort: o.AnyPort, Peers: o.Peers, Discovery: !o.NoDiscovery, Congestion: o.Congestion, HubLinks: o.HubLinks, Follow: o.Follow,
-		NoDialling: o.NoDialling, Copied: db.IsCopy(), IsUnstamped: !local.IsStamped(dir), AcceptOldDisk: o.AcceptOldDisk, AfterOwnSave: afterOwnSave,
+		NoDialling: o.NoDialling, Copied: db.IsCopy(), IsUnstamped: !local.IsStamped(dir), AcceptOldDisk: o.AcceptOldDisk, Pulse: pulse(dir),
 		GiveUpLostWork: o.GiveUpLostWork, AsTool: o.AsTool, LeaveOutParts: o.LeaveOutParts, HasLatestTickets: !o.Copied && local.HasLatestTickets(dir),
 	})
 	if err != nil {

@@ -11,6 +11,9 @@
 // [*tidewatch.Error]s. Rather than fail with [tidewatch.ErrCatchingUp], a call
 // waits for the replica for as long as its context allows.
 //
+// All connections of a pool share one [tidewatch.SessionToken]. To have it outlast the process, use [WrapSession].
+// A call whose context is from [tidewatch.WithSession] carries that token instead.
+//
 // # Transactions
 //
 // A transaction reads the tables as they were when it began, with its own
@@ -51,15 +54,21 @@ const Name = "tidewatch"
 func init() { sql.Register(Name, folderDriver{}) }
 
 // Wrap returns a sql.DB that uses db. Closing it leaves db open.
-func Wrap(db *tidewatch.DB) *sql.DB { return sql.OpenDB(connector{db, new(atomic.Bool)}) }
+func Wrap(db *tidewatch.DB) *sql.DB { return WrapSession(db, new(tidewatch.SessionToken)) }
+
+// WrapSession is Wrap for a program that keeps its token from one run to the next.
+func WrapSession(db *tidewatch.DB, token *tidewatch.SessionToken) *sql.DB {
+	return sql.OpenDB(connector{db, token, new(atomic.Bool)})
+}
 
 type connector struct {
 	db        *tidewatch.DB
+	token     *tidewatch.SessionToken
 	abandoned *atomic.Bool
 }
 
 func (c connector) Connect(context.Context) (driver.Conn, error) {
-	return &conn{db: c.db, session: c.db.Session(), abandoned: c.abandoned}, nil
+	return &conn{db: c.db, session: c.db.SessionWith(c.token), abandoned: c.abandoned}, nil
 }
 func (c connector) Driver() driver.Driver { return folderDriver{} }
 
@@ -84,7 +93,7 @@ func (folderDriver) OpenConnector(source string) (driver.Connector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return owner{connector{db, new(atomic.Bool)}}, nil
+	return owner{connector{db, new(tidewatch.SessionToken), new(atomic.Bool)}}, nil
 }
 
 func parseSource(source string) (dir string, o tidewatch.Options, err error) {

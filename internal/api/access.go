@@ -40,11 +40,11 @@ func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
 	case slices.Contains(s.Origins, origin):
 		h := w.Header()
 		h.Set("Access-Control-Allow-Origin", origin)
-		h.Set("Access-Control-Expose-Headers", RunHeader+", "+ResumeHeader)
+		h.Set("Access-Control-Expose-Headers", RunHeader+", "+ResumeHeader+", "+SessionHeader)
 		h.Set("Vary", "Origin")
 		if r.Method == http.MethodOptions { // the browser asks before it sends a token
 			h.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-			h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, X-Libsql-Client-Version")
+			h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, X-Libsql-Client-Version, "+SessionHeader)
 			h.Set("Access-Control-Allow-Private-Network", "true")
 			h.Set("Access-Control-Max-Age", "600")
 			w.WriteHeader(http.StatusNoContent)
@@ -79,8 +79,9 @@ func bears(r *http.Request, token string) bool {
 	return sent != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(sent), []byte(token)) == 1
 }
 
-// authorized lets in the holder of either token.
+// authorized lets in the holder of either token, whose call then carries its session's token.
 func (s *server) authorized(next handler) handler {
+	next = inSession(next)
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if !bears(r, s.Token) && !bears(r, s.readOnlyToken) {
 			w.Header().Set("WWW-Authenticate", "Bearer")

@@ -348,6 +348,7 @@ var statuses = map[tidewatch.Code]int{
 	tidewatch.ErrConstraint:     http.StatusConflict,
 	tidewatch.ErrTooLarge:       http.StatusRequestEntityTooLarge,
 	tidewatch.ErrCatchingUp:     http.StatusServiceUnavailable,
+	tidewatch.ErrLostWrite:      http.StatusConflict,
 	tidewatch.ErrOverloaded:     http.StatusServiceUnavailable,
 	tidewatch.ErrTimeout:        http.StatusServiceUnavailable,
 	tidewatch.ErrDiskFull:       http.StatusInsufficientStorage,

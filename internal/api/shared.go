@@ -28,10 +28,11 @@ type sharedStream struct {
 // A sharedLine is one line of a shared stream. The first names the stream, and
 // each of the others is an event of one subscription.
 type sharedLine struct {
-	Stream string `json:"stream,omitempty"`
-	ID     *int64 `json:"id,omitempty"`
-	Event  string `json:"event,omitempty"`
-	Data   any    `json:"data,omitempty"`
+	Stream  string `json:"stream,omitempty"`
+	ID      *int64 `json:"id,omitempty"`
+	Event   string `json:"event,omitempty"`
+	Data    any    `json:"data,omitempty"`
+	Session string `json:"session,omitempty"`
 }
 
 func (s *server) openShared(w http.ResponseWriter, r *http.Request) error {
@@ -69,7 +70,8 @@ var (
 )
 
 // start runs a subscription until it is stopped, or fails with an error event.
-func (s *sharedStream) start(id int64, follow func(context.Context, emitter) error) error {
+// The subscription carries the token of the call that has opened it, and the error event has that token as the subscription has left it.
+func (s *sharedStream) start(id int64, token *tidewatch.SessionToken, follow func(context.Context, emitter) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -80,14 +82,14 @@ func (s *sharedStream) start(id int64, follow func(context.Context, emitter) err
 	case len(s.open) >= limit.Streams:
 		return errStreamFull
 	}
-	ctx, cancel := context.WithCancel(s.ctx)
+	ctx, cancel := context.WithCancel(tidewatch.WithSession(s.ctx, token))
 	s.open[id] = cancel
 	emit := func(name string, data any) error { return s.send(sharedLine{ID: &id, Event: name, Data: data}) }
 	s.running.Go(func() {
 		err := follow(ctx, emit)
 		if ctx.Err() == nil {
 			s.stop(id)
-			emit("error", failure(err))
+			s.send(sharedLine{ID: &id, Event: "error", Data: failure(err), Session: textOf(token)})
 		}
 	})
 	return nil
@@ -141,7 +143,7 @@ func (s *server) editShared(r *http.Request, in editRequest) (any, error) {
 	}
 	for _, sub := range in.Open {
 		follow := func(ctx context.Context, emit emitter) error { return s.followSubscription(ctx, sub, emit) }
-		err := shared.start(sub.ID, follow)
+		err := shared.start(sub.ID, tidewatch.SessionOf(r.Context()), follow)
 		if err == errStreamFull {
 			err = shared.refuse(sub.ID, err)
 		}

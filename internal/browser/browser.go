@@ -53,6 +53,7 @@ func serve(handler http.Handler, call js.Value) {
 	}
 	request.ContentLength = int64(call.Get("size").Float())
 	request.Header.Set("Accept", call.Get("accept").String())
+	request.Header.Set(api.SessionHeader, call.Get("session").String())
 	handler.ServeHTTP(w, request)
 	_ = w.send(true) // It fails only if the caller has gone.
 }

@@ -26,7 +26,7 @@
 //	doubts.go     members' unproved word
 //	words.go      how one word of the owner's covers one event
 //	ask.go        the questions that the rest of the replica asks
-//	progress.go   the notes by which a disk that was rolled back finds that out
+//	progress.go   the notes and clients' receipts by which a disk that was rolled back finds that out
 //	statement.go  statements and their encoding
 //	encoding.go   the floor's own encoding
 //

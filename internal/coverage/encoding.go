@@ -12,8 +12,8 @@ import (
 )
 
 // version is the first byte of a floor's encoding. Version 1 ends after the rows. Version 3 has only more values and flags.
-// Version 4 adds whether a list of keepers has come back, and what was given up.
-const version = 4
+// Version 4 adds whether a list of keepers has come back, and what was given up. Version 5 adds the generation of the owner's last word.
+const version = 5
 
 const (
 	flagAllOpen  = 1 << iota
@@ -46,7 +46,8 @@ func (f *Floor) Encode() []byte {
 	for _, k := range f.meetings {
 		b = append(append(b, k[:]...), byte(f.keepers[k].saved()))
 	}
-	return appendIDs(append(b, flagIf(f.isListBack, listIsBack)), f.givenUp.toSave())
+	b = appendIDs(append(b, flagIf(f.isListBack, listIsBack)), f.givenUp.toSave())
+	return codec.AppendInt(b, f.waivedBefore)
 }
 
 func (r *row) append(b []byte) []byte {
@@ -119,6 +120,9 @@ func Decode(log Log, encoded []byte) (*Floor, error) {
 	if found >= 4 {
 		f.isListBack = r.AtMost(listIsBack, "the mark of a list of keepers") == listIsBack
 		f.givenUp.add(readIDs(r, mostGivenUp), false)
+	}
+	if found >= 5 {
+		f.waivedBefore = r.Uvarint()
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("reading the floor: %w", err)

@@ -67,6 +67,8 @@ type Floor struct {
 	hasGivenUp bool
 	// generation is that of the folder's Progress.
 	generation uint64
+	// waivedBefore is the generation in which the owner last gave either word. That word covers the clients' receipts of earlier generations.
+	waivedBefore uint64
 	// keepers has at most limit.AwaitedPeers members, and Unlisted if there have been more.
 	keepers map[op.Key]inquiry
 	// meetings has the same keys, in the order in which the folder came to know them.
@@ -296,7 +298,7 @@ func (f *Floor) Accept() {
 	}
 	f.setInquiries(asked)
 	clear(f.open)
-	f.isAllOpen, f.isAccepted = true, true
+	f.isAllOpen, f.isAccepted, f.waivedBefore = true, true, f.generation
 	f.revision++
 }
 
@@ -307,7 +309,7 @@ func (f *Floor) GiveUp(delivering ...op.Key) {
 	isStuck := func(doubt Obstacle) bool { return !doubt.IsArriving(delivering) }
 	hasOther := f.anyFollowed(func(r *row) bool { return r.misses(lacked) }) || slices.ContainsFunc(f.Doubts(), isStuck)
 	meansStalled := !f.following.IsHub || !hasOther
-	f.hasGivenUp = true
+	f.hasGivenUp, f.waivedBefore = true, f.generation
 	for _, partition := range f.following.Partitions() {
 		r := f.editRow(partition)
 		f.givenUp.add(f.missing(r, anyKind), true)

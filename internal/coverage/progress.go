@@ -1,6 +1,11 @@
 package coverage
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+)
 
 // A Progress says how far a folder has come. A device signs its Progress and leaves that note with its peers, who hand
 // it back when a link opens. A note that is ahead of the folder proves that the disk was rolled back, even if the device has written nothing since.
@@ -36,4 +41,21 @@ func (f *Floor) NoteProgress(signed Progress, saved uint64) bool {
 func (f *Floor) Retire() {
 	f.generation++
 	f.revision++
+}
+
+// NoteOtherLog takes in that a client has a receipt of this device's, of some generation, which the log does not bear out.
+// It reports whether that has made the folder old. A receipt of an earlier generation says only what the folder has known since.
+func (f *Floor) NoteOtherLog(generation uint64) bool {
+	return f.NoteProgress(Progress{generation, math.MaxUint64}, 0)
+}
+
+// NoteLostWrite is NoteOtherLog for the receipt of a write that the log lacks. The replica then waits for that write, as if a member had shown it.
+// But if the owner's word has ended such waits since the receipt was made, the write is lost, which NoteLostWrite reports.
+func (f *Floor) NoteLostWrite(generation uint64, partition string, id op.ID) (isLost bool) {
+	if generation < f.waivedBefore {
+		return f.IsOpen() && !f.rowOf(partition).misses(had)
+	}
+	f.NoteOtherLog(generation)
+	f.Prove(op.Key{}, partition, id)
+	return false
 }

@@ -67,6 +67,7 @@ func newCatchUp(n *Node, r *repair) *catchUp {
 	}
 	c.takeWords()
 	c.wasOld = !k.IsOpen() && k.IsOld()
+	config.pulse.begin(k, n.replica.Log)
 	isServed := k.IsOpen() || k.MayOpen()
 	c.isAlone = !knowsPeers && (isServed || k.wasEmpty && config.Offline && !k.IsOld())
 	patience := limit.StartPatience

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -44,6 +45,8 @@ type floorKeeper struct {
 	// savedRevision is the latest that is durable.
 	savedRevision uint64
 	isDue         chan struct{} // wakes keepSaved
+	// savedGeneration is that of the floor which is durable. It may be read without the lock.
+	savedGeneration atomic.Uint64
 
 	// writing is held while the floor is saved, and comes before the step's lock. It guards the fields below.
 	writing sync.Mutex
@@ -185,6 +188,8 @@ func (k *floorKeeper) Unsettled() []string {
 func describe(o coverage.Obstacle) string {
 	where := ledger.DescribePartition(o.Partition)
 	switch {
+	case o.Cause == coverage.Proved && o.Source == op.Key{}:
+		return fmt.Sprintf("a client's session token has shown a write of this device in %s that this folder lacks", where)
 	case o.Cause == coverage.Proved:
 		return fmt.Sprintf("%s has shown a write of this device in %s that this folder lacks", o.Source.Short(), where)
 	case o.Cause == coverage.Cut:
@@ -304,7 +309,7 @@ func (k *floorKeeper) save() error {
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	n.mu.Lock()
-	revision, encoded := k.Revision(), k.written
+	revision, generation, encoded := k.Revision(), k.Progress(0).Generation, k.written
 	if !k.isSaved() {
 		encoded = k.Encode()
 	}
@@ -316,6 +321,7 @@ func (k *floorKeeper) save() error {
 		}
 		k.written = encoded
 	}
+	k.savedGeneration.Store(generation)
 	for ; len(k.afterFirstSave) > 0; k.afterFirstSave = k.afterFirstSave[1:] {
 		if err := k.afterFirstSave[0](); err != nil {
 			return err

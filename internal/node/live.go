@@ -63,7 +63,7 @@ func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 			first := s.outdated == nil
 			var err error
 			if first {
-				err = n.prepareIf(ctx, s.query.After, s.query.gate(n))
+				err = s.query.prepare(ctx, n)
 			} else if err = s.awaitChange(ctx); err == nil {
 				err = s.query.gate(n)() // A peer may have shown meanwhile that the disk is old.
 			}

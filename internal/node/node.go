@@ -49,6 +49,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/history"
@@ -104,8 +105,9 @@ type Config struct {
 
 	HasLatestTickets bool // even so, none of its tickets has been used since
 
-	AfterOwnSave  func() // see oplog.Options
-	AcceptOldDisk bool   // give up waiting for peers in the usual time, even so, or if the log was cut
+	pulse         *pulser
+	Pulse         Pulse // It may be nil.
+	AcceptOldDisk bool  // give up waiting for peers in the usual time, even so, or if the log was cut
 
 	AsTool bool // the run is a command's
 
@@ -167,6 +169,7 @@ type Node struct {
 	catchUp   *catchUp
 	notary    *notary
 	registrar *registrar
+	receipts  receipts
 	saves     saveCounts
 	groups    groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
@@ -207,7 +210,8 @@ func Start(c Config) (*Node, error) {
 	joined := enrol.ReadJoined(c.Folder)
 	c.DB, c.inviter, c.enrolments = cmp.Or(c.DB, joined.DB), joined.Inviter, joined.Enrolments
 	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow, Log: c.log}
-	o.Log.AfterOwnSave = c.AfterOwnSave
+	c.pulse = &pulser{out: c.Pulse}
+	o.Log.AfterOwnSave = c.pulse.beat
 	o.Log.NowMs = time.Now().UnixMilli()
 	r, snapshot, err := replica.Open(c.Folder, c.Signer, o)
 	if err != nil {
@@ -272,6 +276,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	}
 	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.state(s.Has, s.Groups...) }}
 	n.notary, n.registrar = newNotary(n), newRegistrar(n)
+	n.receipts.node, n.receipts.issuer = n, receipt.NewIssuer(n.replica.Signer)
 	syncing.Notary, syncing.Registrar = n.notary, n.registrar
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
@@ -380,6 +385,7 @@ func (n *Node) shutDown() error {
 	n.busy.Wait()
 	var err error
 	if n.catchUp != nil { // Otherwise the start has failed early.
+		n.config.pulse.close() // before a drop begins the next generation, in which the log is shorter
 		err = errors.Join(n.leaveNetwork(), n.floor.close())
 	}
 	n.projector.close(context.Cause(n.life) == ErrStopped)
@@ -409,6 +415,9 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	out, err = f(ctx)
+	if token := receipt.FromContext(ctx); token != nil && err == nil {
+		n.receipts.give(token, out)
+	}
 	save, isInDoubt := errors.AsType[oplog.FailedSave](err)
 	// Not every error says that damage has caused it, since SQLite passes on only a code.
 	if damage := n.replica.Damage(); damage != nil {

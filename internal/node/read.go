@@ -34,6 +34,14 @@ func (q *Query) gate(n *Node) func() error {
 	return n.mayRunSQL
 }
 
+// prepare waits for all that the query must see, or says why the node does not take the query.
+func (q *Query) prepare(ctx context.Context, n *Node) error {
+	if q.Stale {
+		ctx = withoutToken(ctx)
+	}
+	return n.prepareIf(ctx, q.After, q.gate(n))
+}
+
 func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
 	if r.Rows == nil {
 		r.Rows = [][]op.Value{}
@@ -44,7 +52,7 @@ func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
 // Query runs a SELECT.
 func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 	return call(ctx, n, func(ctx context.Context) (apitype.Rows, error) {
-		if err := n.prepareIf(ctx, q.After, q.gate(n)); err != nil {
+		if err := q.prepare(ctx, n); err != nil {
 			return apitype.Rows{}, err
 		}
 		if q.IsUnmarked {

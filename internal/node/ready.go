@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -190,13 +191,19 @@ func ready[T any](ctx context.Context, n *Node, after []op.ID, f func(context.Co
 // anyway also waits, as long, for that.
 func (n *Node) prepare(ctx context.Context, after []op.ID, stale bool) error {
 	if stale {
-		return n.prepareIf(ctx, after, n.mayReadStale)
+		return n.prepareIf(withoutToken(ctx), after, n.mayReadStale)
 	}
 	return n.prepareIf(ctx, after, n.CatchingUp)
 }
 
+// withoutToken is for a stale read, which takes whatever the replica holds.
+func withoutToken(ctx context.Context) context.Context { return receipt.NewContext(ctx, nil) }
+
 // prepareIf is prepare, with may to say why the replica does not answer.
 func (n *Node) prepareIf(ctx context.Context, after []op.ID, may func() error) error {
+	if err := n.receipts.honour(ctx, may); err != nil {
+		return err
+	}
 	if len(after) == 0 {
 		return may()
 	}

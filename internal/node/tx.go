@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -78,7 +79,7 @@ func (n *Node) Begin(ctx context.Context) (*Tx, error) { return n.BeginMode(ctx,
 // BeginMode is Begin for a transaction that may outlive the call: it lasts until life ends.
 func (n *Node) BeginMode(ctx, life context.Context, mode TxMode) (*Tx, error) {
 	return call(ctx, n, func(ctx context.Context) (*Tx, error) {
-		if err := n.mayRunSQL(); err != nil {
+		if err := n.prepareIf(ctx, nil, n.mayRunSQL); err != nil {
 			return nil, err
 		}
 		t := &Tx{node: n, ctx: life, mode: mode, covered: n.coverage(), epoch: n.writeLock.epoch()}
@@ -246,8 +247,11 @@ func (t *Tx) CheckDeferred() error {
 }
 
 // Commit saves the transaction as one operation. It ends it either way.
-func (t *Tx) Commit() (replica.Result, error) {
-	return within(t.ctx, t, func(ctx context.Context) (replica.Result, error) {
+func (t *Tx) Commit() (replica.Result, error) { return t.CommitFor(receipt.FromContext(t.ctx)) }
+
+// CommitFor is Commit for a client whose token is not the one that the transaction began with. The token may be nil.
+func (t *Tx) CommitFor(token *receipt.Token) (replica.Result, error) {
+	return within(receipt.NewContext(t.ctx, token), t, func(ctx context.Context) (replica.Result, error) {
 		defer t.end(errTxDone)
 		if !t.isWriting() {
 			return replica.Result{}, nil

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/apitype"
@@ -9,7 +10,6 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // waitingMember has the north, and says that it waits for a peer of its own.
@@ -29,15 +29,21 @@ func TestTheWordOfAGroupsOnlyMemberThatItWaitsDoesNotHoldARestoredHub(t *testing
 	}
 }
 
-// The member that is away has never been linked to the hub.
-func TestBugAWaitingPeersWordProlongsARestore(t *testing.T) {
-	knownbug.Expect(t, "waiting-peer-prolongs-restore")
+// The member that is away has never been linked to the hub. But the phone may have lost the hub's last write, which that member has.
+func TestARestoreThatAWaitingPeerProlongsNamesThePeerAndTakesItsOwnersWord(t *testing.T) {
 	hub, phone := hubAndPhone(t)
 	must(hub.Do(hub.ctx(), replica.Action{Grants: []apitype.Grant{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "north"}}}))
 	s := playStart(hub, op.Key{1}, phone.key)
 	s.floor.MarkCopied()
-	if !s.answersDuring(0, 2000, s.whole(1, "north"), s.waitingMember(phone.key)) {
-		t.Errorf("it has all that its past peers have, and yet %s", s.state.awaited)
+	peers := []engine.PeerStatus{s.whole(1, "north"), s.waitingMember(phone.key)}
+	if s.answersDuring(0, 2000, peers...) {
+		t.Fatal("it answers while a past peer may yet get back one of its writes")
+	}
+	if reason := s.state.explain(s.state.refusal).Error(); !strings.Contains(reason, phone.key.Short()) || !strings.Contains(reason, "--accept-old-disk") {
+		t.Errorf("it names no peer, or no way out: %s", reason)
+	}
+	if s.catchUp.accept(); !s.answersDuring(2000, 2002, peers...) {
+		t.Errorf("its owner has given the word, and yet %s", s.state.awaited)
 	}
 }
 

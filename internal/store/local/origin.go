@@ -139,7 +139,7 @@ func MarkOrigin(dir string) {
 	}
 	// A backup must have the file, or its restore would leave a later one alone.
 	if _, err := os.Stat(filepath.Join(dir, pulseFile)); err != nil || isPulseRewritten(dir) {
-		Pulse(dir)
+		Pulse(dir, 0, 0)
 	}
 	_ = rewrite(folder, stampFile, rand.Text()) // The old stamp is better than no mark.
 	_ = rewrite(folder, originFile, origin(dir))

@@ -2,6 +2,7 @@ package local
 
 import (
 	"crypto/rand"
+	"fmt"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 // pulseFile gets new contents with each save of the device's own operations, and then a random time of
 // modification in the distant past. So a restore that takes back such a save has to write this file too,
 // whether it compares contents or times, and one that keeps no times leaves it with a recent time.
+// The contents begin with how far the folder had come, which shows a restore that has left this file alone.
 const pulseFile = "origin-pulse"
 
 // A pulse's time is one of so many, from firstPulseTime on. They are two seconds apart, which FAT can keep.
@@ -35,15 +37,27 @@ const (
 	renewingMode = 0o700
 )
 
-// Pulse notes that the device has written in a folder. If it fails, a restore may go unnoticed until the next.
-func Pulse(dir string) {
+// pulseFormat has a generation, the length of the log, and some random text. The contents are always as long, so none is left over.
+const pulseFormat = "%020d %020d %s"
+
+// Pulsed is what the last Pulse was told, or zeros.
+func Pulsed(dir string) (generation, saved uint64) {
+	contents, _ := os.ReadFile(filepath.Join(dir, pulseFile))
+	if _, err := fmt.Sscanf(string(contents), pulseFormat, &generation, &saved, new(string)); err != nil {
+		return 0, 0
+	}
+	return generation, saved
+}
+
+// Pulse notes how far a folder has durably come, as coverage.Progress does. If it fails, a restore may go unnoticed until the next.
+func Pulse(dir string, generation, saved uint64) {
 	path := filepath.Join(dir, pulseFile)
 	file, err := disk.Create(path, os.O_WRONLY, renewingMode)
 	if err != nil {
 		return
 	}
 	if file.Chmod(renewingMode) == nil {
-		_, _ = file.WriteString(rand.Text())
+		_, _ = fmt.Fprintf(file, pulseFormat, generation, saved, rand.Text())
 	}
 	_ = file.Close()
 	when := firstPulseTime.Add(mathrand.N[time.Duration](pulseTimes) * pulseStep)

@@ -15,7 +15,7 @@ func TestARestoreThatComparesTimesHasToRewriteThePulse(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	Pulse(dir)
+	Pulse(dir, 0, 1)
 	if NoteRestore(dir); IsCopy(dir) {
 		t.Fatal("a save is taken for a restore")
 	}

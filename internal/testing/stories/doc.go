@@ -9,6 +9,7 @@
 //	network_test.go  lines that open, stall and break
 //	lies_test.go     what the liar makes of its node's messages
 //	judge_test.go    the promises that hold at every moment
+//	clients_test.go  the promises to a client with a session token
 //	healing_test.go  the promises that hold once the faults are over
 //
 // A seed fixes the events, but not the order in which goroutines run. So a story that has failed may need several plays to fail again:

@@ -44,6 +44,7 @@ func (w *world) heal(isEveryoneBack bool) {
 			d.given |= 1 << other.id
 		}
 	}
+	w.checkClients()
 	if !w.awaitRecovery(convergence) {
 		w.checkWaits(isEveryoneBack)
 		w.giveUpWhereStuck()

@@ -36,7 +36,17 @@ func playIn(t *testing.T, b *beginning, s story, isNarrated bool) (w *world) {
 	return w
 }
 
-func TestRandomStories(t *testing.T) {
+func TestRandomStories(t *testing.T) { search(t, draw) }
+
+func TestRandomStoriesWithClients(t *testing.T) {
+	search(t, func(seed uint64) story {
+		s := draw(seed)
+		s.hasClients = true
+		return s
+	})
+}
+
+func search(t *testing.T, draw func(seed uint64) story) {
 	b, tallies := newBeginning(t), map[string]int{}
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		w := playIn(t, b, draw(seed), false)

@@ -10,6 +10,7 @@ import (
 
 type story struct {
 	isEveryoneBack bool // see heal
+	hasClients     bool // Each device has a client with a session token.
 	seed           uint64
 	cast           set
 	newcomers      set // The others have joined by a file.

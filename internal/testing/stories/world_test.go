@@ -28,6 +28,8 @@ type world struct {
 	files      []*file
 	writes     int
 	isNarrated bool
+	hasClients bool
+	clients    [devices]client
 }
 
 type file struct {
@@ -42,7 +44,7 @@ const startTime = 5 * time.Second
 // play tells a story and heals its faults. The caller is in a bubble of testing/synctest.
 func play(b *beginning, s story, isNarrated bool) *world {
 	time.Sleep(time.Hour) // The beginning was made on a clock that started at the same time.
-	w := &world{beginning: b, isNarrated: isNarrated, dice: rand.New(rand.NewPCG(s.seed, 1)), judge: newJudge()}
+	w := &world{beginning: b, isNarrated: isNarrated, hasClients: s.hasClients, dice: rand.New(rand.NewPCG(s.seed, 1)), judge: newJudge()}
 	w.network = &network{changed: make(chan struct{}), liar: &forger{dice: rand.New(rand.NewPCG(s.seed, 2))}}
 	for i := range s.cast.all() {
 		d := &w.devices[i]
@@ -60,8 +62,10 @@ func play(b *beginning, s story, isNarrated bool) *world {
 		w.pass(e.pause)
 		w.checkExports()
 		w.reviveCrashed()
+		w.checkClients()
 	}
 	w.heal(s.isEveryoneBack)
+	w.checkClientsGoOn()
 	for _, d := range w.cast {
 		w.stop(d)
 	}
@@ -222,7 +226,15 @@ func (w *world) write(d *device, p, weight int) (isTaken bool) {
 		weight = 1
 	}
 	w.writes++
-	r, err := d.node.Execute(context.Background(), insertion(d.id, p, w.writes, weight), nil, "")
+	var r replica.Result
+	c := &w.clients[d.id]
+	err := w.callAs(c, d, func(ctx context.Context) (err error) {
+		r, err = d.node.Execute(context.WithoutCancel(ctx), insertion(d.id, p, w.writes, weight), nil, "")
+		return err
+	})
+	if w.judgeCall(c, d, err); err == nil && d.isUp() {
+		c.writes = append(c.writes, *r.Op)
+	}
 	w.narrate("the answer to %s is %v", deviceNames[d.id], err)
 	if isTaken = err == nil && d.isUp(); isTaken {
 		w.checkWrite(d, p)

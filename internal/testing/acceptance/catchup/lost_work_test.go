@@ -8,11 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The only whole copy is lost during a first download, so the device holds all that there still is.
@@ -33,16 +31,6 @@ func TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts(t *test
 	if s := must(member.Status()); s.Position < held || s.Synced {
 		t.Errorf("it had %d operations, and now has %d, with synced %t", held, s.Position, s.Synced)
 	}
-}
-
-func TestBugMembersWhoseOnlySourceIsLostNeverAnswer(t *testing.T) {
-	knownbug.Expect(t, "lost-source-leaves-members-waiting")
-	c, dir := newHub(t, clerksNotes), t.TempDir()
-	c.Grant(must(tidewatch.DeviceKey(dir)), "clerk", "*")
-	addBulk(c)
-	member := halfFill(c, dir)
-	must(0, c.Hub.Close())
-	Within(t, 30*time.Second, "the member answers", func() bool { return member.CatchingUp() == nil })
 }
 
 // The hub has a task of the north already. A member whose log is cut brings the first two of its four, and says that it lacks more.

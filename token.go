@@ -1,0 +1,23 @@
+package tidewatch
+
+import (
+	"context"
+
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
+)
+
+// A SessionToken is a client's memory of what it has written and seen. A replica never answers a call that carries the token
+// without those writes, even if its disk has gone back to a snapshot, or the writes were made on another replica.
+// The call fails with [ErrCatchingUp] until the writes are there, or once with [ErrLostWrite] if they are given up.
+//
+// The zero SessionToken is empty, and one may serve many goroutines. To outlast the process, keep its text,
+// from MarshalText, somewhere that is not restored with the replica's folder.
+type SessionToken = receipt.Token
+
+// WithSession returns a context whose calls carry a token, and bring it up to date. A stale read ignores the token.
+func WithSession(ctx context.Context, token *SessionToken) context.Context {
+	return receipt.NewContext(ctx, token)
+}
+
+// SessionOf is the token that a context carries, or nil.
+func SessionOf(ctx context.Context) *SessionToken { return receipt.FromContext(ctx) }
