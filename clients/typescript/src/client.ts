@@ -44,6 +44,18 @@ export class Tidewatch {
     this.#stream = new SharedStream(this.#transport);
   }
 
+  /**
+   * What this client has written and seen. Every call carries it, so no replica answers without those writes, even from a disk that has gone back.
+   * To outlast the client, keep it where it is not restored with the replica, and give it as the next client's `session`. Set it to "" to forget it.
+   */
+  get session(): string {
+    return this.#transport.session.token;
+  }
+
+  set session(token: string) {
+    this.#transport.session.token = token;
+  }
+
   #get<A>(path: string, { signal }: T.CallOptions = {}, query?: Request["query"]): Promise<A> {
     return this.#transport.call({ method: "GET", path, query, signal });
   }

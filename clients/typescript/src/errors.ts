@@ -2,7 +2,7 @@ const apiCodes = [
   "syntax", "bad_request", "unauthorized", "forbidden", "not_found", "constraint", "too_large",
   "allowance_spent", "cross_partition", "upgrade_needed",
   "ticket_wrong", "ticket_used", "ticket_void", "ticket_expired",
-  "catching_up", "overloaded", "timeout", "disk_full", "internal",
+  "catching_up", "lost_write", "overloaded", "timeout", "disk_full", "internal",
 ] as const;
 
 /** The API's codes, and two of the client's own: `unreachable` and `aborted`. */

@@ -14,7 +14,7 @@ export interface Subscriber {
   fail(error: TidewatchError): void;
 }
 
-type Line = { stream: string } | { id: number; event: string; data: unknown };
+type Line = { stream: string } | { id: number; event: string; data: unknown; session?: string };
 
 /** One connection, and the subscriptions that have been opened on it. */
 class Link {
@@ -22,6 +22,8 @@ class Link {
   /** The replica's name for the stream, once it has said. */
   stream?: string;
   readonly opened = new Map<number, Subscriber>();
+  /** The session token that each of those was opened with. */
+  readonly tokens = new WeakMap<Subscriber, string>();
   /** Edits go one after another, so that a close never overtakes its open. */
   edits: Promise<void> = Promise.resolve();
 }
@@ -94,6 +96,7 @@ export class SharedStream {
       return subscriber.hear(line.event, line.data);
     }
     link.opened.delete(line.id);
+    this.#transport.session.hear(link.tokens.get(subscriber) ?? "", line.session);
     const error = failure(line.data);
     if (!passing.includes(error.code)) return this.#fail([subscriber], error);
     this.#transport.retrying(error);
@@ -118,6 +121,7 @@ export class SharedStream {
     const fresh = [...this.#wanted].filter(([subscriber, { resting }]) => !resting && !present.has(subscriber)).map(([subscriber]) => subscriber);
     const open = fresh.map((subscriber) => {
       link.opened.set(++this.#lastId, subscriber);
+      link.tokens.set(subscriber, this.#transport.session.token);
       return { id: this.#lastId, ...subscriber.request() };
     });
     await this.#send(link, open, close);

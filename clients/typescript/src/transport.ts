@@ -3,6 +3,7 @@
 import { type ErrorCode, isApiCode, TidewatchError } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import { decode, encode } from "./json.js";
+import { Session, sessionHeader } from "./session.js";
 
 export interface Connection {
   /** Such as `http://127.0.0.1:7401`. A function is asked before each try. */
@@ -13,6 +14,8 @@ export interface Connection {
   retryForMs?: number;
   /** Hears of each failure that will be retried, so that an app can show that it is offline. */
   onRetry?: (error: TidewatchError) => void;
+  /** An earlier client's `session`, to go on from. */
+  session?: string;
   fetch?: typeof fetch;
 }
 
@@ -115,10 +118,12 @@ export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
 export class Transport {
   // Private, so that logging a client does not print the token.
   readonly #connection: Connection;
+  readonly session: Session;
 
   constructor(connection: Connection) {
     if (typeof connection.url === "string") new URL("/", connection.url); // fail now, and not after every retry
     this.#connection = connection;
+    this.session = new Session(connection.session);
   }
 
   async #send(exchange: Exchange, { method, path, query = {} }: Request, body?: string | Blob, accept = "*/*"): Promise<Response> {
@@ -127,8 +132,10 @@ export class Transport {
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
-    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", Accept: accept };
+    const session = this.session.token;
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", Accept: accept, ...(session && { [sessionHeader]: session }) };
     const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
+    this.session.hear(session, response.headers.get(sessionHeader));
     if (!response.ok) throw refusal(parsedIfJSON(await exchange.text(response)), response.status);
     return response;
   }

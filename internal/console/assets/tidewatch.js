@@ -17,6 +17,7 @@ var apiCodes = [
   "ticket_void",
   "ticket_expired",
   "catching_up",
+  "lost_write",
   "overloaded",
   "timeout",
   "disk_full",
@@ -278,6 +279,40 @@ var Exchange = class {
   }
 };
 
+// src/session.ts
+var sessionHeader = "Tidewatch-Session";
+var version = "s1";
+var separator = "~";
+var mostBytes = 3e3;
+var receiptsOf = (token2) => token2.split(separator).slice(1);
+var slotOf = (receipt) => receipt.slice(0, receipt.indexOf("."));
+function isLater(receipt, other) {
+  const [, generation, position] = receipt.split(".", 3).map(Number), [, otherGeneration, otherPosition] = other.split(".", 3).map(Number);
+  return generation === otherGeneration ? position > otherPosition : generation > otherGeneration;
+}
+var Session = class {
+  /** What the next call sends. It is empty at first. */
+  token;
+  constructor(token2 = "") {
+    this.token = token2;
+  }
+  /** Takes in the token of an answer, whose call had sent another. */
+  hear(sent, answered) {
+    if (!answered?.startsWith(version) || answered === sent) return;
+    const given = receiptsOf(answered), shown = receiptsOf(sent);
+    const kept = receiptsOf(this.token).filter((receipt) => given.includes(receipt) || !shown.includes(receipt));
+    const bySlot = new Map(kept.map((receipt) => [slotOf(receipt), receipt]));
+    for (const receipt of given.filter((receipt2) => !shown.includes(receipt2))) {
+      const slot = slotOf(receipt), held = bySlot.get(slot);
+      if (held !== void 0 && !isLater(receipt, held)) continue;
+      bySlot.delete(slot);
+      bySlot.set(slot, receipt);
+    }
+    const receipts = [...bySlot.values()];
+    while ((this.token = [version, ...receipts].join(separator)).length > mostBytes) receipts.shift();
+  }
+};
+
 // src/transport.ts
 var passing = ["unreachable", "catching_up", "overloaded"];
 var inDoubt = ["unreachable", "aborted", "internal", "disk_full"];
@@ -332,9 +367,11 @@ function sleep(ms, signal) {
 var Transport = class {
   // Private, so that logging a client does not print the token.
   #connection;
+  session;
   constructor(connection) {
     if (typeof connection.url === "string") new URL("/", connection.url);
     this.#connection = connection;
+    this.session = new Session(connection.session);
   }
   async #send(exchange, { method, path, query = {} }, body, accept = "*/*") {
     const { url: base, token: token2, fetch: send = fetch } = this.#connection;
@@ -342,8 +379,10 @@ var Transport = class {
     for (const [name, value] of Object.entries(query)) {
       if (value !== void 0) url.searchParams.set(name, String(value));
     }
-    const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json", Accept: accept };
+    const session = this.session.token;
+    const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json", Accept: accept, ...session && { [sessionHeader]: session } };
     const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
+    this.session.hear(session, response.headers.get(sessionHeader));
     if (!response.ok) throw refusal(parsedIfJSON(await exchange.text(response)), response.status);
     return response;
   }
@@ -422,6 +461,8 @@ var Link = class {
   /** The replica's name for the stream, once it has said. */
   stream;
   opened = /* @__PURE__ */ new Map();
+  /** The session token that each of those was opened with. */
+  tokens = /* @__PURE__ */ new WeakMap();
   /** Edits go one after another, so that a close never overtakes its open. */
   edits = Promise.resolve();
 };
@@ -486,6 +527,7 @@ var SharedStream = class {
       return subscriber.hear(line.event, line.data);
     }
     link.opened.delete(line.id);
+    this.#transport.session.hear(link.tokens.get(subscriber) ?? "", line.session);
     const error = failure(line.data);
     if (!passing.includes(error.code)) return this.#fail([subscriber], error);
     this.#transport.retrying(error);
@@ -508,6 +550,7 @@ var SharedStream = class {
     const fresh = [...this.#wanted].filter(([subscriber, { resting }]) => !resting && !present.has(subscriber)).map(([subscriber]) => subscriber);
     const open = fresh.map((subscriber) => {
       link.opened.set(++this.#lastId, subscriber);
+      link.tokens.set(subscriber, this.#transport.session.token);
       return { id: this.#lastId, ...subscriber.request() };
     });
     await this.#send(link, open, close);
@@ -592,6 +635,16 @@ var Tidewatch = class {
   constructor(connection) {
     this.#transport = new Transport(connection);
     this.#stream = new SharedStream(this.#transport);
+  }
+  /**
+   * What this client has written and seen. Every call carries it, so no replica answers without those writes, even from a disk that has gone back.
+   * To outlast the client, keep it where it is not restored with the replica, and give it as the next client's `session`. Set it to "" to forget it.
+   */
+  get session() {
+    return this.#transport.session.token;
+  }
+  set session(token2) {
+    this.#transport.session.token = token2;
   }
   #get(path, { signal } = {}, query) {
     return this.#transport.call({ method: "GET", path, query, signal });

@@ -1,5 +1,6 @@
 // A tab's calls of the Worker, whichever tab runs that.
 
+import { sessionHeader } from "../session.js";
 import { TidewatchError } from "../errors.js";
 import { type Answer, gone, hold, listen, type News, type Request } from "./messages.js";
 
@@ -79,7 +80,7 @@ export class Caller {
     this.#life.signal.throwIfAborted();
     signal?.throwIfAborted();
     const { pathname, search } = new URL(String(url));
-    const accept = new Headers(headers).get("Accept") ?? "";
+    const given = new Headers(headers), accept = given.get("Accept") ?? "", session = given.get(sessionHeader) ?? "";
     const name = { tab: this.#tab, call: ++this.#lastCall };
     return new Promise((resolve, reject) => {
       const tell = (kind: "more" | "cancel") => call.run?.postMessage({ ...name, kind } satisfies Request);
@@ -90,7 +91,7 @@ export class Caller {
       };
       let parts: ReadableStreamDefaultController<Uint8Array> | undefined;
       const call: Call = {
-        request: { ...name, kind: "begin", method, path: pathname + search, accept, body: body as string | Blob | undefined },
+        request: { ...name, kind: "begin", method, path: pathname + search, accept, session, body: body as string | Blob | undefined },
         hear({ head, bytes, isLast }) {
           if (isLast) forget();
           if (head && isLast) return resolve(new Response(bytes.length > 0 ? bytes : null, head));

@@ -36,7 +36,7 @@ export type News =
   | { kind: "failed"; reason: string };
 
 export type Request = { tab: string; call: number } & (
-  | { kind: "begin"; method: string; path: string; accept: string; body?: string | Blob }
+  | { kind: "begin"; method: string; path: string; accept: string; session: string; body?: string | Blob }
   | { kind: "more" }
   | { kind: "cancel" }
 );

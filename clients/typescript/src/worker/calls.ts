@@ -7,6 +7,7 @@ export class Call {
   readonly method: string;
   readonly path: string;
   readonly accept: string;
+  readonly session: string;
   /** The length of the body. */
   readonly size: number;
   /** Resolves when the call has been answered or cancelled. */
@@ -21,10 +22,11 @@ export class Call {
   #bytesRead = 0;
   #head?: Head;
 
-  constructor({ call, method, path, accept = "", body = "" }: Request & { kind: "begin" }, tab: BroadcastChannel) {
+  constructor({ call, method, path, accept = "", session = "", body = "" }: Request & { kind: "begin" }, tab: BroadcastChannel) {
     this.method = method;
     this.path = path;
     this.accept = accept;
+    this.session = session;
     this.#number = call;
     this.#tab = tab;
     this.#body = typeof body === "string" ? new TextEncoder().encode(body) : body;
