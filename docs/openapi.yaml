@@ -5,7 +5,7 @@ info:
   description: >-
     The HTTP API of one replica. api.md, beside this file, says what each call promises. A request with an unknown
     field is refused, and answers may gain fields. Where an answer is a stream, x-item is the shape of each line of
-    JSON in it, or of each event's data. Go's profiler, under /debug/pprof/, is not described here.
+    JSON in it, or of each event's data. Every answer has the header Tidewatch-Session, which a client should send back. Go's profiler, under /debug/pprof/, is not described here.
 servers:
   - url: "http://{address}"
     variables:
@@ -743,6 +743,7 @@ components:
         stream: {type: string, description: Only in the first line.}
         id: {type: integer}
         event: {type: string, enum: [rows, change, fates, error]}
+        session: {type: string, description: "With an error, the session token as the subscription has left it."}
         data:
           oneOf:
             - {$ref: "#/components/schemas/LiveEvent"}
@@ -774,7 +775,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, allowance_spent, cross_partition, upgrade_needed, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, overloaded, timeout, disk_full, internal]}
+        code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, allowance_spent, cross_partition, upgrade_needed, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, lost_write, overloaded, timeout, disk_full, internal]}
         message: {type: string}
 
     # Requests

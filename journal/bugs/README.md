@@ -26,7 +26,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
-- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
 - [offline-keeper-takes-last-copy](offline-keeper-takes-last-copy.md): a keeper that is switched off leaves with the last copy of a current member's photo
@@ -39,8 +38,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [returning-row-adds-up](returning-row-adds-up.md): a hidden row that returns is added to one that an offline device has entered under its key
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
 - [revoker-skips-members-damaged-copy](revoker-skips-members-damaged-copy.md): a revoker counts on its damaged copy of a current member's photo
-- [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
-- [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
 - [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
@@ -49,8 +46,6 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [twin-starves-large-write](twin-starves-large-write.md): while a folder and its copy both run, a write that takes over 18 s to cross does not arrive
-- [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
-- [waiting-peer-prolongs-restore](waiting-peer-prolongs-restore.md): while a member is away, a peer's bare word that it waits prolongs a restore
 
 ## Fixed: saved writes, repair and backups
 
@@ -1175,29 +1170,34 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 ## Fixed since caf34bae
 
-- [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did †
-- [resumed-stream-misses-overwrite](resumed-stream-misses-overwrite.md): a stream that was resumed while a winner was cancelled for the second time never told of its overwrite
-- [handover-beats-unsent-write](handover-beats-unsent-write.md): a handover can still wipe a row that the successor has written and not sent †
-- [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key †
-- [twice-copied-row-misses-wider-cut](twice-copied-row-misses-wider-cut.md): a row that was handed over twice, and corrected, is not listed when the cut widens †
-- [revoke-hides-grant-in-other-group](revoke-hides-grant-in-other-group.md): `revoke` said nothing of a stolen key's role in another group †
-- [home-names-group-that-was-left](home-names-group-that-was-left.md): the status's `home` named a group that the device had left †
-- [past-view-spent](past-view-spent.md): a past view's `spent` counted later operations †
-- [phone-localtime-is-utc](phone-localtime-is-utc.md): on phones, SQL's `'localtime'` was UTC †
-- [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved †
+- [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did †
 - [failed-dump-leaves-tables](failed-dump-leaves-tables.md): a large dump that failed part of the way left its tables behind †
+- [handover-beats-unsent-write](handover-beats-unsent-write.md): a handover can still wipe a row that the successor has written and not sent †
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile †
 - [hidden-entry-unlisted](hidden-entry-unlisted.md): a saved insert was in no row, no hidden row and no conflict †
+- [home-names-group-that-was-left](home-names-group-that-was-left.md): the status's `home` named a group that the device had left †
 - [incomplete-hub-says-synced](incomplete-hub-says-synced.md): a hub that had lost a group's write said that it was synced
 - [killed-old-peer-ends-wait](killed-old-peer-ends-wait.md): beside an earlier build that was killed, an emptied device answers without its own write
 - [large-writes-backlog-says-synced](large-writes-backlog-says-synced.md): a backlog of large writes on a slow line is called synced most of the time
 - [late-key-revives-erased-value](late-key-revives-erased-value.md): an old backup brings an erased value back, if the key was put in after the restore †
+- [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
+- [past-view-spent](past-view-spent.md): a past view's `spent` counted later operations †
+- [phone-localtime-is-utc](phone-localtime-is-utc.md): on phones, SQL's `'localtime'` was UTC †
 - [rekeyed-plain-value-passes-verify](rekeyed-plain-value-passes-verify.md): `verify` and `export` miss a lost value of a plain column, once its row has changed its key †
 - [restored-hub-deletes-through-view](restored-hub-deletes-through-view.md): a hub that lacked a group deleted a shelter that had tasks there
+- [resumed-stream-misses-overwrite](resumed-stream-misses-overwrite.md): a stream that was resumed while a winner was cancelled for the second time never told of its overwrite
 - [retyped-total-adds-up](retyped-total-adds-up.md): a total that is typed in again is added to the old count when the thief is revoked †
+- [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key †
 - [revocation-undoes-applied-count](revocation-undoes-applied-count.md): revoking a thief takes out an amount that was applied over a recount †
+- [revoke-hides-grant-in-other-group](revoke-hides-grant-in-other-group.md): `revoke` said nothing of a stolen key's role in another group †
+- [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
 - [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped
+- [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44 †
+- [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [short-census-hides-orphan](short-census-hides-orphan.md): the fold and the list of conflicts disagreed on whether an edit was in its row †
+- [twice-copied-row-misses-wider-cut](twice-copied-row-misses-wider-cut.md): a row that was handed over twice, and corrected, is not listed when the cut widens †
+- [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
+- [waiting-peer-prolongs-restore](waiting-peer-prolongs-restore.md): while a member is away, a peer's bare word that it waits prolongs a restore

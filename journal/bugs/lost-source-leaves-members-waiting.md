@@ -1,6 +1,6 @@
 # lost-source-leaves-members-waiting: if the last whole copy of a group is lost during a download, its members never answer
 
-**Status:** open.
+**Status:** closed, as a limit of any system. [The proof was attacked](../attacking-the-proofs.md).
 
 **Found by.** The outside check at ac814dc: `run -seed 12003 -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`, which broke `recovers` and `converges`.
 
@@ -16,8 +16,6 @@ So the members cannot tell that the last copy is lost, and only their owner can.
 
 **Under [the floor](../the-floor.md).** The argument stands: a lost copy looks like one that is switched off. The members now know which operations they lack, and `reason` names the source that had them. One owner's `--give-up-lost-work` makes that device whole, which frees every member who did not hear a lost superior itself. The floor's search checks that no device stays stuck after that.
 
-**Test.** `TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts` in internal/testing/acceptance/catchup/lost_work_test.go holds the refusal, its reason and the way out.
-
 **Attempts to break it.** An independent check noted that, with every grant in the root, a device can now list the keys that may hold a group. It would still have to hear from each, and the lost one never speaks. The argument stands.
 
 **Under [the one rule](../one-rule-for-old-disks.md)** this wait is the rule itself: the peer that it needs is not back, and the refusal tells the owner how to say that it is gone. The word can now be given to a running replica, and by any command.
@@ -25,3 +23,9 @@ So the members cannot tell that the last copy is lost, and only their owner can.
 **With [keepers at the peers](../keepers-at-the-peers.md),** a replica can tell when it has heard from every member who may read a partition, and then ends any wait in which nothing is missing.
 To end this wait in the same way was considered, and not built. The emptied source would answer without writes that it is known to have made, and fork its key, while its backup may be on a stick.
 The expected-failure test only switches the source off, so no rule can pass it together with `TestTwoEmptyDisksDoNotVouchForEachOther`.
+
+**The proof.** A source that is destroyed and a source that is switched off both say nothing. Nor does a source that is back with an empty disk prove the rest gone, since a backup or an absent founder may hold it. To answer in the first case is to answer from a part in the others.
+
+**Remedy.** The replica gives no wrong answer. It names its source, and takes its owner's word.
+
+**Test.** `TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts` in internal/testing/acceptance/catchup.

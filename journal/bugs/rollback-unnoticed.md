@@ -1,6 +1,6 @@
 # rollback-unnoticed: a disk's snapshot, or a browser's restored profile, answers from its old rows
 
-**Status:** open.
+**Status:** closed, as a limit of any system. [The proof was attacked](../attacking-the-proofs.md).
 
 **Found by.** An independent reading of the documents.
 
@@ -16,6 +16,10 @@ A counter in another folder, such as the user's home, would catch a snapshot of 
 
 **What is left to try.** `serve --restored` and `Options.Copied` let an owner say so. A browser has no such word yet. A counter outside the disk, as in a TPM, would detect it where there is one.
 
-**Test.** `TestBugASnapshotAnswersWithoutItsOwnWrite` in internal/testing/acceptance/catchup/bugs_test.go.
-
 **An independent try at breaking it.** `serve --restored`, then a restart without it, a join and a drop; it waited until a member came, and let nobody in meanwhile.
+
+**Remedy.** [The session token](../the-session-token.md) is state outside the disk. A client that carries one is never answered without its writes, and its first call stops the answers to everyone else.
+
+**The part that could be fixed.** A backup without `origin*` that is copied over the folder leaves the folder's own marks, so its bytes differ from a restart's. `origin-pulse` now has the folder's progress, and a folder that is behind its pulse is old.
+
+**Tests.** `TestASnapshotAnswersNobodyOnceAClientHasShownItsLostWrite`, `TestASnapshotDoesNotShowAClientLessThanItHasSeen` and `TestABackupWithoutMarksThatIsCopiedOverTheFolderIsKnownForOld` in internal/testing/acceptance/catchup.

@@ -1,6 +1,6 @@
 # root-not-after-group: a write to the root can show before its author's earlier write to a group
 
-**Status:** open.
+**Status:** closed, as a limit of any system. [The proof was attacked](../attacking-the-proofs.md).
 
 **Found by.** A reading of the documents against the requirements.
 
@@ -18,4 +18,8 @@ The writer could wait until every follower of the north has T, but then one abse
 
 Left to try, as a warning only: have W mention its author's heads in the group, so that the group stays unsynced until those have come.
 
-**Test.** `TestBugAWriteToTheRootShowsBeforeItsAuthorsEarlierWriteToAGroup` in internal/testing/acceptance/groups/bug_root_test.go is expected to fail. The test after it holds the warning.
+**The proof.** A group's operations go only to its followers. So a write to the root can only claim to follow one, which is either on its way or does not exist. To hide the first until the second comes would let any writer split a group from the root for good.
+
+**Remedy.** [The session token](../the-session-token.md) orders one client's own writes, on every replica that the client shows it to. It does not order what the client has only read.
+
+**Test.** `TestAClientIsNotShownItsWriteToTheRootBeforeItsEarlierWriteToAGroup` in internal/testing/acceptance/groups.

@@ -1,6 +1,6 @@
 # untraced-keeper-goes-unasked: a restored device does not wait for a peer of which nobody within reach has a trace
 
-**Status:** open.
+**Status:** closed, as a limit of any system. [The proof was attacked](../attacking-the-proofs.md).
 
 **Found by.** Reasoning about the fix of [restored-hub-goes-by-first-caller](restored-hub-goes-by-first-caller.md).
 
@@ -14,4 +14,8 @@ Only a rule under which every restore needs its owner's word tells the two apart
 
 **What is left to try.** Nothing for that history. If the absent peer's grant is within reach, asking every member would find it, at the cost that [keepers at the peers](../keepers-at-the-peers.md) gives. An owner who knows of the peer can name it with `--peer`, and the device then waits.
 
-**Test.** `TestBugARestoredHubDoesNotWaitForAPeerOfWhichNobodyHasATrace` in internal/testing/acceptance/catchup/bugs_test.go.
+**The proof.** A lost write has reached either an absent member or nobody. The device gets the same bytes in both cases, and in the second no wait would end.
+
+**Remedy.** [The session token](../the-session-token.md) names the write, and the folder then waits for it.
+
+**Test.** `TestARestoredHubWaitsForAClientsWriteThatOnlyAnUntracedPeerHas` in internal/testing/acceptance/catchup.

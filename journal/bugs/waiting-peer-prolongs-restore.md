@@ -1,6 +1,6 @@
 # waiting-peer-prolongs-restore: while a member is away, a peer's bare word that it waits prolongs a restore
 
-**Status:** open.
+**Status:** closed, as a limit of any system. [The proof was attacked](../attacking-the-proofs.md).
 
 **Found by.** A review of [the one rule](../one-rule-for-old-disks.md). It is the cost of the fix for [copy-goes-by-waiting-relay](copy-goes-by-waiting-relay.md).
 
@@ -18,4 +18,8 @@ The word gives a past peer no power that it lacks, since the peer can hold up th
 
 **Left to try.** Let a folder that waits sign the revocation of that peer. That may fork its key in the root, as the owner's word may.
 
-**Test.** `TestBugAWaitingPeersWordProlongsARestore` in internal/node is expected to fail. `TestACopyDoesNotGoByARelayThatWaitsItself` in acceptance/catchup has the honest peer.
+**The proof.** A peer that has lost the device's write together with its own disk has no proof of that write, so a liar can say all that such a peer says. The liar gains nothing, since staying away has the same effect.
+
+**Remedy.** The replica gives no wrong answer. It names the peer, and takes its owner's word.
+
+**Test.** `TestARestoreThatAWaitingPeerProlongsNamesThePeerAndTakesItsOwnersWord` in internal/node.

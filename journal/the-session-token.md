@@ -1,0 +1,34 @@
+# The session token
+
+## The problem
+
+Three bugs could not be fixed by a device alone: [rollback-unnoticed](bugs/rollback-unnoticed.md), [untraced-keeper-goes-unasked](bugs/untraced-keeper-goes-unasked.md) and [root-not-after-group](bugs/root-not-after-group.md).
+In each, two histories give the device the same bytes. But the client that would be misled knows what it has written, and is not on the device's disk.
+
+## The rule
+
+A token is a few receipts. Each says that a replica's log had a client's write at some position, or had some digest there, in some generation of the folder. A replica answers only once its tables bear out the receipts of the groups that it follows.
+A receipt of its own that the log does not bear out is proof of an old disk, like its own signature from a peer. The owner's word covers every receipt of an earlier generation, and each client is then told once.
+
+## What was weighed
+
+These were reasoned, unless a figure is given.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| What proves a receipt | An HMAC under a secret from the device's key | A signature costs about 70 µs a call to make and check. Another replica needs no proof, since there a receipt stops only its own client. With no proof, a read-only caller could stop a replica |
+| One sealed token, or receipts | Receipts, each sealed once and never issued again | A client could not merge the answers of overlapping calls, and a replica that sealed a foreign token anew would vouch for a forger's entries |
+| Where it travels | A header | A field would miss errors, files and Hrana, and would be written into every answer's type |
+| How far a log had come | Its digest | A log that was rolled back can grow past any length. An id of the run would save the look-up, but a machine's snapshot restores that too |
+| What the owner's word covers | Every receipt of an earlier generation | The given-up ids are only heads. Each client with an earlier lost write would have stopped the replica again |
+| Another replica's write that does not come | `lost_write`, once the replica is synced without it | It may be cancelled, or lost with its device. A client that carries the token by default would wait for ever |
+| 600 groups | The latest receipts within 3,000 bytes | All of them take 75 KB, and proxies allow 4 KB. The digest still covers every group on the replica that gave the token |
+| A new chain for each restore | Not built | Validity cannot tell an honest restore from a thief's claim of one, and unbounded chains bring back the flood of forks |
+
+**A trap.** A call that does not check the token, such as the status, must not replace its receipts. On a log that has grown past the old position, that would wipe the only evidence.
+
+**A wrong guess.** The first judge of the stories took a cancelled write for a missing one, in 11 of 400 stories.
+
+## Limits
+
+A client that is rolled back with the disk forgets its token. A token orders a client's own writes on other replicas, and not what it has only read. A live query's later answers do not advance it.
