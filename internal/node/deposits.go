@@ -13,9 +13,10 @@ type encodable interface{ Append([]byte) []byte }
 
 // deposits is what members have left here, to be handed back to them. It is one fact of the folder's journal. The step's lock guards it.
 type deposits[T encodable] struct {
-	node    *Node
-	fact    string
-	saveGap time.Duration // how long a deposit may go unsaved
+	node *Node
+	fact string
+	// pause says how long a deposit that comes now goes unsaved. Only keepSaved calls it.
+	pause func() time.Duration
 
 	// kept has the latest deposit of each of at most limit.AwaitedPeers members. The member that has left one most lately is last.
 	kept      []deposit[T]
@@ -28,8 +29,8 @@ type deposit[T any] struct {
 	left   T
 }
 
-func openDeposits[T encodable](n *Node, fact string, saveGap time.Duration, read func(*codec.Reader) T) *deposits[T] {
-	d := &deposits[T]{node: n, fact: fact, saveGap: saveGap, isDue: make(chan struct{}, 1)}
+func openDeposits[T encodable](n *Node, fact string, pause func() time.Duration, read func(*codec.Reader) T) *deposits[T] {
+	d := &deposits[T]{node: n, fact: fact, pause: pause, isDue: make(chan struct{}, 1)}
 	for r := codec.NewReader(n.replica.Log.Journal().Get(fact)); r.Len() > 0 && r.Err() == nil; {
 		var member op.Key
 		r.Fill(member[:])
@@ -66,7 +67,7 @@ func (d *deposits[T]) keepSaved() {
 	for isRunning := true; isRunning; {
 		select {
 		case <-d.isDue:
-			isRunning = sleep(n.life, d.saveGap)
+			isRunning = sleep(n.life, d.pause())
 		case <-n.life.Done():
 			isRunning = false
 		}

@@ -26,7 +26,7 @@ type notary struct {
 }
 
 func newNotary(n *Node) *notary {
-	return &notary{deposits: openDeposits(n, notesFact, noteSaveGap, wire.ReadNote)}
+	return &notary{deposits: openDeposits(n, notesFact, func() time.Duration { return noteSaveGap }, wire.ReadNote)}
 }
 
 func (b *notary) attestation(p coverage.Progress) op.Attestation {

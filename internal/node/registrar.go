@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -12,8 +14,12 @@ import (
 // keepersFact is the name in the folder's journal of the lists of keepers that peers have left.
 const keepersFact = "keepers"
 
-// keepersSaveGap is how long a peer's list may go unsaved. A list changes only when its device meets a member for the first time.
-const keepersSaveGap = 5 * time.Second
+// A peer's list is saved at once, since a device that is restored without it waits for every member. A list changes only when its
+// device meets a member for the first time, but a liar's may change at any time. So beyond a burst, the saves are spread out.
+const (
+	keepersSaveBurst = 16
+	keepersSaveGap   = 5 * time.Second
+)
 
 // A registrar signs the device's list of keepers, and keeps its peers' lists: see coverage.Floor.Keepers. The step's lock guards it.
 type registrar struct {
@@ -24,7 +30,9 @@ type registrar struct {
 }
 
 func newRegistrar(n *Node) *registrar {
-	return &registrar{deposits: openDeposits(n, keepersFact, keepersSaveGap, wire.ReadKeeperList)}
+	saves := rate.NewLimiter(rate.Every(keepersSaveGap), keepersSaveBurst)
+	pause := func() time.Duration { return saves.Reserve().Delay() }
+	return &registrar{deposits: openDeposits(n, keepersFact, pause, wire.ReadKeeperList)}
 }
 
 func (r *registrar) attestation(list wire.KeeperList) op.Attestation {
