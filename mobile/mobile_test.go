@@ -34,9 +34,10 @@ func must[T any](v T, err error) T {
 func second[T any](_ T, err error) error { return err }
 
 type status struct {
-	DB    string
-	Addrs []string
-	Peers []any
+	DB     string
+	Addrs  []string
+	Peers  []any
+	Synced bool
 }
 
 func statusOf(r *mobile.Replica) (s status) {
@@ -220,6 +221,11 @@ func TestAPhoneThatLacksAGroupRevokesOnlyPartially(t *testing.T) {
 			must(0, chef.AwaitReady(60_000))
 			must(cook.Execute(`INSERT INTO items VALUES ('home', 'jam', 1)`, ""))
 			awaitRows(t, chef, stock, `[["jam",1]]`)
+			for deadline := time.Now().Add(time.Minute); !statusOf(chef).Synced; time.Sleep(20 * time.Millisecond) {
+				if time.Now().After(deadline) { // A row can show before its group counts as fetched.
+					t.Fatal("the chef is not synced")
+				}
+			}
 
 			if _, err := chef.RevokePartially(cook.Key(), 0); err == nil || !strings.HasPrefix(err.Error(), "bad_request: ") {
 				t.Fatalf("a revocation with no cut gives %v", err)

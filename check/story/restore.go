@@ -81,7 +81,8 @@ func syncWithARestoredPeer(s *stage) {
 	phone.awaitStatus("unacknowledged", "0")
 	phone.stop()
 	hub.wipe()
-	hub.start("--peer", founder.Listen)
+	hub.launch("--peer", founder.Listen) // The founder has never met the hub, and so cannot end its wait for the phone.
+	s.eventually(func() { hub.call(query, object{"sql": "SELECT id FROM notes", "stale": true}) })
 	phone.run("sync", "--peer", hub.Listen, "--wait", patience.String())
 	hub.await("SELECT count(*) FROM notes", fmt.Sprintf("[[%d]]", written))
 }
