@@ -57,12 +57,12 @@ func TestGroups(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 4, Groups: true, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
-// The same under rules 1, which the founders raise amid the faults.
+// The same in a database that began under rules 1, which each replica raises by itself.
 func TestRaise(t *testing.T) {
-	run(t, local.Config{Seed: 1, Replicas: 3, Rules: local.Raised, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
+	run(t, local.Config{Seed: 1, Replicas: 3, Rules: local.First, Rate: 20, Hold: 400 * time.Millisecond, Deliveries: 1})
 }
 
-// The same under rules 2, where a database of d1b82ab3 stays until its founders raise them.
+// The same in one that began under rules 2.
 func TestRules2(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rules: local.Second, Rate: 30, Hold: 400 * time.Millisecond, Deliveries: 1})
 }

@@ -77,7 +77,7 @@ func (a *Agent) inspect(thorough bool) {
 
 // rightSigners applies the protocol's rule on co-signatures.
 func (a *Agent) rightSigners(op *wire.Op) bool {
-	if !slices.Contains(op.Uses, wire.Ref{Op: a.World.DB}) {
+	if !slices.Contains(op.Uses, wire.Ref{Op: a.World.DB}) || op.ID() == a.World.Raise {
 		return len(op.CoSignatures) == 0
 	}
 	genesis := a.World.Founding[0]

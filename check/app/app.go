@@ -139,6 +139,7 @@ type World struct {
 	Founders []wire.Key // any two may act
 	Replicas []wire.Key // the first key of each
 	Founding []*wire.Op // the genesis, and the replicas' grants
+	Raise    wire.ID    // the standard raise, if the genesis has earlier rules than the latest
 	// History has every operation that this process has signed, or has fetched in order to build on it.
 	History history.Index
 
@@ -184,6 +185,9 @@ func NewWorldUnder(rules, seed uint64, replicas int, partitioned bool) *World {
 	}
 	w.Link(grants)
 	w.Founding = []*wire.Op{genesis, w.Sign(grants, w.Founders[0], w.Founders[1])}
+	if rules < LatestRules {
+		w.Raise = w.standardRaise().ID()
+	}
 	return w
 }
 

@@ -1,6 +1,8 @@
 package app
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"time"
 
 	"tidewatch.example/tidewatch/check/wire"
@@ -65,4 +67,13 @@ func NewShelter(org, id string) Statement {
 // Entry inserts a row of the diary.
 func Entry(org, id, body string) wire.Change {
 	return wire.Change{Table: Diary, Verb: wire.Insert, Key: []wire.Value{org, id}, Sets: []wire.Set{{Column: 2, Value: body}}}
+}
+
+// standardRaise is the operation by which every replica raises a database that began under earlier rules.
+func (w *World) standardRaise() *wire.Op {
+	seed := wire.Hash("raise", w.DB[:])
+	op := &wire.Op{Kind: wire.Schema, Text: fmt.Sprint("RULES ", LatestRules), Uses: []wire.Ref{{Op: w.DB}}}
+	op.Header = wire.Header{Version: wire.Version, DB: w.DB, Seq: 1}
+	w.Link(op)
+	return w.Sign(op, wire.Key{PrivateKey: ed25519.NewKeyFromSeed(seed[:])})
 }

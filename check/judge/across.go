@@ -76,7 +76,7 @@ func (j *judge) judgeRequests() {
 }
 
 func (j *judge) judgeAnswer(r *request, t app.Transaction, e *record.Event) {
-	clashed := e.Status == http.StatusConflict && (t.MayClash || j.lacksTie(r.Replica, t, e.Detail) || j.followsClaimedTime(e))
+	clashed := e.Status == http.StatusConflict && (t.MayClash || j.lacksTie(r.Replica, t, e.Detail))
 	if !t.Refused && !clashed && !j.forbiddenRightly(r.Replica, e) {
 		j.hold(record.ValidTaken, e.Status/100 != 4, r.Replica, e.End, "request %s is allowed, and got %d", e.Name, e.Status)
 	}
@@ -214,7 +214,7 @@ func (j *judge) judgeFailingSync(replica int, fault *record.Event) {
 }
 
 func (j *judge) judgeLies() {
-	valid := set{short(j.world.DB): true, short(j.world.Founding[1].ID()): true}
+	valid := set{short(j.world.DB): true, short(j.world.Founding[1].ID()): true, short(j.world.Raise): true}
 	forged := map[string]string{}
 	for _, e := range j.all(record.Valid) {
 		for _, id := range e.Kept {

@@ -15,7 +15,7 @@ var splitRow = regexp.MustCompile(`would split rows[^:]*: (\w+) \[\\?"(\w+)\\?" 
 // lacksTie reports whether a refusal is the documented one for a tie that cannot be made. See "Adjustments" in docs/protocol/writers.md.
 //
 // The row that it names must have several lives, and people must have pointed the row both at the parent that the transaction removes and elsewhere.
-// The reason must be true too: the row is another organisation's, or a person's write to that reference has anchors, or the run is under rules 2, which have no ties.
+// The reason must be true too: the row is another organisation's, or a person's write to that reference has anchors.
 func (j *judge) lacksTie(replica int, t app.Transaction, refusal string) bool {
 	named := splitRow.FindStringSubmatch(refusal)
 	last := t.Statements[len(t.Statements)-1]
@@ -40,8 +40,7 @@ func (j *judge) lacksTie(replica int, t app.Transaction, refusal string) bool {
 			}
 		}
 	}
-	needsRaise := strings.Contains(refusal, "raise the database to rules 3") && j.world.Founding[0].Rules == 2
-	isTrue := reason == "use a device" && org != app.Org(replica) || reason == "first set" && (isAnchored || needsRaise)
+	isTrue := reason == "use a device" && org != app.Org(replica) || reason == "first set" && isAnchored
 	return lives > 1 && len(pointsThere) == 2 && isTrue
 }
 
@@ -62,4 +61,8 @@ func hidingParent(c wire.Change) (parent []wire.Value) {
 		}
 	}
 	return parent
+}
+
+func isOfRow(c wire.Change, table string, key []string) bool {
+	return int(c.Table) < len(app.Tables) && app.Tables[c.Table].Name == table && fmt.Sprint(c.Key) == fmt.Sprint(key)
 }

@@ -85,8 +85,8 @@ func (t *Tap) Probe(ctx context.Context) ([]Transcript, error) {
 		return transcripts, err
 	}
 	openings := [][]wire.Buffer{
-		// A reader with old rules gets a list that ends early, and one that sends no Follow is taken to want everything.
-		{hello(0, wire.ID{}), listenToEverything, e.credentials()},
+		// A reader that sends no Follow is taken to want everything.
+		{hello(app.LatestRules, wire.ID{}), listenToEverything, e.credentials()},
 		{hello(math.MaxUint32, wire.ID{}), e.followGroup(), wire.Buffer{tagListen, 1, 2}.Text(e.Group), e.credentials()},
 	}
 	for i, opening := range openings {

@@ -68,7 +68,7 @@ const tagLastWrites = 133
 
 // The protocol's limits.
 const (
-	wireVersion        = 8
+	wireVersion        = 9
 	maxFrame           = 1<<20 + 64<<10
 	firstWindow        = 4096
 	largestWindow      = 65_536

@@ -69,7 +69,7 @@ func Run(ctx context.Context, c Config) (*judge.Report, error) {
 		return nil, errors.New("a check needs at least 2 replicas")
 	}
 	if c.Released != "" && c.Rules.first() != 1 {
-		return nil, errors.New("the first release has only rules 1: choose those, or a raise")
+		return nil, errors.New("the first release has only rules 1: choose those")
 	}
 	if entries, _ := os.ReadDir(c.Out); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: give a new folder for the records", c.Out)

@@ -43,9 +43,6 @@ func (r *run) injectFaults(ctx context.Context, faults []fault) error {
 		if err == nil {
 			err = r.each(func(a *agent.Agent) error { return r.renewKeyIfForked(ctx, a) })
 		}
-		if err == nil && r.Rules == Raised && i == len(faults)/2 {
-			err = r.raise(ctx)
-		}
 		if err == nil && i%10 == 9 {
 			r.quiesce(ctx, "")
 			err = r.backUp(ctx)

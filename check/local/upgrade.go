@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,20 +10,19 @@ import (
 	"tidewatch.example/tidewatch/check/agent"
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/record"
-	"tidewatch.example/tidewatch/check/wire"
 )
 
-// Rules says under which rules numbers a check's database works. It is a flag.Value.
+// Rules says under which rules number a check's database begins. The replicas raise an earlier one, and the liars sign under both. It is a flag.Value.
 type Rules int
 
 const (
 	Latest Rules = iota // those of a new database
-	First               // rules 1 throughout
-	Second              // rules 2 throughout
-	Raised              // rules 1, until the founders raise them half way through the single faults
+	First
+	Second
+	Third
 )
 
-var rulesNames = []string{Latest: "latest", First: "1", Second: "2", Raised: "raised"}
+var rulesNames = []string{Latest: "latest", First: "1", Second: "2", Third: "3"}
 
 func (r Rules) String() string { return rulesNames[r] }
 
@@ -37,31 +37,7 @@ func (r *Rules) Set(name string) error {
 }
 
 // first is the number in the genesis.
-func (r Rules) first() uint64 {
-	switch r {
-	case Latest:
-		return app.LatestRules
-	case Second:
-		return 2
-	}
-	return 1
-}
-
-// raise has the founders raise the rules at a replica that is cut off, so that writes under both numbers clash.
-func (r *run) raise(ctx context.Context) error {
-	r.logf("the founders raise the rules")
-	first := r.agents[r.rng.IntN(r.Replicas)]
-	op := &wire.Op{Kind: wire.Schema, Text: fmt.Sprint("RULES ", app.LatestRules)}
-	first.World.ByFounders(op, wire.DeriveKey(r.Seed, "raise"))
-	end := first.Record.Span(record.Event{Kind: record.Fault, Name: "partition"})
-	r.net.change(func() { r.net.blocked = func(from, to int) bool { return from == first.Index || to == first.Index } })
-	err := first.Import(ctx, op)
-	pause(ctx, 3*r.Hold)
-	r.net.heal(false)
-	end()
-	r.quiesce(ctx, "")
-	return err
-}
+func (r Rules) first() uint64 { return cmp.Or(uint64(r), app.LatestRules) }
 
 // upgrade lets the released build work for a while, and then replaces it on one replica after another. The two builds
 // do not sync with each other, so each folder is upgraded with writes that it has not sent. Half are killed first.

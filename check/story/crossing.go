@@ -105,13 +105,13 @@ func restoreAmidErasures(s *stage) {
 }
 
 func valuesAcrossARaise(s *stage) {
-	hub := s.foundUnderRules1(evacuees)
+	hub := s.device("founder")
+	s.foundUnderRules1(evacuees, hub).upgrade(hub)
 	hub.restart(soon...)
 	phone := hub.enrolWith("phone", "north", soon...)
 	kept, replaced := phone.photograph("north", "kept", largeValue), phone.photograph("north", "again", largeValue)
 	hub.holds(kept, replaced)
 	phone.call("POST /v1/network", object{"paused": true})
-	hub.raise()
 	hub.write(deleteEvacuee("again"))
 	entered := hub.photograph("north", "again", largeValue)
 	unheard, ofOldRow := phone.photograph("north", "unheard", smallValue), phone.put("north", smallValue)

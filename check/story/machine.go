@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/check/agent"
+	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/wire"
 )
@@ -71,7 +72,8 @@ func (m Machine) Run(ctx context.Context, duration time.Duration) error {
 		for index := range m.Count {
 			founders = append(founders, m.key(index).ID())
 		}
-		genesis := s.genesis(2, evacuees, founders)
+		first := s.genesis(app.LatestRules, evacuees, founders)
+		genesis := wire.Export(first.ID(), first.Bytes())
 		if m.Index%2 == 1 {
 			d.folder.PassphraseFile = s.file("passphrase", []byte(passphrase))
 		}

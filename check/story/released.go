@@ -178,7 +178,6 @@ func upgradeOfGroups(s *stage) {
 	require(first.text("rows") == "[[by the hub]]", "the hub takes a group that it dropped for empty: %v", first)
 	s.eventually(func() { hub.write(task("south", "again")) })
 	founder.await("SELECT count(*) FROM tasks", "[[4]]")
-	founder.raise()
 	s.eventually(func() { north.call("POST /v1/top-ups", object{"group": "north"}) })
 	founder.write("INSERT INTO sites VALUES ('raised')")
 	thief.upgrade("--peer", south.Listen, "--peer", hub.Listen)

@@ -353,16 +353,14 @@ func twinKeywordColumns(s *stage) {
 }
 
 func twinKeywordColumnsUnderRules1(s *stage) {
-	second := s.device("second founder")
-	first := s.foundUnderRules1(shiftsAndAudit, second)
-	for n, founder := range []*device{first, second} { // Under rules 1 these are two operations, and so two transactions.
-		founder.refuses("409 constraint", execute, transaction("ALTER TABLE shifts ADD COLUMN end TEXT", auditTrigger(n)))
-		founder.write("ALTER TABLE shifts ADD COLUMN end TEXT")
-		founder.write(auditTrigger(n))
+	first, second := s.device("founder"), s.device("second founder")
+	past := s.foundUnderRules1(shiftsAndAudit, first, second)
+	for n, founder := range []*device{first, second} {
+		added := past.change("ALTER TABLE shifts ADD COLUMN end TEXT")
+		past.upgrade(founder, added, past.change(auditTrigger(n), added))
 	}
 	meet(first, second)
 	first.write("INSERT INTO shifts (id) VALUES (1)")
-	first.raise()
 	first.expect("SELECT * FROM audit ORDER BY who", "[[0 1] [1 1]]")
 	first.write("DELETE FROM audit", "INSERT INTO shifts (id) VALUES (2)")
 	s.agree(first, second)

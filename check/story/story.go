@@ -1,6 +1,6 @@
 // Package story acts out, with a few replicas, the kinds of request and fault in which two features meet. Each story founds a
 // database of its own, and names the promises of docs/promise-list.md that it tests. The stories use only the command line and
-// the HTTP API, but for the genesis of a database under rules 1.
+// the HTTP API, but for what the first release would have signed.
 package story
 
 import (
@@ -155,30 +155,15 @@ func (s *stage) found(schema string, flags ...string) *device {
 	return d
 }
 
-// foundUnderRules1 starts the founders of a database such as the first release made. Any one of them may act.
-func (s *stage) foundUnderRules1(schema string, others ...*device) *device {
-	d := s.device("founder")
-	var keys []wire.ID
-	for _, founder := range append(others, d) {
-		key, _ := wire.ParseID(founder.key)
-		keys = append(keys, key)
-	}
-	genesis := s.genesis(1, schema, keys)
-	for _, founder := range append(others, d) {
-		founder.startWith(genesis)
-	}
-	return d
-}
-
-// genesis makes the stage's database, in which any one founder may act, and returns an export of its first operation.
-func (s *stage) genesis(rules uint64, schema string, founders []wire.ID) []byte {
+// genesis makes the stage's database, in which any one founder may act, and returns its first operation.
+func (s *stage) genesis(rules uint64, schema string, founders []wire.ID) *wire.Op {
 	author := wire.DeriveKey(s.Seed, "story", "the author of the genesis")
 	genesis := &wire.Op{Kind: wire.Genesis, Rules: rules, Threshold: 1, Text: schema}
 	genesis.Header = wire.Header{Version: wire.Version, Author: author.ID(), Seq: 1, Depth: 1}
 	genesis.Founders = slices.SortedFunc(slices.Values(founders), wire.Compare)
 	genesis.Signature = author.Sign(genesis.ID())
 	s.db = genesis.ID().String()
-	return wire.Export(genesis.ID(), genesis.Bytes())
+	return genesis
 }
 
 // foundWithTwo starts two founders that have no link. The threshold is how many of them it takes to act.

@@ -6,10 +6,12 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -59,7 +61,11 @@ func checkOpensWhole(t *testing.T, path string) {
 	})()`, f.Files)
 	p.options = map[string]any{}
 	p.load()
-	p.expect(f.Survey, survey)
+	var recorded []json.RawMessage
+	must(0, json.Unmarshal([]byte(f.Survey), &recorded))
+	recorded[1] = json.RawMessage(p.Eval(`db.status().then((s) => JSON.stringify(s.state_hash))`)) // The standard raise changes the hash.
+	p.expect(string(must(json.Marshal(recorded))), survey)
+	p.expect(fmt.Sprint(limit.Rules), `db.status().then((s) => s.rules)`)
 
 	p.admit("later", 50_000)
 	later := p.Eval(survey)

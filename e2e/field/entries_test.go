@@ -10,7 +10,6 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/mobile"
 )
 
@@ -124,13 +123,7 @@ func TestADraftOutlastsItsShelter(t *testing.T) {
 	phone.See("No shelters have been entered yet")
 }
 
-func TestAStrandedChangeMakesItsRowAndKeepsAnUnseenNote(t *testing.T) { moveBesideAnUnseenNote(t) }
-
-func TestUnderRulesTwoAStrandedChangeWaitsForItsRowAndKeepsAnUnseenNote(t *testing.T) {
-	moveBesideAnUnseenNote(t)
-}
-
-func moveBesideAnUnseenNote(t *testing.T) {
+func TestAStrandedChangeMakesItsRowAndKeepsAnUnseenNote(t *testing.T) {
 	for table, c := range map[string]struct {
 		schema, write, unseen, want string
 		preparations                []string
@@ -150,12 +143,6 @@ func moveBesideAnUnseenNote(t *testing.T) {
 			phone.Press("Decide")
 			phone.Choose("Another shelter", "Riverside Gym")
 			phone.Press("Move it there")
-			if acceptance.IsUnderRulesTwo(t) {
-				phone.See("on this phone yet, so nothing was moved")
-				phone.receive(w.hq)
-				phone.Until("the row has come", func() bool { return phone.noteIn(table) == "GAS LEAK" })
-				phone.Press("Move it there")
-			}
 			phone.See("Nothing needs a decision")
 			phone.receive(w.hq)
 			phone.pressEach("Close", "Riverside Gym")

@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
 func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
@@ -38,15 +39,25 @@ func TestTheAppWorksWithGroupsAndDoesNotGuessAnothersHeadcount(t *testing.T) {
 	phone.See("Began the headcount Riverside Gym", "Counted 4 in Riverside Gym", "“Use the side door” Riverside Gym", "Counted 1 out", "Marked it closed")
 }
 
-func TestUnderRulesTwoTheAppTellsOfANoteThatAnothersFirstCountHasCleared(t *testing.T) {
+// A write that the app made by itself would beat a person's newer note that has yet to arrive.
+func TestTheAppTellsOfANoteThatAFirstCountOfRules2HasClearedAndDoesNotEnterItAgain(t *testing.T) {
 	b := browser.New(t)
 	w := foundHamletWith(t, examples.FloodGroups)
-	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	vera, _ := w.enrol(w.hq, "volunteer", "north", "")
 	must(vera.Exec(t.Context(), `INSERT INTO reports (org, shelter, note) VALUES ('north', 'gym', 'GAS LEAK')`))
 	time.Sleep(2 * time.Millisecond) // The later insert wins.
 	must(w.hq.Exec(t.Context(), `INSERT INTO reports (org, shelter, occupancy) VALUES ('north', 'gym', 4)`))
+	old := acceptance.Backdate(t, 2)
+	dir := old.Dir(vera.Key())
+	vera, w.hq = old.Device(vera), old.Device(w.hq)
+	w.id = old.ID(w.id)
 	w.carry(w.hq, vera)
-	w.pickUp(b, vera, dir).See("96 places", "Your change at Riverside Gym was overwritten", "GAS LEAK")
+	phone := w.hold(b, vera, dir)
+	phone.See("96 places", "Your change at Riverside Gym was overwritten", "GAS LEAK")
+	phone.Eval(`new Promise((done) => setTimeout(done, 5000))`) // The app checks its notices about twice a second.
+	if note := phone.noteIn("reports"); note != "" {
+		t.Errorf("the app has entered the note %q by itself", note)
+	}
 }
 
 func TestTheAppTellsOfAFirstNoteThatAnotherFirstNoteHasReplaced(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 	"tidewatch.example/tidewatch/examples"
-	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/mobile"
 )
 
@@ -140,12 +139,7 @@ func foundHamlet(t *testing.T) *hamlet { return foundHamletWith(t, examples.Floo
 
 func foundHamletWith(t *testing.T, schema string) *hamlet {
 	dir := t.TempDir()
-	w := &hamlet{t: t, dir: dir}
-	if acceptance.IsUnderRulesTwo(t) {
-		w.id = acceptance.InitUnderRules(dir, schema, 2)
-	} else {
-		w.id = must(tidewatch.Init(dir, schema))
-	}
+	w := &hamlet{t: t, dir: dir, id: must(tidewatch.Init(dir, schema))}
 	w.hq = w.open(dir)
 	must(w.hq.Exec(t.Context(), `INSERT INTO shelters (org, id, name, lat, lon, capacity) VALUES ('north', 'gym', 'Riverside Gym', 50, 1, 100)`))
 	return w

@@ -24,13 +24,3 @@ func TestAStrandedDeliveryCanMoveToAShelterThatLacksItsItem(t *testing.T) {
 	phone.pressEach("Close", "Riverside Gym")
 	phone.See("Soap 60")
 }
-
-// A write that the app made by itself would beat a person's newer note that has yet to arrive.
-func TestUnderRulesTwoTheAppDoesNotEnterAClearedNoteAgain(t *testing.T) {
-	phone := countApart(t)
-	phone.See("was overwritten", "GAS LEAK")
-	phone.Eval(`new Promise((done) => setTimeout(done, 5000))`) // The app checks its notices about twice a second.
-	if note := phone.noteIn("reports"); note != "" {
-		t.Errorf("the app has entered the note %q by itself", note)
-	}
-}

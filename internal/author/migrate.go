@@ -29,9 +29,7 @@ type schemaDraft struct {
 func (a *Author) draftSchema(change op.Schema) (schemaDraft, error) {
 	d := schemaDraft{Schema: change}
 	v, err := schema.Compile(a.desk.Catalog(), op.ID{}, math.MaxUint32, change.Text)
-	if err == nil && v.Raise != 0 {
-		err = a.desk.Catalog().CheckRaise(v)
-	} else if err == nil {
+	if err == nil {
 		err = v.CheckShare()
 	}
 	switch {

@@ -14,20 +14,18 @@ import (
 )
 
 // TestTwoBuilds runs scripts in which this build meets a later one. In them, $NEXT is the
-// later program, $RULES_WITH_HEX is its rules number that adds a function, and
-// $RULES_MENDED is the one that closes a hole.
+// later program, and $NEXT_RULES is its rules number.
 func TestTwoBuilds(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	runScripts(t, "testdata/upgrade", map[string]string{
-		"NEXT":           buildNext(t),
-		"RULES_WITH_HEX": fmt.Sprint(limit.Rules + 1),
-		"RULES_MENDED":   fmt.Sprint(limit.Rules + 2),
+		"NEXT":       buildNext(t),
+		"NEXT_RULES": fmt.Sprint(limit.Rules + 1),
 	})
 }
 
-// buildNext builds the program with the two further rules numbers of testdata/upgrade/amendments.go.
-// An overlay keeps those out of the product's source.
+// buildNext builds the program with the further rules number of testdata/upgrade/amendments.go.
+// An overlay keeps that out of the product's source.
 func buildNext(t *testing.T) (program string) {
 	const limits = "../core/limit/protocol.go"
 	check := func(err error) {
@@ -39,7 +37,7 @@ func buildNext(t *testing.T) (program string) {
 	dir := t.TempDir()
 	source, err := os.ReadFile(limits)
 	check(err)
-	raised := strings.Replace(string(source), "const Rules = ", "const Rules = 2 + ", 1)
+	raised := strings.Replace(string(source), "const Rules = ", "const Rules = 1 + ", 1)
 	check(os.WriteFile(filepath.Join(dir, "protocol.go"), []byte(raised), 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{
 		limits:                         filepath.Join(dir, "protocol.go"),

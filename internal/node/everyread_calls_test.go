@@ -40,8 +40,7 @@ type eventfulPast struct {
 }
 
 func newEventfulPast(t *testing.T) *eventfulPast {
-	fs, signer := disktest.New(), op.GenerateSigner()
-	must(replica.Found(fs, signer, op.Genesis{Rules: 1, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: eventfulSchema}, time.Now()))
+	fs, signer := foundedUnderRules1(eventfulSchema)
 	a := startHost(t, fs, Config{Signer: signer, Offline: true})
 	w := &eventfulPast{t: t, founder: a}
 	act := func(h *host, action replica.Action) op.ID { return *must(h.Do(h.ctx(), action)).Op }
@@ -51,10 +50,16 @@ func newEventfulPast(t *testing.T) *eventfulPast {
 	grant := func(by *host, key op.Key, role, scope string) {
 		act(by, replica.Action{Grants: []apitype.Grant{{Key: key, Role: role, Scope: scope, Name: role + " of " + scope}}})
 	}
+	opener := a.signBeforeUpgrade(schema.Root, op.Grants{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "north"}})
 	var all []*host
 	enrol := func(by *host, role, scope string) *host {
 		h := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
-		grant(by, h.key, role, scope)
+		if by == nil { // Under rules 1 a clerk's grant was made in its group.
+			by = a
+			a.signBeforeUpgrade(scope, op.Grants{{Key: h.key, Role: role, Scope: scope}}, opener)
+		} else {
+			grant(by, h.key, role, scope)
+		}
 		must(0, carryAll(by, h))
 		all = append(all, h)
 		return h
@@ -67,11 +72,10 @@ func newEventfulPast(t *testing.T) *eventfulPast {
 			must(0, carryAll(a, h))
 		}
 	}
-	a.grantStranger("north")
 	a.grantStranger("south")
 	write(a, `INSERT INTO sites VALUES ('a', 'A'), ('b', 'B')`)
 	w.lead, w.source = enrol(a, "lead", "*"), enrol(a, "lead", "*")
-	w.clerk, w.revoked = enrol(w.lead, "clerk", "north"), enrol(w.lead, "clerk", "north")
+	w.clerk, w.revoked = enrol(w.lead, "clerk", "north"), enrol(nil, "clerk", "north")
 	forker := enrol(w.lead, "clerk", "north")
 	w.forker = forker.key
 	for i, h := range all {
@@ -92,7 +96,6 @@ func newEventfulPast(t *testing.T) *eventfulPast {
 	level()
 	w.barred = write(w.clerk, `UPDATE notes SET n = n + 500`)
 	write(a, `CREATE OR REPLACE POLICY write ON notes USING (has_role('clerk', org)) WITH CHECK (n < 100)`)
-	act(a, replica.Action{Schema: schema.RaiseText(2)})
 	grant(a, w.revoked.key, "clerk", "*")
 	level()
 	act(w.lead, replica.Action{Revoke: &apitype.Revocation{Key: w.revoked.key, KeepAll: true}})

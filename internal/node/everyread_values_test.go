@@ -44,7 +44,7 @@ type valuedPast struct {
 func newValuedPast(t *testing.T) *valuedPast {
 	fs, signer := disktest.New(), op.GenerateSigner()
 	text := strings.Replace(eventfulSchema, "body TEXT", "body ERASABLE TEXT", 1)
-	must(replica.Found(fs, signer, op.Genesis{Rules: 3, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: text}, time.Now()))
+	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: text}, time.Now()))
 	a := startHost(t, fs, Config{Signer: signer, Offline: true, ValuesPath: t.TempDir()})
 	b := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true, ValuesPath: t.TempDir()})
 	w := &valuedPast{t: t, founder: a, leaver: b}

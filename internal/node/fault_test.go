@@ -92,11 +92,9 @@ func foundHost(t *testing.T) *host {
 	return newDatabase(t)
 }
 
-func newDatabase(t testing.TB) *host { return newDatabaseUnder(t, limit.Rules) }
-
-func newDatabaseUnder(t testing.TB, rules uint32) *host {
+func newDatabase(t testing.TB) *host {
 	fs, signer := disktest.New(), op.GenerateSigner()
-	must(replica.Found(fs, signer, op.Genesis{Rules: rules, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: testSchema}, time.Now()))
+	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: testSchema}, time.Now()))
 	return startHost(t, fs, Config{Signer: signer})
 }
 

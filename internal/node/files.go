@@ -107,6 +107,7 @@ func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64,
 			return n.importChunk(ctx, im, c)
 		})
 		report := im.Finish()
+		_ = raiseRules(n)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if err == nil && report.Refused == 0 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -37,15 +36,16 @@ func TestGrantsThatNeedManyOfTheGrantersOwnAreSplit(t *testing.T) {
 
 func TestAGrantThatARevocationInTheRootWouldOverruleIsRefused(t *testing.T) {
 	t.Parallel()
-	fs, signer := disktest.New(), op.GenerateSigner()
-	must(replica.Found(fs, signer, op.Genesis{Rules: 1, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `
+	fs, signer := foundedUnderRules1(`
 		CREATE ROLE lead GRANTED BY founder ALLOWANCE 100 MB; CREATE ROLE clerk GRANTED BY lead ALLOWANCE 1 MB;
-		CREATE TABLE notes (org TEXT PRIMARY KEY) PARTITION BY (org);`}, time.Now()))
+		CREATE TABLE notes (org TEXT PRIMARY KEY) PARTITION BY (org);`)
 	a := startHost(t, fs, Config{Signer: signer, Offline: true})
-	a.grantStranger("north")
-	lead, clerk := a.enrolByFile("lead", "north"), op.GenerateSigner().Key()
+	lead, clerk := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true}), op.GenerateSigner().Key()
+	opener := a.signBeforeUpgrade(schema.Root, op.Grants{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "north"}})
+	a.signBeforeUpgrade("north", op.Grants{{Key: lead.key, Role: "lead", Scope: "north"}}, opener)
+	must(0, carryAll(a, lead))
 	grant := replica.Action{Grants: []apitype.Grant{{Key: clerk, Role: "clerk", Scope: "north"}}}
-	for _, action := range []replica.Action{{Schema: schema.RaiseText(2)}, grant, {Revoke: &apitype.Revocation{Key: clerk, KeepAll: true}}} {
+	for _, action := range []replica.Action{grant, {Revoke: &apitype.Revocation{Key: clerk, KeepNone: true, Partial: true}}} {
 		must(a.Do(a.ctx(), action))
 	}
 	must(0, carryAll(a, lead))

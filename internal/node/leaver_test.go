@@ -78,7 +78,7 @@ func TestACutThatCancelsAnotherMembersWorkMustBeConfirmed(t *testing.T) {
 func TestANamedGrantInAGroupAnswersWithTheGrantsOperation(t *testing.T) {
 	t.Parallel()
 	fs, signer := disktest.New(), op.GenerateSigner()
-	must(replica.Found(fs, signer, op.Genesis{Rules: 2, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `
+	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: `
 		CREATE ROLE clerk GRANTED BY founder ALLOWANCE 1 MB; CREATE TABLE notes (org TEXT PRIMARY KEY) PARTITION BY (org);`}, time.Now()))
 	a := startHost(t, fs, Config{Signer: signer, Offline: true})
 	a.grantStranger("north")

@@ -315,6 +315,7 @@ func (n *Node) begin() error {
 	n.logger.Info("opened", "db", n.replica.Ledger.DB(), "key", n.key, "position", log.Len())
 	n.floor = newFloorKeeper(n, repair)
 	n.catchUp = newCatchUp(n, repair)
+	_ = raiseRules(n)
 	n.busy.Go(n.rememberPeers)
 	if !n.config.Offline {
 		if err := n.Resume(); err != nil {

@@ -97,7 +97,7 @@ func (n *Node) admitAppending(now time.Time) {
 
 // stepWith makes a save, not a step, on the caller's goroutine. It saves what stage stages, or
 // nothing if stage fails. When stage runs, nothing is staged and the tables show the whole log,
-// so a write descends from just what it has seen.
+// so a write descends from just what it has seen. That includes a raise to this build's rules.
 func (n *Node) stepWith(stage func(now time.Time) error) error {
 	n.writers.Add(1)
 	defer n.writers.Add(-1)
@@ -105,6 +105,11 @@ func (n *Node) stepWith(stage func(now time.Time) error) error {
 	defer n.saveMu.Unlock()
 	if err := n.saveAgain(); err != nil {
 		return err
+	}
+	if desk := n.replica.Ledger.Desk(); desk.IsRaiseDue() {
+		if err := n.commit(func(time.Time) error { return desk.StageRaise() }); err != nil {
+			return err
+		}
 	}
 	if err := n.projector.settle(); err != nil {
 		return err

@@ -52,13 +52,6 @@ func (q *writeQueue) push(w *write) {
 	q.writes = append(q.writes, w)
 }
 
-// putBack undoes pop.
-func (q *writeQueue) putBack(w *write) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.writes = slices.Insert(q.writes, 0, w)
-}
-
 // pop takes the first write, or returns nil.
 func (q *writeQueue) pop() *write {
 	q.mu.Lock()
@@ -196,10 +189,6 @@ func (q *writeQueue) stageGroup(now time.Time, latest *replica.Snapshot) (staged
 		ctx, cancel := context.WithTimeout(w.ctx, allowed)
 		result, err := g.Stage(ctx, now, w.statements, w.requestID)
 		cancel()
-		if errors.Is(err, replica.ErrNeedsNextGroup) {
-			q.putBack(w)
-			break
-		}
 		w.result, w.err = result, err
 		if errors.Is(w.err, context.DeadlineExceeded) && w.ctx.Err() == nil {
 			w.err = errTooSlow

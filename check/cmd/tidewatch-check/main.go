@@ -73,7 +73,7 @@ func localFlags(flags *flag.FlagSet, args []string, c *local.Config) (cleanUp fu
 	flags.StringVar(&c.Out, "out", "", "a new folder for the records (default: a temporary one, which is kept after a failure)")
 	flags.Uint64Var(&c.Seed, "seed", 1, "decides the keys, transactions, attacks and faults")
 	flags.Float64Var(&c.Stock, "stock", 0, stockUsage)
-	flags.Var(&c.Rules, "rules", "latest (the default), 1, 2, or raised: rules 1, which run raises amid its faults")
+	flags.Var(&c.Rules, "rules", "the rules under which the database begins: latest (the default), 1, 2 or 3")
 	flags.Parse(args)
 	scratch, err := os.MkdirTemp("", "tidewatch-check")
 	if err != nil {
@@ -109,7 +109,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&c.Duration, "duration", 90*time.Second, "how long faults go on")
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
 	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
-	flags.StringVar(&c.Released, "released", "", "the binary of the first release, whose folders are then upgraded under load; needs -rules 1 or raised")
+	flags.StringVar(&c.Released, "released", "", "the binary of the first release, whose folders are then upgraded under load; needs -rules 1")
 	flags.StringVar(&c.Attacks, "attacks", "", "before the faults, make just the attacks whose names contain this")
 	// This also checks how replicas choose peers. It is off because it needs root. Set it after a change to peering.
 	// It has no gain to measure. See journal/checking-from-outside.md.

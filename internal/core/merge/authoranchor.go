@@ -93,7 +93,8 @@ func (l *authorsLead) toFollow(time int64) int64 {
 // An AnchorRoom is how many more anchors a transaction may have: those that follow live writes, and the others.
 type AnchorRoom struct{ Live, Dormant int }
 
-// FollowAuthors is Follow from rules 2 on. It anchors on each author who is ahead, and singly only on writes outside its past.
+// FollowAuthors is the timing of a change that follows all the row's writes, and is made when the writer's clock says now.
+// It anchors on each author who is ahead, and singly only on writes outside its past.
 // It takes the anchors that it uses from room.
 func (r *Row) FollowAuthors(now int64, room *AnchorRoom, a Archive, log AuthorLog) (Timing, error) {
 	t := Timing{Time: now}

@@ -38,15 +38,6 @@ func (w chainWorld) cut(r *Row, author uint32, last bitmap.Pos) {
 // Two thieves sign any time and any anchors, and are cut anywhere. An honest device's clock is a minute fast.
 // In the end nothing is left of the thieves' clocks.
 func TestAnHonestWriteFollowsAllThatItHasSeenUnderAnyVerdicts(t *testing.T) {
-	t.Run("rules 1", func(t *testing.T) { searchClocks(t, (*Row).Follow, false) })
-	t.Run("rules 2", func(t *testing.T) {
-		searchClocks(t, func(r *Row, now int64, most int, a Archive, log AuthorLog) (Timing, error) {
-			return r.FollowAuthors(now, &AnchorRoom{most, most}, a, log)
-		}, true)
-	})
-}
-
-func searchClocks(t *testing.T, follow func(*Row, int64, int, Archive, AuthorLog) (Timing, error), hasAnchorsOnAuthors bool) {
 	const honest, fast, thief, accomplice = 1, 2, 3, 4
 	for seed := range long.Count[uint64](150, 20) {
 		rng := rand.New(rand.NewPCG(seed, 1))
@@ -65,10 +56,10 @@ func searchClocks(t *testing.T, follow func(*Row, int64, int, Archive, AuthorLog
 			var err error
 			switch {
 			case author == honest:
-				timing, err = follow(r, now, 128, w, w)
+				timing, err = r.FollowAuthors(now, &AnchorRoom{128, 128}, w, w)
 			case author == fast:
-				timing, err = follow(r, now+60_000, 128, w, w)
-			case hasAnchorsOnAuthors && rng.IntN(3) == 0:
+				timing, err = r.FollowAuthors(now+60_000, &AnchorRoom{128, 128}, w, w)
+			case rng.IntN(3) == 0:
 				timing = Timing{Time: now, Anchors: []op.Anchor{op.AnchorOn(1+rng.Uint64N(4), ahead())}}
 			case pos > 1 && rng.IntN(2) == 0:
 				named := w.writes[rng.IntN(len(w.writes))]

@@ -317,7 +317,7 @@ func (r *Row) resolve(sieve *sieve) (err error) {
 		r.slots[i].lost, r.slots[i].moved = false, false
 	}
 	r.endedMoved, r.birthMoved = false, false
-	if !r.Exists() && r.first != op.OldLife { // The writer of rules 1 reads the values of deleted rows.
+	if !r.Exists() && r.first != op.OldLife { // The history of a deleted row of rules 1 shows its winners.
 		r.elide()
 	}
 	return cmp.Or(err, sieve.err)

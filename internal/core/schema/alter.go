@@ -363,7 +363,9 @@ func (c *compiler) dropConstraint(t *Table, id [16]byte) {
 	})
 }
 
+// removeIndexes also forgets that a merge has dropped such a UNIQUE already, since no founder now misses it.
 func (t *Table) removeIndexes(unwanted func(*Index) bool) {
+	t.catalog.droppedUniques = slices.DeleteFunc(t.catalog.droppedUniques, func(u DroppedUnique) bool { return u.table == t.ID && unwanted(&u.index) })
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(ix Index) bool {
 		if unwanted(&ix) && !ix.constraint {
 			delete(t.catalog.tableNames, fold(ix.Name))

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // A program reads the schema with a comment that names the database and the schema's versions. The comment survives an edit, and so
@@ -13,8 +15,16 @@ const baseComment = "-- Keep this line, so that migrating undoes no later change
 
 var baseLine = regexp.MustCompile(regexp.QuoteMeta(baseComment) + `([0-9a-f]{16}) ([0-9a-f]{16})\s*`)
 
+// baseTags leaves out the standard raises, so that a text which was printed before an upgrade can be given after it.
 func (c *Catalog) baseTags() (database, versions string) {
-	return fmt.Sprintf("%x", c.versions[0].Op[:8]), fmt.Sprintf("%x", c.hash[:8])
+	var ids []op.ID
+	for _, v := range c.versions {
+		if v.Raise < firstStandardRaise {
+			ids = append(ids, v.Op)
+		}
+	}
+	hash := HashOfVersions(ids...)
+	return fmt.Sprintf("%x", c.versions[0].Op[:8]), fmt.Sprintf("%x", hash[:8])
 }
 
 // Editable is SQL with that comment.

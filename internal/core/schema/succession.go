@@ -90,7 +90,7 @@ func (f Founders) Approvals(o *op.Op) (n int) {
 	return n
 }
 
-// CheckSeal checks that an operation is signed by enough founders if it uses their grant, and has
+// CheckSeal checks that an operation is signed by enough founders if it uses their grant and is no standard raise, and has
 // no co-signer that it should not have. Anyone can add or strip co-signatures, so the error wraps
 // op.ErrSignature: it condemns this copy, and not the id.
 func (f Founders) CheckSeal(o *op.Op) error {
@@ -103,7 +103,7 @@ func (f Founders) CheckSeal(o *op.Op) error {
 			return fmt.Errorf("%w: co-signer %s is not a founder", op.ErrSignature, c.Key.Short())
 		}
 	}
-	if !asFounder {
+	if !asFounder || IsStandardRaise(o) {
 		return nil
 	}
 	if have := f.Approvals(o); have < f.Threshold {

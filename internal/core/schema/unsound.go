@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"fmt"
 	"slices"
 )
 
@@ -21,6 +20,8 @@ type DroppedUnique struct {
 	Parts   string // as in SQL, in parentheses
 	Lacking string // the key column that a concurrent policy reads
 
+	table  TableID
+	index  Index
 	causes []*Version // A version that follows all of these knows of the drop.
 }
 
@@ -31,19 +32,6 @@ func (c *Catalog) DroppedUniques() []DroppedUnique {
 			return v.rules >= 2 && !slices.ContainsFunc(dropped.causes, func(cause *Version) bool { return !v.follows(cause) })
 		})
 	})
-}
-
-// CheckRaise refuses a raise of the rules that would drop a UNIQUE, and so show the rows which that has hidden.
-// It binds only the writer: a raise that meets the clash later is valid, and the merge drops the UNIQUE.
-func (c *Catalog) CheckRaise(raise *Version) error {
-	for _, u := range Merge(append(slices.Clip(c.versions), raise)).droppedUniques {
-		isDroppedAlready := slices.ContainsFunc(c.droppedUniques, func(known DroppedUnique) bool { return slices.Equal(known.causes, u.causes) })
-		if !isDroppedAlready {
-			return fmt.Errorf("%w: UNIQUE %s on %s leaves out %s, which a concurrent policy reads, so the new rules would drop it and show the rows that it hides; "+
-				"settle those rows (see tidewatch conflicts), drop the UNIQUE, and then raise the rules", ErrConstraint, u.Parts, u.Table, u.Lacking)
-		}
-	}
-	return nil
 }
 
 // dropUnsoundUniques comes after each version of a merge, so that a later version finds the names free that its author did.
@@ -63,11 +51,11 @@ func (t *Table) dropIfUnsound(ix Index) {
 		if i < 0 || !s.author.isConcurrentWith(ix.author) {
 			continue
 		}
+		t.removeIndexes(func(each *Index) bool { return each.ID == ix.ID })
 		t.catalog.droppedUniques = append(t.catalog.droppedUniques, DroppedUnique{
 			Table: t.Name, Parts: speller{catalog: t.catalog, table: t}.indexParts(ix), Lacking: t.anyColumnByID(s.columns[i]).Name,
-			causes: []*Version{ix.author, s.author},
+			table: t.ID, index: ix, causes: []*Version{ix.author, s.author},
 		})
-		t.removeIndexes(func(each *Index) bool { return each.ID == ix.ID })
 		return
 	}
 }

@@ -29,7 +29,7 @@ const partBytes = 1 << 30
 // The log's header is its magic and a checksum, which tells another version
 // from a damaged first one.
 const (
-	logMagic  = "tidewatch log 11"
+	logMagic  = "tidewatch log 12"
 	logHeader = int64(len(logMagic) + 4)
 )
 

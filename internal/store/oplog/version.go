@@ -19,9 +19,15 @@ var earlierMagics = []string{"tidewatch log 4\n", "tidewatch log 5\n", "tidewatc
 // migratedMagic began the logs of the version that had no journal. Their frames are the same as ours.
 const migratedMagic = "tidewatch log 9\n"
 
-// previousMagic began the logs that differ from ours only in that. The header changes at the first open, so that
-// the build which wrote it refuses the folder: that build would misread the floor, and erase values.
-const previousMagic = "tidewatch log 10"
+// previousMagics began the logs that differ from ours only in their headers. The header changes at the first open, so that the build
+// which wrote it refuses the folder: that build would take the standard raise for damage, or misread the floor and erase values.
+var previousMagics = []string{"tidewatch log 11", "tidewatch log 10"}
+
+// readableMagics began the logs that this build opens.
+var readableMagics = slices.Concat([]string{logMagic}, previousMagics, []string{migratedMagic})
+
+// knownMagics began the logs of this version and of all earlier ones that had such a header.
+var knownMagics = slices.Concat(readableMagics, earlierMagics)
 
 func header() []byte { return headerOf(logMagic) }
 
@@ -67,12 +73,12 @@ func magicOf(got []byte) string {
 		return string(magic)
 	}
 	sum := got[len(logMagic):]
-	for _, magic := range append([]string{logMagic, previousMagic, migratedMagic}, earlierMagics...) {
+	for _, magic := range knownMagics {
 		if bytes.HasSuffix(headerOf(magic), sum) {
 			return magic
 		}
 	}
-	if magic := string(got[:len(logMagic)]); magic == previousMagic || magic == migratedMagic || slices.Contains(earlierMagics, magic) {
+	if magic := string(got[:len(logMagic)]); slices.Contains(knownMagics, magic) {
 		return magic
 	}
 	return logMagic
@@ -81,7 +87,7 @@ func magicOf(got []byte) string {
 // refuseOtherVersion returns an error if got is the header of another version's log.
 func refuseOtherVersion(got []byte) error {
 	magic := magicOf(got)
-	if magic == logMagic || magic == previousMagic || magic == migratedMagic {
+	if slices.Contains(readableMagics, magic) {
 		return nil
 	}
 	return fmt.Errorf("%s is a %q, and this build reads only from %q to %q, so the folder was left as it is; "+

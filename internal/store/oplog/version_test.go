@@ -3,7 +3,7 @@ package oplog
 import "testing"
 
 func TestOneBadBitDoesNotChangeALogsVersion(t *testing.T) {
-	for _, magic := range append([]string{logMagic, previousMagic, migratedMagic}, earlierMagics...) {
+	for _, magic := range knownMagics {
 		for bit := range 8 * logHeader {
 			damaged := headerOf(magic)
 			damaged[bit/8] ^= 1 << (bit % 8)

@@ -66,6 +66,7 @@ func misjudgingPair(t *testing.T) (a, b *device) {
 		valid := must(d.Ledger.CheckAhead(invalid, []Pos{d.Log.Find(prev.Op().ID)}, nil))
 		d.Ledger.AppendAt(&valid, new(bitmap.Sorter[Pos]).Sort(parents, d.Log.Len()+1))
 		must(0, d.commit())
+		d.raise()
 		d.wantStock(`[["invalid" 1]]`)
 		t.Cleanup(func() { d.Close() })
 	}

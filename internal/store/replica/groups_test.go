@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -40,17 +41,21 @@ func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 		}
 	}
 
-	// Carol opens north. South has no coordinator, so its first volunteer opens it.
-	expect(Action{Grants: []apitype.Grant{
-		grant("vic", "volunteer", "north"), grant("carol", "coordinator", "north"),
-		grant("sue", "volunteer", "south"), grant("sid", "volunteer", "south"),
-	}}, `rows in ""`, `grants in ""`, `rows in "north"`, `rows in "south"`, `grants in "north"`, `grants in "south"`)
+	// Under rules 1, Carol opened north. South had no coordinator, so Sue opened it, and her name was kept in the root.
+	for _, g := range []apitype.Grant{grant("carol", "coordinator", "north"), grant("sue", "volunteer", "south"), grant("vic", "volunteer", "north"), grant("sid", "volunteer", "south")} {
+		must(d.Author.Write(founder, 1, op.Grants{grantBody(g)}))
+	}
+	must(0, d.commit())
+	role, _ := d.Ledger.Catalog().Role("volunteer")
+	var names namings
+	names.add(ledgertest.Signer("sue").Key(), schema.Held{Role: role, Scope: "south"}, schema.Root, "sue")
+	must(d.Author.Write(founder, 1, names.rows))
+	d.raise()
 	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("vic").Key(), Name: "Victor"}}, `rows in "north"`)
 	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("sue").Key(), Name: "Susan"}}, `rows in ""`)
 	expect(Action{Revoke: &apitype.Revocation{Key: ledgertest.Signer("sid").Key(), KeepAll: true}}, `revocation in "south"`)
 
-	// Under rules 2 only the names stay in their groups. Sue's first name is in the root, and must be changed there too.
-	expect(Action{Schema: "RULES 2"}, `schema in ""`)
+	// Now only the names stay in their groups. Sue's first name must be changed in the root too.
 	expect(Action{Grants: []apitype.Grant{grant("sue", "volunteer", "south"), grant("eve", "volunteer", "east"), grant("cy", "coordinator", "south")}},
 		`rows in ""`, `grants in ""`, `rows in "east"`, `rows in "south"`)
 	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("eve").Key(), Name: "Eva"}}, `rows in "east"`)

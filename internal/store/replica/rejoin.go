@@ -48,9 +48,9 @@ func (p *purge) letsGo(t *schema.Table) bool {
 	return len(p.enforced) == 0 && kept != nil && (t.LosesFilter(kept) || len(t.DroppedConstraints(p.next)) > 0)
 }
 
-// needsRehearsal reports whether lives may return. Under rules 1 a key has only one.
+// needsRehearsal reports whether lives may return.
 func (p *purge) needsRehearsal() bool {
-	return p.current.HasLives() && slices.ContainsFunc(p.current.Tables, p.letsGo)
+	return slices.ContainsFunc(p.current.Tables, p.letsGo)
 }
 
 // reachesGroups reports whether the adjustments depend on the rows of a partitioned table, through lives that return.
@@ -66,7 +66,7 @@ func (p *purge) reachesGroups() bool {
 		}
 	}
 	for _, t := range p.current.Tables {
-		if p.current.HasLives() && p.letsGo(t) {
+		if p.letsGo(t) {
 			reach(t.ID)
 		}
 	}

@@ -25,9 +25,6 @@ func (r *Replica) planGroupRenewal(group string) (plan, error) {
 	if !slices.Contains(l.Groups(), group) {
 		return plan{}, fmt.Errorf("%w: there is no group %.130q", ErrNotFound, group)
 	}
-	if l.View().Rules() < 2 {
-		return plan{}, fmt.Errorf("%w: the database is under rules 1, where a volunteer's grant belongs in its group; have the founders raise the rules first", schema.ErrConstraint)
-	}
 	var renewed, leftOut []ledger.Grant
 	for _, g := range grantsOnlyIn(l.View(), group) {
 		switch may, err := r.mayRenewInRoot(g); {

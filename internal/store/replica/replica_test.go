@@ -82,6 +82,11 @@ func pair(t *testing.T) (a, b *device) {
 	return a, b
 }
 
+// raise saves the standard raise, as a node does before it writes.
+func (d *device) raise() {
+	must(0, errors.Join(d.Ledger.Desk().StageRaise(), d.commit()))
+}
+
 func (d *device) commit() error {
 	saved, err := d.Commit(epoch)
 	if err != nil {

@@ -140,11 +140,9 @@ func (a *Adjuster) lastToSet(t *table, row *merge.Row, column int) merge.Stamp {
 // update is the adjustment that sets one cell.
 func (a *Adjuster) update(t *table, key []op.Value, row *merge.Row, sets []op.Set, anchors ...op.Anchor) op.Change {
 	c := op.Change{Table: t.Number, Verb: op.Update, Key: key, Sets: sets, Anchors: anchors}
-	if t.HasLives() {
-		c.Lives = a.fold.livesToName(merge.KeyOf(t.ID, key), row, merge.CautiousSpares)
-	}
+	c.Lives = a.fold.livesToName(merge.KeyOf(t.ID, key), row, merge.CautiousSpares)
 	nameParents(&c, t.Table, func(_ int, parent merge.RowKey) op.Seen {
-		return asReference(a.fold.insertsSeen(a.fold.layoutOf(parent.Table).keyOf(parent)), a.fold.catalog)
+		return asReference(a.fold.insertsSeen(a.fold.layoutOf(parent.Table).keyOf(parent)))
 	})
 	return c
 }

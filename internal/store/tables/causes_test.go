@@ -158,7 +158,7 @@ func TestAnEstimateCountsTheChildrenOfARowThatACheckMayHide(t *testing.T) {
 }
 
 // Each key moves one row many times, with anchors. The work of entering that row again is measured in allocations.
-func TestWorkingOutACauseIsNotQuadraticInAnchoredWrites(t *testing.T) {
+func TestEnteringARowOfRules1AgainIsNotQuadraticInAnchoredWrites(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes under an emulator")
 	}
@@ -173,7 +173,7 @@ func TestWorkingOutACauseIsNotQuadraticInAnchoredWrites(t *testing.T) {
 			r.admit(grant)
 			first := liar.Next(op.Rows{orphan})
 			r.admit(first)
-			for i := range 2 * chainEnds {
+			for i := range 8 {
 				moved := orphan
 				moved.Anchors = []op.Anchor{{Time: first.Op().Time, Op: first.Op().ID, To: first.Op().Time + int64(1e9+100*key+i)}}
 				r.admit(liar.Next(op.Rows{moved}))
@@ -184,39 +184,6 @@ func TestWorkingOutACauseIsNotQuadraticInAnchoredWrites(t *testing.T) {
 	}
 	if few, many := work(25), work(100); many > 8*few {
 		t.Errorf("four times as many keys take %.0f times the work", many/few)
-	}
-}
-
-// The rows of the last test, but many of them in one transaction. Each must still be read, which is most of what is allocated.
-func TestATransactionsRowsShareOneBoundOnWeighingAnchoredWrites(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes minutes under an emulator")
-	}
-	r, granter := forged(t, `CREATE ROLE clerk GRANTED BY founder;
-		CREATE TABLE p (id INTEGER PRIMARY KEY);
-		CREATE TABLE c (id INTEGER PRIMARY KEY, p INTEGER REFERENCES p ON DELETE CASCADE);
-		CREATE POLICY anything ON c USING (has_role('clerk'))`)
-	var orphans op.Rows
-	for id := range int64(12) {
-		orphans = append(orphans, op.Change{Table: 1, Verb: op.Insert, Key: []op.Value{op.Int(id)}, Sets: []op.Set{{Column: 1, Value: op.Int(1)}}})
-	}
-	for key := range 100 {
-		liar, grant := granter.Enrol(ledgertest.Signer("anchors", fmt.Sprint(key)), "clerk", "*")
-		r.admit(grant)
-		first := liar.Next(orphans)
-		r.admit(first)
-		for i := range 2 * chainEnds {
-			moved := slices.Clone(orphans)
-			for row := range moved {
-				moved[row].Anchors = []op.Anchor{{Time: first.Op().Time, Op: first.Op().ID, To: first.Op().Time + int64(1e9+100*i+key)}}
-			}
-			r.admit(liar.Next(moved))
-		}
-	}
-	r.commit()
-	work := func(rows int) float64 { return testing.AllocsPerRun(1, func() { r.stamp(orphans[:rows], 1) }) }
-	if one, all := work(1), work(len(orphans)); all > 9*one {
-		t.Errorf("twelve rows take %.1f times the work of one", all/one)
 	}
 }
 
@@ -246,8 +213,8 @@ func TestReplacingARowUnderAReusedParentReadsNoHistory(t *testing.T) {
 }
 
 // Another key has loaded the tree each time. The work of entering its last row again is measured in allocations.
-func TestWorkingOutACauseStaysCheapAsATreeIsReloaded(t *testing.T) {
-	r := foundedUnder(t, 1, `CREATE TABLE a (id INTEGER PRIMARY KEY);
+func TestEnteringARowAgainStaysCheapAsATreeIsReloaded(t *testing.T) {
+	r := founded(t, `CREATE TABLE a (id INTEGER PRIMARY KEY);
 		CREATE TABLE b (id INTEGER PRIMARY KEY, a INTEGER REFERENCES a ON DELETE CASCADE);
 		CREATE TABLE c (id INTEGER PRIMARY KEY, b INTEGER REFERENCES b ON DELETE CASCADE)`)
 	key, up := []op.Value{op.Int(1)}, []op.Set{{Column: 1, Value: op.Int(1)}}
@@ -276,7 +243,7 @@ func TestWorkingOutACauseStaysCheapAsATreeIsReloaded(t *testing.T) {
 }
 
 // Each key enters a parent and its child, and deletes the parent. The work of entering the child again is measured in allocations.
-func TestWorkingOutACauseIsNotQuadraticInTheLivesOfAParent(t *testing.T) {
+func TestEnteringARowOfRules1AgainIsNotQuadraticInTheLivesOfAParent(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes under an emulator")
 	}
@@ -300,8 +267,8 @@ func TestWorkingOutACauseIsNotQuadraticInTheLivesOfAParent(t *testing.T) {
 		}
 		r.commit()
 		return testing.AllocsPerRun(1, func() {
-			if rows, _ := r.stamp(op.Rows{child}, 1); len(rows[0].Cause) == 0 {
-				t.Error("the insert has no cause")
+			if rows, _ := r.stamp(op.Rows{child}, 1); rows[0].Entry != op.Again {
+				t.Error("the insert does not say that its key is used again")
 			}
 		})
 	}
@@ -313,7 +280,7 @@ func TestWorkingOutACauseIsNotQuadraticInTheLivesOfAParent(t *testing.T) {
 }
 
 // Another key has entered every row of a chain again. The work of entering the row at its end is measured in allocations.
-func TestWorkingOutACauseDoesNotClimbAWholeChainThatShows(t *testing.T) {
+func TestEnteringARowOfRules1AgainDoesNotClimbAWholeChainThatShows(t *testing.T) {
 	work := func(length int64) float64 {
 		r, granter := forged(t, `CREATE ROLE clerk GRANTED BY founder;
 			CREATE TABLE c (id INTEGER PRIMARY KEY, up INTEGER REFERENCES c ON DELETE CASCADE);
@@ -364,6 +331,3 @@ func TestAChangeThatRereadsACrowdedRowIsReported(t *testing.T) {
 		t.Errorf("the insert at %d has reread %v, want the writes at %d", last, got, crowd)
 	}
 }
-
-// chainEnds is how many of one author's first and last writes package causes weighs singly.
-const chainEnds = 4

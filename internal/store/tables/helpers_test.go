@@ -127,9 +127,13 @@ func (r *replica) write(s *op.Signer, time int64, body op.Body) Pos {
 	return p
 }
 
-// stamp takes every insert to be of a row that does not show.
+// stamp takes every insert to be of a row that does not show. It first raises earlier rules, as a node does.
 func (r *replica) stamp(rows op.Rows, time int64) (stamped op.Rows, keep func()) {
 	r.t.Helper()
+	if desk := r.ledger.Desk(); desk.IsRaiseDue() {
+		check(r.t, desk.StageRaise())
+		r.commit()
+	}
 	tx := Transaction{Catalog: r.ledger.Catalog(), Basis: r.tables.Position(), TimeMs: time}
 	for _, c := range rows {
 		tx.Edits = append(tx.Edits, merge.Edit{Change: c})

@@ -73,7 +73,9 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	for _, stamp := range stamps {
 		h.Writes = append(h.Writes, f.explain(t, row, stamp, entered, void[stamp]))
 	}
-	if f.db.ok(asDamage(err)) && t.HasLives() && len(inserts) > 1 && !h.Exists {
+	// The writes decide this, and not the present rules, so a raise changes no history.
+	isOfLaterLife := func(insert merge.Insert) bool { return insert.Lives != op.MakeLives(op.OldLife) }
+	if f.db.ok(asDamage(err)) && len(inserts) > 1 && slices.ContainsFunc(inserts, isOfLaterLife) && !h.Exists {
 		markLastValues(h.Writes)
 	}
 	return h

@@ -17,7 +17,7 @@ import (
 func (s *stamper) partings(k merge.RowKey, key []op.Value, known stagedRow) op.Partings {
 	f := s.tables.fold
 	current := f.catalog.TableByID(k.Table)
-	if !s.tx.Catalog.HasBonds() || current == nil || !current.MayHideRows() || known.deleted {
+	if current == nil || !current.MayHideRows() || known.deleted {
 		return ""
 	}
 	t := f.tableOf(current)

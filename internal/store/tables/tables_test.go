@@ -131,28 +131,38 @@ func TestACutIsStoredOnceAndShownWithEachGrant(t *testing.T) {
 }
 
 func TestStamp(t *testing.T) {
-	r := foundedUnder(t, 1, stockSchema)
+	r := founded(t, stockSchema)
 	stamp := func(time int64, item string, lift int64, endsOldRow bool) func() {
 		t.Helper()
 		rows, keep := r.stamp(stock(op.Insert, item, add(1), note("")), time)
-		if rows[0].Lift != lift || !rows[0].Sets[0].Add || (len(rows[0].Cause) > 0) != endsOldRow {
-			t.Fatalf("got %+v, want lift %d, an addition, and a cause: %v", rows[0], lift, endsOldRow)
+		if rows[0].Lift != lift || !rows[0].Sets[0].Add || (rows[0].Entry == op.Again) != endsOldRow {
+			t.Fatalf("got %+v, want lift %d, an addition, and a key that is used again: %v", rows[0], lift, endsOldRow)
 		}
 		return keep
 	}
 	stamp(100, "rice", 0, false)
 	stamp(90, "rice", 0, false)()
 	stamp(95, "rice", 0, true)
-	stamp(80, "rice", 10, true)
+	stamp(80, "rice", 11, true) // 1 more, so that a delete fits between the two lives
 	r.tables.Forget()
 	stamp(80, "rice", 0, false)
 
 	grant := r.enrol(thief)
 	r.write(thief, 500, stock(op.Insert, "gold", add(1), note("")))
-	stamp(100, "gold", 400, true)
+	stamp(100, "gold", 401, true)
 	r.revokeAll(grant)
 	stamp(100, "gold", 0, false) // a cancelled write does not count
 	stamp(100, "rice", 0, false)
+}
+
+func TestNothingIsStampedUnderEarlierRules(t *testing.T) {
+	for rules := uint32(1); rules < limit.Rules; rules++ {
+		r := foundedUnder(t, rules, stockSchema)
+		edits := []merge.Edit{{Change: stock(op.Insert, "rice", add(1), note(""))[0]}}
+		if _, err := r.tables.Stamp(Transaction{Catalog: r.ledger.Catalog(), Edits: edits}); !errors.Is(err, schema.ErrConstraint) {
+			t.Errorf("under rules %d, stamping gave %v", rules, err)
+		}
+	}
 }
 
 func TestAddingAColumnRewritesNoRows(t *testing.T) {

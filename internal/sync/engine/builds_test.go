@@ -27,22 +27,27 @@ func TestALaterBuildSyncsWithThisOne(t *testing.T) {
 	}
 }
 
-func TestALinkToAnOlderWireIsClosedWithoutBlame(t *testing.T) {
+func TestALinkToAnOlderBuildIsClosedWithoutBlame(t *testing.T) {
+	t.Run("the wire version", func(t *testing.T) { meetOlderBuild(t, func(hello *wire.Hello) { hello.Version-- }) })
+	t.Run("the rules", func(t *testing.T) { meetOlderBuild(t, func(hello *wire.Hello) { hello.Rules-- }) })
+}
+
+func meetOlderBuild(t *testing.T, makeOlder func(*wire.Hello)) {
 	net := syncnet.New(t, syncnet.Lossless)
 	present, older := net.Add(), net.Add()
 	older.Tamper = func(_ *replica, m wire.Message) []wire.Message {
 		if hello, ok := m.(*wire.Hello); ok {
-			hello.Version = 7
+			makeOlder(hello)
 			return []wire.Message{m, &wire.Answer{}} // The rest of an older build's frame may break this build's rules.
 		}
 		return []wire.Message{m}
 	}
-	unsent := older.Write()
+	unsent, unread := older.Write(), present.Write()
 	line(net, present, older)
 	if len(present.Dropped) == 0 || !errors.Is(present.Dropped[0], engine.ErrOlderPeer) || blamed(present) {
 		t.Errorf("the link ended with %v", present.Dropped)
 	}
-	if present.History.Has(unsent) {
+	if present.History.Has(unsent) || older.History.Has(unread) {
 		t.Error("an operation crossed the link")
 	}
 }

@@ -118,6 +118,8 @@ func (l *link) onHello(m *wire.Hello) error {
 	l.feed = feed.New(&l.engine.feeds, l.number, m.Salt)
 	if m.Version < wire.Version {
 		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build needs %d", ErrOlderPeer, m.Version, wire.Version))
+	} else if m.Rules < limit.Rules { // The peer would take this build's standard raise for a lie.
+		l.close(fmt.Errorf("%w: it has rules %d, and this build needs %d", ErrOlderPeer, m.Rules, limit.Rules))
 	}
 	l.returnNote()
 	l.returnKeepers()

@@ -39,27 +39,10 @@ func WantCode(t *testing.T, want tidewatch.Code, err error) {
 // These tests pin down cases in which one device must behave as SQLite does. The
 // differential fuzzer looks for more.
 
-// IsUnderRulesOne reports whether a test founds its databases under rules 1, as the parts of TestUnderRulesOne
-// and the tests of the bugs of rules 1 do.
-func IsUnderRulesOne(t *testing.T) bool {
-	return strings.HasPrefix(t.Name(), "TestUnderRulesOne/") || strings.HasPrefix(t.Name(), "TestBugUnderRulesOne")
-}
-
-// IsUnderRulesTwo is IsUnderRulesOne for rules 2.
-func IsUnderRulesTwo(t *testing.T) bool {
-	return strings.HasPrefix(t.Name(), "TestUnderRulesTwo") || strings.HasPrefix(t.Name(), "TestBugUnderRulesTwo")
-}
-
 func Found(t *testing.T, schema string) *tidewatch.DB {
 	t.Helper()
 	dir := t.TempDir()
-	if IsUnderRulesOne(t) {
-		InitUnderRules(dir, schema, 1)
-	} else if IsUnderRulesTwo(t) {
-		InitUnderRules(dir, schema, 2)
-	} else {
-		must(tidewatch.Init(dir, schema))
-	}
+	must(tidewatch.Init(dir, schema))
 	db := must(tidewatch.Open(dir, tidewatch.Options{Offline: true}))
 	t.Cleanup(func() { db.Close() })
 	return db

@@ -7,7 +7,9 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
@@ -17,22 +19,28 @@ type County struct {
 	T   *testing.T
 	Id  tidewatch.ID
 	Hub *tidewatch.DB
+
+	// openers has, for each group of an old county, the first grant for that group. It is nil in any other county.
+	openers map[string]op.ID
 }
 
 func NewCounty(t *testing.T) *County {
-	return newCounty(t, func(dir string) tidewatch.ID { return must(tidewatch.Init(dir, examples.FloodGroups)) })
-}
-
-// NewOldCounty is a county under rules 1, where a volunteer's grant is made in its group.
-func NewOldCounty(t *testing.T) *County {
-	return newCounty(t, func(dir string) tidewatch.ID { return InitUnderRules(dir, examples.FloodGroups, 1) })
-}
-
-func newCounty(t *testing.T, found func(dir string) tidewatch.ID) *County {
 	fakeclock.Parallel(t)
 	dir := t.TempDir()
-	c := &County{T: t, Dir: dir, Id: found(dir)}
-	c.Hub = c.Open(dir, tidewatch.Options{})
+	return (&County{T: t, Dir: dir, Id: must(tidewatch.Init(dir, examples.FloodGroups))}).fill()
+}
+
+// NewOldCounty is a county that began under rules 1. What Grant and Enrol give is signed under those, so a volunteer's grant is made in its group.
+func NewOldCounty(t *testing.T) *County {
+	fakeclock.Parallel(t)
+	dir := t.TempDir()
+	return (&County{T: t, Dir: dir, Id: InitUnderRules(dir, examples.FloodGroups, 1), openers: map[string]op.ID{}}).fill()
+}
+
+func (c *County) fill() *County {
+	t := c.T
+	c.Hub = c.Open(c.Dir, tidewatch.Options{})
+	ledgertest.Know(OpsOf(t, c.Hub)...)
 	must(c.Hub.Exec(t.Context(), `INSERT INTO shelters VALUES ('north', 'gym', 'Gym', 50, 1, 100, 'open')`))
 	for _, group := range []string{"north", "south"} {
 		c.Grant(must(tidewatch.DeviceKey(t.TempDir())), "coordinator", group)
@@ -48,8 +56,26 @@ func (c *County) Open(dir string, o tidewatch.Options) *tidewatch.DB {
 	return db
 }
 
-func (c *County) Grant(key tidewatch.Key, role, scope string) {
-	must(c.Hub.Grant(c.T.Context(), tidewatch.Grant{Key: key, Role: role, Scope: scope}))
+func (c *County) Grant(key tidewatch.Key, role, scope string) tidewatch.Result {
+	return c.GrantAt(c.Hub, role, scope, key)
+}
+
+// GrantAt has a device save one operation that grants a role to some keys. In an old county the founder has signed that before the upgrade.
+func (c *County) GrantAt(db *tidewatch.DB, role, scope string, keys ...tidewatch.Key) tidewatch.Result {
+	if c.openers == nil {
+		return must(db.Grant(c.T.Context(), mapped(keys, func(k op.Key) tidewatch.Grant { return tidewatch.Grant{Key: k, Role: role, Scope: scope} })...))
+	}
+	d := op.Draft{DB: c.Id, Seq: 1, Time: time.Now().UnixMilli(), Uses: []op.GrantRef{{Op: c.Id}}}
+	d.Body = op.Grants(mapped(keys, func(k op.Key) op.Grant { return op.Grant{Key: k, Role: role, Scope: scope} }))
+	opener, isOpen := c.openers[scope]
+	if isOpen && role == "volunteer" && scope != "*" {
+		d.Partition, d.Parents = scope, []op.ID{opener}
+	}
+	grant := must(SignerOf(c.Dir).Cosign(must(ledgertest.Sign(op.GenerateSigner(), d)))).Op()
+	if !isOpen {
+		c.openers[scope] = grant.ID
+	}
+	return must(db.ForceSubmit(c.T.Context(), grant.Encode()))
 }
 
 // Enrol starts a device that is linked to the hub, and returns it and its folder once it is synced.

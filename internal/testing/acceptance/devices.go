@@ -19,18 +19,10 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
-// InitUnderRules is tidewatch.Init for a database that begins under an earlier rules number.
-func InitUnderRules(dir, schema string, rules uint32, otherFounders ...tidewatch.Key) tidewatch.ID {
-	return InitSharedUnderRules(dir, schema, rules, otherFounders, 1)
-}
-
-// InitSharedUnderRules is InitUnderRules with a threshold.
-func InitSharedUnderRules(dir, schema string, rules uint32, otherFounders []tidewatch.Key, threshold int) tidewatch.ID {
-	must(tidewatch.DeviceKey(dir))
-	folder := must(disk.Dir(dir))
-	signer := must(replica.ReadKey(folder))
-	genesis := op.Genesis{Rules: rules, Founders: append([]op.Key{signer.Key()}, otherFounders...), Threshold: threshold, Schema: ledgertest.SchemaUnder(rules, schema)}
-	id := must(replica.Found(folder, signer, genesis, time.Now()))
+// InitUnderRules is tidewatch.Init for a database that begins under an earlier rules number. The first Open raises the rules.
+func InitUnderRules(dir, schema string, rules uint32) tidewatch.ID {
+	signer, folder := SignerOf(dir), must(disk.Dir(dir))
+	id := must(replica.Found(folder, signer, op.Genesis{Rules: rules, Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: ledgertest.SchemaUnder(rules, schema)}, time.Now()))
 	must(0, node.NoteFounding(folder, signer.Key()))
 	return id
 }

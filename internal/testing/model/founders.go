@@ -1,7 +1,9 @@
 package model
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -83,4 +85,19 @@ func (j *judge) disarmed(v *node) bool {
 		retired, _, _ := successionIn(s)
 		return len(retired) > 0 && s.catalog.Rules() >= 3 && !ordered(s, v) && !slices.ContainsFunc(j.barriers, isRivalOfS)
 	})
+}
+
+// isStandardRaise reports whether n is a raise that needs no founder's signature.
+func (h *History) isStandardRaise(n *node) bool {
+	db := h.nodes[0].ID
+	seed := sha256.Sum256(append([]byte("tidewatch raise\x00"), db[:]...))
+	change, _ := n.Body.(op.Schema)
+	isPlain := len(change.Marks)+len(change.Spares)+len(change.Rows) == 0 && n.Follows == op.Trace{} && n.Receipt == op.Receipt{}
+	isFirst := n.Author == op.NewSigner(seed).Key() && n.Seq == 1 && n.Time == 0 && slices.Equal(n.Parents, []op.ID{db})
+	for rules := 4; rules <= limit.Rules; rules++ {
+		if isPlain && isFirst && change.Text == fmt.Sprint("RULES ", rules) {
+			return true
+		}
+	}
+	return false
 }

@@ -103,6 +103,9 @@ func (h *History) validSigners(n *node) error {
 			return errors.New("a co-signer is no founder")
 		}
 	}
+	if h.isStandardRaise(n) {
+		return nil
+	}
 	signers := len(n.Cosigs)
 	if founders[n.Author] {
 		signers++

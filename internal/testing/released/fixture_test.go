@@ -27,6 +27,8 @@ type fixture struct {
 	released.Record
 	backup  []byte
 	folders map[string]folder // by the device's name
+	// oldHashes has the state hash that each device had before the raise.
+	oldHashes map[string]string
 }
 
 // A folder is files by their names.
@@ -78,7 +80,7 @@ func forEachDevice(t *testing.T, test func(*testing.T, *fixture, released.Device
 func readFixture(path string) *fixture {
 	packed := must(os.Open(path))
 	defer packed.Close()
-	f := &fixture{folders: map[string]folder{}}
+	f := &fixture{folders: map[string]folder{}, oldHashes: map[string]string{}}
 	archive := tar.NewReader(must(gzip.NewReader(packed)))
 	for {
 		header, err := archive.Next()
@@ -90,6 +92,10 @@ func readFixture(path string) *fixture {
 		case released.RecordFile:
 			must(0, json.Unmarshal(contents, &f.Record))
 			f.dropWrongAnswer(path)
+			for i, d := range f.Devices {
+				f.oldHashes[d.Name] = expectRaise(&f.Devices[i])
+			}
+			forgetHashes(f.Backup)
 		case released.BackupFile:
 			f.backup = contents
 		default:

@@ -43,8 +43,7 @@ func (f folder) as(medium disk.FS) folder {
 func TestAMigrationThatFailsAtAnyCallLosesNothing(t *testing.T) {
 	long.Test(t)
 	forEachFixture(t, func(t *testing.T, f *fixture) {
-		d := f.Devices[0]
-		d.Alone = callsTo(d.Alone, "/v1/status", "/v1/execute")
+		d := f.withRaisedHash(t, f.Devices[0], "/v1/status", "/v1/execute")
 		original := f.folders[d.Name]
 		for n := 1; ; n++ {
 			medium := original.inMemory()
@@ -134,7 +133,7 @@ func TestAnOpenedFolderHasAHeaderThatNoReleaseReads(t *testing.T) {
 		dir := stampAsOriginal(f.folders[d.Name].unpack(t))
 		must(0, checkAlone(t, d, dir).Close())
 		log := string(must(os.ReadFile(filepath.Join(dir, "ops.log"))))
-		if strings.HasPrefix(log, "tidewatch log 9\n") || strings.HasPrefix(log, "tidewatch log 10") {
+		if strings.HasPrefix(log, "tidewatch log 9\n") || strings.HasPrefix(log, "tidewatch log 10") || strings.HasPrefix(log, "tidewatch log 11") {
 			t.Errorf("the log still begins with %q", log[:16])
 		}
 	})

@@ -32,7 +32,7 @@ func TestAFirstOpeningThatIsCutOffLosesNothing(t *testing.T) {
 	long.Test(t)
 	forEachDevice(t, func(t *testing.T, f *fixture, d released.Device) {
 		// The state hash stands for the rows, and the log for the histories.
-		d.Alone = callsTo(d.Alone, "/v1/status", "/v1/log", "/v1/execute", "/v1/invites")
+		d = f.withRaisedHash(t, d, "/v1/status", "/v1/log", "/v1/execute", "/v1/invites")
 		original := f.folders[d.Name]
 		medium := original.inMemory()
 

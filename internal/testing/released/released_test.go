@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
 
@@ -62,37 +60,11 @@ func TestUnsentWritesArriveAndTheTicketCanBeSpent(t *testing.T) {
 		for _, d := range f.Devices {
 			all[d.Name].awaitAnswers(d.Reunited)
 			all[d.Name].checkVerifies()
+			all[d.Name].awaitHashesOf(all[f.Devices[0].Name])
 		}
 		f.checkTicket(t, all[f.Inviter])
 		all[f.Devices[0].Name].checkFurther(f.Further)
 	})
-}
-
-func TestUnsentWritesArriveAfterTheRulesAreRaised(t *testing.T) {
-	forEachArchive(t, ofFirstRelease, raiseTo(2))
-}
-
-func TestUnsentWritesArriveAfterARaiseToTheLatestRules(t *testing.T) {
-	forEachFixture(t, raiseTo(limit.Rules))
-}
-
-func raiseTo(number uint32) func(*testing.T, *fixture) {
-	return func(t *testing.T, f *fixture) {
-		all := f.openAll(t, "")
-		raised := must(all[f.Devices[0].Name].Do(t.Context(), tidewatch.Action{Schema: schema.RaiseText(number)}))
-		f.link(all)
-		for _, d := range f.Devices {
-			r := all[d.Name]
-			r.awaitAnswers(callsTo(d.Reunited, "/v1/query", "/v1/execute"))
-			must(r.Read(t.Context(), tidewatch.Query{SQL: "SELECT 1", After: []tidewatch.ID{*raised.Op}}))
-			if rules := must(r.Status()).Rules; rules != number {
-				t.Errorf("%s has rules %d", d.Name, rules)
-			}
-			r.checkVerifies()
-		}
-		f.checkTicket(t, all[f.Inviter])
-		all[f.Devices[0].Name].checkFurther(f.Further)
-	}
 }
 
 func TestACopyHoldsAllAndWaitsForItsPeers(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
@@ -87,6 +89,18 @@ func (r *replica) awaitAnswers(calls []released.Call) {
 		}
 	}
 	r.t.Fatalf("%s has not caught up: %v\n%s", r.name, r.CatchingUp(), strings.Join(r.differences(calls), "\n"))
+}
+
+// awaitHashesOf waits until each partition that the replica follows has the state hash that it has at a hub.
+func (r *replica) awaitHashesOf(hub *replica) {
+	r.t.Helper()
+	acceptance.Eventually(r.t, r.name+" has the hub's hashes", func() bool {
+		own, hubs := must(r.Status()), must(hub.Status())
+		differs := func(p tidewatch.Partition) bool {
+			return !slices.ContainsFunc(hubs.Partitions, func(q tidewatch.Partition) bool { return q.StateHash == p.StateHash })
+		}
+		return own.StateHash == hubs.StateHash || len(own.Partitions) > 0 && !slices.ContainsFunc(own.Partitions, differs)
+	})
 }
 
 func (r *replica) checkVerifies() {

@@ -23,7 +23,7 @@ import (
 // what each writer's tables showed before and after its transactions, what it had heard, and the final tables.
 
 func TestNoHonestAmountIsDoubledInheritedOrSilentlyLost(t *testing.T) {
-	searchAmountsWithLives(t, func(m *market) {
+	searchAmounts(t, func(m *market) {
 		m.settles = m.rng.IntN(3) == 0
 		for m.hasAmountsLeft() {
 			m.trade(pick(m.rng, honestPeople...), "insert", "upsert", "upsert", "add", "add", "set", "save", "replace", "delete", "refill")
@@ -33,28 +33,8 @@ func TestNoHonestAmountIsDoubledInheritedOrSilentlyLost(t *testing.T) {
 	})
 }
 
-// Rules 1 let a row inherit amounts, so only the other two judges apply while some devices have not heard of the raise.
-func TestNoAmountIsDoubledOrSilentlyLostAcrossARaise(t *testing.T) {
-	searchAmounts(t, 1, func(m *market) {
-		raisesAt := m.rng.IntN(20)
-		for m.hasAmountsLeft() {
-			if m.turns == raisesAt {
-				m.say("founder: migrate RULES 2")
-			}
-			m.trade(pick(m.rng, honestPeople...), "insert", "upsert", "upsert", "add", "add", "set", "save", "replace", "delete")
-			m.gossip(honestPeople)
-		}
-		final := m.finish()
-		for place, t := range m.trades {
-			if t.amount != 0 && !m.isRefilled(t.row) && !m.isAccountedFor(place, final) {
-				t.fail("is lost silently")
-			}
-		}
-	})
-}
-
 func TestDevicesThatStayInTouchHaveNoConflicts(t *testing.T) {
-	searchAmountsWithLives(t, func(m *market) {
+	searchAmounts(t, func(m *market) {
 		for m.hasAmountsLeft() {
 			m.meet(honestPeople...)
 			m.trade(pick(m.rng, honestPeople...), "insert", "upsert", "upsert", "add", "set", "save", "replace", "delete", "refill")
@@ -66,7 +46,7 @@ func TestDevicesThatStayInTouchHaveNoConflicts(t *testing.T) {
 }
 
 func TestHonestAmountsOutlastThieves(t *testing.T) {
-	searchAmountsWithLives(t, func(m *market) {
+	searchAmounts(t, func(m *market) {
 		verbs := []string{"upsert", "upsert", "add", "add", "set"}
 		if m.rng.IntN(2) == 0 {
 			verbs = append(verbs, "delete")
@@ -89,14 +69,7 @@ func TestHonestAmountsOutlastThieves(t *testing.T) {
 	})
 }
 
-func searchAmountsWithLives(t *testing.T, play func(*market)) {
-	t.Parallel()
-	for _, rules := range []uint32{2, 3} {
-		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { searchAmounts(t, rules, play) })
-	}
-}
-
-func searchAmounts(t *testing.T, rules uint32, play func(*market)) {
+func searchAmounts(t *testing.T, play func(*market)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -106,7 +79,7 @@ func searchAmounts(t *testing.T, rules uint32, play func(*market)) {
 			defer blame(t, func() string {
 				return fmt.Sprintf("repeat with -first %d -seeds 1:\n%s\n", seed, strings.Join(m.story, "\n"))
 			})
-			m.open(rules)
+			m.open()
 			play(m)
 		})
 	}
@@ -135,7 +108,7 @@ func (m *market) hasAmountsLeft() bool {
 }
 
 // open founds a database of places p, stock s, tasks t and assignments a, and enrols everyone.
-func (m *market) open(rules uint32) {
+func (m *market) open() {
 	rng := m.rng
 	m.tables, m.ids = strings.Split(pick(rng, "p", "ps", "pt", "ptta", "psta"), ""), pick(rng, []string{"x"}, []string{"x", "y"}, []string{"x", "y", "z"})
 	m.parentOfT, m.hasUniques = pick(rng, "p", "p", "p", "t"), rng.IntN(3) == 0
@@ -155,7 +128,7 @@ func (m *market) open(rules uint32) {
 	}
 	m.story = append(m.story, text)
 	founder := m.person("founder")
-	(&act{m.world, founder, "genesis"}).sign(op.Genesis{Rules: rules, Threshold: 1, Founders: []op.Key{founder.signer.Key()}, Schema: text})
+	(&act{m.world, founder, "genesis"}).sign(op.Genesis{Threshold: 1, Founders: []op.Key{founder.signer.Key()}, Schema: text})
 	everyone, hasWrongClocks := slices.Concat(honestPeople, thieves), rng.IntN(2) == 0
 	for _, name := range everyone[1:] {
 		m.say("founder: grant %s member north", name)

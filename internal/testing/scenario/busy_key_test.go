@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -41,12 +40,7 @@ func TestAChildOutlastsTheManyKeysThatReplacedItsParent(t *testing.T) {
 }
 
 func TestABusyKeyThatIsUsedAgainInheritsNoChild(t *testing.T) {
-	for _, rules := range []uint32{2, 3} {
-		wantNoChildInherited(t, openPlainDepotUnder(t, rules, false))
-	}
-}
-
-func wantNoChildInherited(t *testing.T, d *depot) {
+	d := openPlainDepot(t, false)
 	saveGymInTurn(d, manySavers)
 	d.say("founder: %s", stockTheGym)
 	d.say("carol: DELETE FROM sites WHERE id = 'gym'")
@@ -69,14 +63,10 @@ func TestABusyKeyThatIsUsedAgainTakesNewChildren(t *testing.T) {
 	}
 }
 
-func TestRules2RefuseAChildThatCannotNameItsParentsInserts(t *testing.T) {
+func TestAChildIsEnteredUnderAParentOfMoreInsertsThanItCanName(t *testing.T) {
 	t.Parallel()
-	d := openPlainDepotUnder(t, 2, false)
+	d := openPlainDepot(t, false)
 	saveGymInTurn(d, limit.ReferenceDots)
-	if refusal := fmt.Sprint(d.say("founder: %s", stockTheGym)); !strings.Contains(refusal, "raise the database to rules 3") {
-		t.Fatalf("got %s, want a refusal that names the raise", refusal)
-	}
-	d.say("founder: migrate RULES 3")
 	if refusal := d.say("founder: %s", stockTheGym); refusal != nil {
 		t.Error(refusal)
 	}

@@ -144,11 +144,7 @@ func TestADeleteTiesMoreRowsThanAnOperationHolds(t *testing.T) {
 }
 
 func openPlainDepot(t *testing.T, hasGroups bool) *depot {
-	return openPlainDepotUnder(t, limit.Rules, hasGroups)
-}
-
-func openPlainDepotUnder(t *testing.T, rules uint32, hasGroups bool) *depot {
-	d := newDepot(newWorld(t), 0, rules)
+	d := newDepot(newWorld(t), 0)
 	t.Cleanup(d.close)
 	d.hasGroups, d.hasWrongClocks, d.stockAction = hasGroups, false, "CASCADE"
 	d.open()

@@ -30,14 +30,12 @@ func TestOnlyAPersonsWriteBeatsAnother(t *testing.T) {
 	})
 }
 
-// searchDepots tells each story under rules 2 and under rules 3.
 func searchDepots(t *testing.T, play func(*depot)) {
 	t.Parallel()
-	for story := range 2 * *seeds {
-		seed, rules := *firstSeed+story/2, uint32(2+story%2)
-		t.Run(fmt.Sprint(seed, " under rules ", rules), func(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			d := newDepot(newWorld(t), seed, rules)
+			d := newDepot(newWorld(t), seed)
 			defer d.close()
 			defer blame(t, func() string {
 				return fmt.Sprintf("repeat with -first %d -seeds 1:\n%s\n", seed, strings.Join(d.story, "\n"))
@@ -142,7 +140,7 @@ func (d *depot) judgeRows() {
 			panic(fmt.Sprintf("the amount %v is missing from its row", digitsOf(e.amount)))
 		}
 		for _, cell := range e.cells {
-			if d.rules >= 3 && e.amount&births != 0 && e.after[e.row].cells[cell] == "NULL" {
+			if e.amount&births != 0 && e.after[e.row].cells[cell] == "NULL" {
 				continue // What an insert leaves empty replaces no other insert's value.
 			}
 			gives := func(other depotStep) bool {

@@ -21,7 +21,6 @@ import (
 // The story records only what SQL showed to each device. depot_judges_test.go has the searches.
 type depot struct {
 	*heist
-	rules                     uint32
 	hasGroups, hasWrongClocks bool
 	// stockAction is the ON DELETE action of the stock's foreign key.
 	stockAction string
@@ -67,14 +66,14 @@ type depotStep struct {
 	dismissedOp     op.ID
 }
 
-func newDepot(w *world, seed uint64, rules uint32) *depot {
+func newDepot(w *world, seed uint64) *depot {
 	rng := rand.New(rand.NewPCG(seed, 4))
 	action := pick(rng, "CASCADE", "CASCADE", "CASCADE", "SET NULL", "NO ACTION")
 	return &depot{
 		heist:     &heist{world: w, rng: rng, revoked: map[string]string{}},
 		hasGroups: action != "NO ACTION" && rng.IntN(2) == 0, hasWrongClocks: rng.IntN(4) == 0,
-		stockAction: action, rules: rules,
-		sites: []string{"gym", "hall", "barn"}, ids: []string{"x", "y"}[:1+rng.IntN(2)],
+		stockAction: action,
+		sites:       []string{"gym", "hall", "barn"}, ids: []string{"x", "y"}[:1+rng.IntN(2)],
 		tags:      pick(rng, []string{"NULL"}, []string{"NULL", "1", "2", "3"}),
 		afterTurn: func() {},
 		migrations: []string{
@@ -99,7 +98,7 @@ func (d *depot) open() {
 		CREATE POLICY members ON orders USING (has_role('member', org));`, columns, partition, d.stockAction)
 	d.story = append(d.story, text)
 	founder := d.person("founder")
-	(&act{d.world, founder, "genesis"}).sign(op.Genesis{Rules: d.rules, Threshold: 1, Founders: []op.Key{founder.signer.Key()}, Schema: text})
+	(&act{d.world, founder, "genesis"}).sign(op.Genesis{Threshold: 1, Founders: []op.Key{founder.signer.Key()}, Schema: text})
 	for _, name := range honestPeople[1:] {
 		d.say("founder: grant %s member north", name)
 		if d.hasWrongClocks {

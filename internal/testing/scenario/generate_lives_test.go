@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
 // generateCrowded writes a history of a few keys that are entered, removed and entered again. Most such
@@ -14,7 +16,11 @@ import (
 func generateCrowded(rng *rand.Rand, schemaText string, size int, rules uint32) *generator {
 	g := newGenerator(rng)
 	g.isCrowded, g.founders, g.quorum = true, g.actors[:1], 1
-	g.found(op.Genesis{Rules: pick(rng, 1, rules-1, rules), Threshold: 1, Schema: schemaText})
+	firstRules := []uint32{1, rules - 1, rules}
+	if rules == limit.Rules {
+		firstRules = append(firstRules, 2)
+	}
+	g.found(op.Genesis{Rules: pick(rng, firstRules...), Threshold: 1, Schema: schemaText})
 	g.foundersWrite(func(t *turn) op.Body {
 		var grants op.Grants
 		for _, a := range g.actors[1:] {
@@ -38,11 +44,25 @@ func generateCrowded(rng *rand.Rand, schemaText string, size int, rules uint32) 
 	for range rng.IntN(size / 2) {
 		g.step()
 	}
-	g.foundersWrite(func(*turn) op.Body { return op.Schema{Text: schema.RaiseText(rules)} })
+	if rules < limit.Rules {
+		g.foundersWrite(func(*turn) op.Body { return op.Schema{Text: schema.RaiseText(rules)} })
+	} else {
+		g.upgrade(g.founders[0])
+	}
 	for g.history.Len() < size {
 		g.step()
 	}
 	return g
+}
+
+// upgrade gives an actor the standard raise, which is valid in any database. Others hear of it from that actor.
+func (g *generator) upgrade(a *actor) {
+	raise, maker := must(schema.StandardRaise(g.db(), limit.Rules)), new(actor)
+	ledgertest.Know(raise.Op())
+	if !g.try(maker, raise, false) {
+		panic("the model refuses the standard raise")
+	}
+	a.heads = slices.Concat(a.heads, maker.heads)
 }
 
 // foundersWrite has the sole founder write a body. It tries again after a flaw, but not for ever, since

@@ -111,14 +111,6 @@ func (m *market) isRecounted(r rowName) bool {
 	})
 }
 
-// isRefilled holds for a key that one transaction has emptied and filled again, which rules 1 may record as a recount.
-func (m *market) isRefilled(r rowName) bool {
-	return slices.ContainsFunc(m.trades, func(birth trade) bool {
-		empties := func(t trade) bool { return t.place == birth.place && t.removes(r) }
-		return birth.isBirth() && birth.row == r && slices.ContainsFunc(m.trades, empties)
-	})
-}
-
 func (m *market) judgeHonest(final outcome) {
 	births := m.births()
 	for place, t := range m.trades {

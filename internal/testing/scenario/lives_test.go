@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/long"
@@ -20,6 +21,9 @@ func TestCrowdedHistories(t *testing.T) { searchCrowdedHistories(t, 2) }
 
 // These have ties, partings and last resorts too.
 func TestCrowdedHistoriesUnderRules3(t *testing.T) { searchCrowdedHistories(t, 3) }
+
+// These are raised by the standard raise, which is concurrent with all that came before it.
+func TestCrowdedHistoriesAcrossAnUpgrade(t *testing.T) { searchCrowdedHistories(t, limit.Rules) }
 
 // These are longer, so that late operations and verdicts reach partings whose grounds have been lost.
 func TestLongCrowdedHistoriesUnderRules3(t *testing.T) {

@@ -41,9 +41,10 @@ func schemaText(name string) string {
 
 func TestRandomHistories(t *testing.T) { searchRandomHistories(t, limit.Rules) }
 
-// Databases of the released builds stay under their rules until their founders raise them.
+// The released builds signed under these rules, and a liar still can. Each replica raises them in the end, and then writes.
 func TestRandomHistoriesUnderRules1(t *testing.T) { searchRandomHistories(t, 1) }
 func TestRandomHistoriesUnderRules2(t *testing.T) { searchRandomHistories(t, 2) }
+func TestRandomHistoriesUnderRules3(t *testing.T) { searchRandomHistories(t, 3) }
 
 func searchRandomHistories(t *testing.T, rules uint32) {
 	t.Parallel()
@@ -52,18 +53,28 @@ func searchRandomHistories(t *testing.T, rules uint32) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			doing := "generating"
-			defer blame(t, func() string { return fmt.Sprintf("repeat with -first %d -seeds 1 -size %d: %s", seed, *size, doing) })
-			rng := rand.New(rand.NewPCG(seed, 0))
-			g := generate(rng, rules, schemaText([]string{"flood", "shapes", "tally"}[seed%3]), 40+rng.IntN(*size))
-			reached.inHistory(g)
-			judge := newReferee()
-			for i := range orders + 1 {
-				doing = fmt.Sprint("order ", i)
-				run := &delivery{rng: rng, g: g, referee: judge, reached: reached, speculates: i == orders}
-				run.all(t)
-			}
+			tryRandomHistory(t, rules, seed, reached)
 		})
+	}
+}
+
+// A liar's row at the greatest time has lost a UNIQUE value, and its key is entered again. The writer of rules 1 kept that row's count.
+func TestANewRowInheritsNoCountFromAHiddenRowOfRules1(t *testing.T) {
+	t.Parallel()
+	tryRandomHistory(t, 1, 91830065, &census{counts: map[string]int{}})
+}
+
+func tryRandomHistory(t *testing.T, rules uint32, seed uint64, reached *census) {
+	doing := "generating"
+	defer blame(t, func() string { return fmt.Sprintf("repeat with -first %d -seeds 1 -size %d: %s", seed, *size, doing) })
+	rng := rand.New(rand.NewPCG(seed, 0))
+	g := generate(rng, rules, schemaText([]string{"flood", "shapes", "tally"}[seed%3]), 40+rng.IntN(*size))
+	reached.inHistory(g)
+	judge := newReferee()
+	for i := range orders + 1 {
+		doing = fmt.Sprint("order ", i)
+		run := &delivery{rng: rng, g: g, referee: judge, reached: reached, speculates: i == orders}
+		run.all(t)
 	}
 }
 
@@ -102,6 +113,8 @@ func (d *delivery) all(t *testing.T) {
 			d.mishap()
 		}
 	}
+	check(d.Ledger.Desk().StageRaise())
+	d.commitOwn()
 	for range 12 {
 		d.writeRow()
 	}

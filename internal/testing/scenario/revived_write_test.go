@@ -15,8 +15,8 @@ func (d *depot) wantGymNote(t *testing.T, want string) {
 }
 
 // followFastClock has Carol's cancelled writes and a later one of the founder's all follow Cora's clock. Carol's are the deeper.
-func followFastClock(t *testing.T, rules uint32, before, meanwhile []string) *depot {
-	d := openPlainDepotUnder(t, rules, false)
+func followFastClock(t *testing.T, before, meanwhile []string) *depot {
+	d := openPlainDepot(t, false)
 	d.say("clock cora 24h")
 	d.say(setGymNote, "cora", "fast")
 	d.meet("founder", "carol", "cora")
@@ -38,19 +38,17 @@ func followFastClock(t *testing.T, rules uint32, before, meanwhile []string) *de
 }
 
 func TestALaterWriteBeatsARevivedOneBehindAFastClock(t *testing.T) {
-	for rules := uint32(2); rules <= 3; rules++ {
-		followFastClock(t, rules, nil, nil).wantGymNote(t, "later")
-		followFastClock(t, rules, []string{fmt.Sprintf(setGymNote, "founder", "between")}, nil).wantGymNote(t, "later")
+	followFastClock(t, nil, nil).wantGymNote(t, "later")
+	followFastClock(t, []string{fmt.Sprintf(setGymNote, "founder", "between")}, nil).wantGymNote(t, "later")
 
-		d := followFastClock(t, rules, nil, []string{"other = founder: revoke cora keep none"})
-		d.wantGymNote(t, "later")
-		d.say("founder: withdraw other")
-		d.wantGymNote(t, "later")
-	}
+	d := followFastClock(t, nil, []string{"other = founder: revoke cora keep none"})
+	d.wantGymNote(t, "later")
+	d.say("founder: withdraw other")
+	d.wantGymNote(t, "later")
 }
 
 func TestPassingARevivedWriteKeepsNoRevokedClock(t *testing.T) {
-	d := followFastClock(t, 3, nil, nil)
+	d := followFastClock(t, nil, nil)
 	d.say("founder: revoke cora keep none")
 	d.meet("founder", "carol")
 	for range 8 {
@@ -62,7 +60,7 @@ func TestPassingARevivedWriteKeepsNoRevokedClock(t *testing.T) {
 }
 
 func TestAWriteBeatsOneThatHasPassedARevivedWrite(t *testing.T) {
-	d := followFastClock(t, 3, nil, nil)
+	d := followFastClock(t, nil, nil)
 	d.meet("founder", "carol")
 	d.say("again = founder: revoke carol keep none")
 	for range 8 {

@@ -13,12 +13,6 @@ import (
 // Some stories end with a revocation, which cancels witnesses too. Only the model judges those.
 func TestAGroupsWriteIsListedUnlessADeleterInTheRootHadIt(t *testing.T) {
 	t.Parallel()
-	t.Run("rules 1", func(t *testing.T) { searchClosedShelters(t, false) })
-	t.Run("rules 2", func(t *testing.T) { searchClosedShelters(t, true) })
-}
-
-func searchClosedShelters(t *testing.T, raisesRules bool) {
-	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -27,7 +21,7 @@ func searchClosedShelters(t *testing.T, raisesRules bool) {
 			defer blame(t, func() string {
 				return fmt.Sprintf("repeat with -first %d -seeds 1:\n%s\n", seed, strings.Join(h.story, "\n"))
 			})
-			isDue := h.closeShelters(raisesRules)
+			isDue := h.closeShelters()
 			revokes := h.rng.IntN(4) == 0
 			if revokes {
 				h.say("founder: revoke carol")
@@ -46,11 +40,8 @@ func searchClosedShelters(t *testing.T, raisesRules bool) {
 }
 
 // closeShelters plays a story, and gives the items that no deleter of their shelter has had before its eyes.
-func (h *heist) closeShelters(raisesRules bool) (isDue map[string]bool) {
+func (h *heist) closeShelters() (isDue map[string]bool) {
 	h.say("found groups by founder")
-	if raisesRules {
-		h.say("founder: migrate RULES 2")
-	}
 	h.say("founder: grant carol lead *")
 	h.say("founder: grant cora lead *")
 	h.say("founder: grant founder lead *")

@@ -195,9 +195,8 @@ func (w *world) sql(text string) string {
 // firstExamples names the example schemas as they were before rules 4. Some answers of the scripts depend on ids, and so on each byte of those.
 var firstExamples = map[string]string{"flood": "first-flood", "groups": "first-groups"}
 
-// found begins under rules 1, so that the scripts hold those rules to their answers. A script raises them to test later ones.
 func (w *world) found(args []string) []string {
-	genesis := op.Genesis{Rules: 1, Schema: schemaText(cmp.Or(firstExamples[args[0]], args[0])), Threshold: must(strconv.Atoi(cmp.Or(args[1], "1")))}
+	genesis := op.Genesis{Schema: schemaText(cmp.Or(firstExamples[args[0]], args[0])), Threshold: must(strconv.Atoi(cmp.Or(args[1], "1")))}
 	founders := strings.Fields(args[2])
 	for _, name := range founders {
 		genesis.Founders = append(genesis.Founders, w.person(name).signer.Key())

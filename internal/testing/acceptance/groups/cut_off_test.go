@@ -154,7 +154,7 @@ func TestUnderRules1AFileThatIntroducesItsWriterHasOnlyThePastOfItsGrant(t *test
 	n := cutOffNorth{County: c}
 	granter, _ := c.Enrol("coordinator", "north")
 	must(0, granter.Pause())
-	grant := must(granter.Grant(t.Context(), tidewatch.Grant{Key: fellow.Key(), Role: "volunteer", Scope: "north"}))
+	grant := c.GrantAt(granter, "volunteer", "north", fellow.Key())
 	n.phone, _ = c.Enrol("volunteer", "north")
 	must(0, n.phone.Pause())
 	n.revokePhone()

@@ -256,7 +256,7 @@ func TestARowOfAGroupThatIsNotFollowedHasNoAuthor(t *testing.T) {
 func TestANarrowedDeviceHasTheRolesThatItHoldsInOtherGroups(t *testing.T) {
 	c := NewOldCounty(t)
 	laptop, dir := c.Enrol("observer", "*")
-	Await(t, laptop, must(c.Hub.Grant(t.Context(), tidewatch.Grant{Key: laptop.Key(), Role: "volunteer", Scope: "south"})))
+	Await(t, laptop, c.Grant(laptop.Key(), "volunteer", "south"))
 	const query = `SELECT has_role('volunteer', 'south'), has_role('volunteer')`
 	WantRows(t, `[[1 1]]`, must(laptop.Query(t.Context(), query)))
 

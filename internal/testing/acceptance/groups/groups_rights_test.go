@@ -311,11 +311,11 @@ func tradeManyGroups(c *County, granter string, groups, unshared int) {
 	var phones []*tidewatch.DB
 	for i, coordinator := range []*tidewatch.DB{first, other} {
 		for g := range groups {
-			must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: fmt.Sprint(g)}))
+			c.GrantAt(coordinator, "volunteer", fmt.Sprint(g), must(tidewatch.DeviceKey(dirs[i])))
 			must(AddTask(t, coordinator, fmt.Sprint(g), fmt.Sprint(i)))
 		}
 		for g := range unshared {
-			must(coordinator.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dirs[i])), Role: "volunteer", Scope: own(i, g)}))
+			c.GrantAt(coordinator, "volunteer", own(i, g), must(tidewatch.DeviceKey(dirs[i])))
 		}
 		phone := c.Open(dirs[i], tidewatch.Options{Peers: must(coordinator.Status()).Addrs})
 		must(0, phone.Ready(t.Context()))

@@ -17,10 +17,8 @@ func TestAGroupsOldGrantsAreRenewedInTheRoot(t *testing.T) {
 	phone, _ := c.Enrol("volunteer", "north")
 	must(0, phone.Pause())
 	stolen := must(tidewatch.DeviceKey(t.TempDir()))
-	Await(t, coordinator, must(c.Hub.Grant(ctx, tidewatch.Grant{Key: stolen, Role: "volunteer", Scope: "north"})))
+	Await(t, coordinator, c.Grant(stolen, "volunteer", "north"))
 	renewal := tidewatch.Action{RenewGroup: "north"}
-	WantCode(t, tidewatch.ErrConstraint, second(coordinator.Do(ctx, renewal)))
-	Await(t, coordinator, must(c.Hub.Do(ctx, tidewatch.Action{Schema: "RULES 2"})))
 
 	// A device that is behind would let the stolen key back in.
 	must(0, coordinator.Pause())
@@ -121,18 +119,13 @@ func TestADeviceThatReadsItsRevocationIsNotDisowned(t *testing.T) {
 func TestACoordinatorRenewsMoreMembersThanOneAllowancePaysFor(t *testing.T) {
 	c, ctx := NewOldCounty(t), t.Context()
 	coordinator, _ := c.Enrol("coordinator", "north")
-	Await(t, coordinator, must(c.Hub.Grant(ctx, tidewatch.Grant{Key: coordinator.Key(), Role: "coordinator", Scope: "north"})))
+	Await(t, coordinator, c.Grant(coordinator.Key(), "coordinator", "north"))
 	const each = 110 // all that one allowance pays for
 	var keys []tidewatch.Key
-	for range 2 {
-		var grants []tidewatch.Grant
-		for range each {
-			keys = append(keys, op.GenerateSigner().Key())
-			grants = append(grants, tidewatch.Grant{Key: keys[len(keys)-1], Role: "volunteer", Scope: "north"})
-		}
-		must(coordinator.Grant(ctx, grants...))
+	for range 2 * each {
+		keys = append(keys, op.GenerateSigner().Key())
 	}
-	Await(t, coordinator, must(c.Hub.Do(ctx, tidewatch.Action{Schema: "RULES 2"})))
+	c.GrantAt(coordinator, "volunteer", "north", keys...)
 	Eventually(t, "the coordinator is synced", Follows(t, coordinator, "north"))
 	must(coordinator.Do(ctx, tidewatch.Action{RenewGroup: "north"}))
 	if left := must(coordinator.DryRun(ctx, tidewatch.Action{RenewGroup: "north"})).Grants; len(left) > 0 {
@@ -148,12 +141,11 @@ func TestARevokerIsToldOfARenewalThatItHadNotHeardOf(t *testing.T) {
 	c, ctx := NewOldCounty(t), t.Context()
 	coordinator, _ := c.Enrol("coordinator", "north")
 	stolen := op.GenerateSigner().Key()
-	Await(t, c.Hub, must(coordinator.Grant(ctx, tidewatch.Grant{Key: stolen, Role: "volunteer", Scope: "north"})))
+	Await(t, c.Hub, c.GrantAt(coordinator, "volunteer", "north", stolen))
 	c.Enrol("coordinator", "north") // The hub must be synced with someone.
 	must(0, coordinator.Pause())
 	revocation := tidewatch.Revocation{Key: stolen, KeepNone: true}
 	must(coordinator.Revoke(ctx, revocation))
-	must(c.Hub.Do(ctx, tidewatch.Action{Schema: "RULES 2"}))
 	Eventually(t, "the hub renews", func() bool { return second(c.Hub.Do(ctx, tidewatch.Action{RenewGroup: "north"})) == nil })
 
 	isAlerted := func() bool {

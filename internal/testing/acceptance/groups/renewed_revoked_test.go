@@ -8,10 +8,9 @@ import (
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
-// cutOffAndRenewed has the hub raise the rules and renew the north, while the coordinator and the phone are paused.
+// cutOffAndRenewed has the hub renew the north, while the coordinator and the phone are paused.
 func cutOffAndRenewed(t *testing.T, cutOff func(*County) cutOffNorth) cutOffNorth {
 	n := cutOff(NewOldCounty(t))
-	must(n.Hub.Do(t.Context(), tidewatch.Action{Schema: "RULES 2"}))
 	n.Enrol("coordinator", "north") // The hub must be synced with someone.
 	Eventually(t, "the hub renews", func() bool { return second(n.Hub.Do(t.Context(), tidewatch.Action{RenewGroup: "north"})) == nil })
 	return n

@@ -86,10 +86,6 @@ func TestASoleFounderHandsOver(t *testing.T) {
 	c := &council{t: t, id: id}
 	old, heir := c.open(dir), c.open(t.TempDir())
 	handOver := replacing(old.Key(), heir.Key())
-	if _, err := old.Do(ctx, handOver); err == nil || !strings.Contains(err.Error(), "RULES 2") {
-		t.Fatalf("under rules 1 the error is %v", err)
-	}
-	must(old.Do(ctx, tidewatch.Action{Schema: "RULES 2"}))
 	if warning := must(old.Do(ctx, handOver)).Warning; !strings.Contains(warning, "one signature suffices") {
 		t.Errorf("the warning is %q", warning)
 	}

@@ -137,7 +137,7 @@ func TestTheClocksOfManyThievesDoNotOutlastThem(t *testing.T) {
 		w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
 		thieves = append(thieves, thief.Key())
 	}
-	w.execOnceRaised(countIn, 1)
+	w.exec(w.hq, countIn, 1)
 	for _, thief := range thieves {
 		w.revoke(thief)
 	}
@@ -156,7 +156,7 @@ func TestAnAccompliceHangsNoThiefsClockOnAKeptWrite(t *testing.T) {
 	accomplice, rows := w.forger("volunteer", "north"), ledgertest.Report("north", "gym", 0)
 	rows[0].Anchors = []op.Anchor{{Time: owners.Op().Time, Op: owners.Op().ID, To: math.MaxInt64 - 1}}
 	w.send(accomplice.Next(rows))
-	w.execOnceRaised(countIn, 1)
+	w.exec(w.hq, countIn, 1)
 	w.revoke(accomplice.Key())
 	must(w.hq.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepThrough: []tidewatch.ID{owners.Op().ID}}))
 	w.carry(w.hq, vera)

@@ -307,19 +307,6 @@ func TestARowWhoseKeyLostUnderACollationIsRestoredWithItsChildren(t *testing.T) 
 	w.wantEverywhere(`[["ann" 3 1]]`, `SELECT name, visits, id FROM people JOIN notes ON about = name`, carl)
 }
 
-func TestUnderRulesOneARowIsRestoredButNothingIsDismissed(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	w := &floodTown{t: t, id: InitUnderRules(dir, bedsSchema, 1), hq: OpenOffline(t, dir)}
-	carl := w.enrol("coordinator")
-	w.exec(carl, `INSERT INTO evacuees VALUES ('north', 'o', 'Omar', 'gym', 7)`)
-	w.exec(w.hq, `INSERT INTO evacuees VALUES ('north', 'a', 'Ada', 'gym', 7)`)
-	w.carry(carl, w.hq)
-	WantCode(t, tidewatch.ErrConstraint, settle(t, w.hq, "hidden", dismissal))
-	must(0, settle(t, w.hq, "hidden", tidewatch.Settlement{Decision: tidewatch.Apply, Set: map[string]any{"bed": nil}}))
-	w.wantEverywhere(`[[2]]`, `SELECT count(*) FROM evacuees`, carl)
-}
-
 // Under a reworded CHECK an application could hide a row, and so bear on whether it counts itself.
 func TestASettlementIsListedAgainOnceItsColumnCanHideARow(t *testing.T) {
 	const schema = `CREATE ROLE coordinator GRANTED BY founder;

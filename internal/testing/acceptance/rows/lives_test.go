@@ -119,29 +119,6 @@ func TestAHiddenLifeDoesNotRejoinItsRowWhenAConstraintIsDropped(t *testing.T) {
 	p.want(`[["sam" 1]]`, `SELECT who, task_is_null FROM assignments, (SELECT task IS NULL AS task_is_null FROM notes)`)
 }
 
-func TestRaisingTheRulesChangesNoRowAndTheOldLifeGoesOn(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	InitUnderRules(dir, `CREATE ROLE member GRANTED BY founder; CREATE POLICY members ON t USING (has_role('member'));`+tasksAtShelters, 1)
-	founder := OpenOffline(t, dir)
-	Play(t, founder, `
-		INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL)
-		INSERT INTO t VALUES ('sweep', 'gym', 'a', 400)
-		DELETE FROM shelters WHERE id = 'gym'
-		INSERT INTO t VALUES ('sweep', 'hall', 'b', 5)
-		INSERT INTO assignments VALUES ('sweep', 'sam')`)
-	p := pair{t, founder, OpenOffline(t, t.TempDir())}
-	must(founder.Grant(t.Context(), tidewatch.Grant{Key: p.member.Key(), Role: "member", Scope: "*"}))
-	Carry(t, founder, p.member)
-	must(founder.Do(t.Context(), tidewatch.Action{Schema: "RULES 2"}))
-	Play(t, founder, selectTask+` => [["hall" "b" 5 1]]`)
-	p.write(founder, `UPDATE t SET hours = hours + 10`)
-	p.write(p.member, `UPDATE t SET hours = hours + 100`) // It has not heard of the raise.
-	p.want(`[["hall" "b" 115 1]]`, selectTask)
-	p.write(founder, `DELETE FROM shelters`, `INSERT INTO t VALUES ('sweep', NULL, 'b', 1)`)
-	p.want(`[[NULL "b" 1 0]]`, selectTask)
-}
-
 // A retyped row leaves an addition out only once the delete of its old parent is revived.
 func TestAWriterHearsThatARevivedCascadeHasStrandedItsAddition(t *testing.T) {
 	vera, position := reviveACascadeOverAnAddition(t)

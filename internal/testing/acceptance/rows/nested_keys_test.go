@@ -104,11 +104,9 @@ func TestDroppingAForeignKeyChangesNoCount(t *testing.T) {
 	p.write(p.member, `INSERT INTO t VALUES (1, 400)`)
 	Carry(t, p.member, p.founder)
 	before := must(p.founder.Query(t.Context(), `SELECT n FROM t`))
-	if !IsUnderRulesOne(t) {
-		Play(t, p.founder, `ALTER TABLE t DROP FOREIGN KEY (id) => !t [1] (first move any children away, delete it`)
-		p.write(p.founder, `DELETE FROM t; INSERT INTO t VALUES (1, 5)`)
-		p.want(`[[400]]`, `SELECT amounts ->> 'n' FROM tidewatch_conflicts`)
-	}
+	Play(t, p.founder, `ALTER TABLE t DROP FOREIGN KEY (id) => !t [1] (first move any children away, delete it`)
+	p.write(p.founder, `DELETE FROM t; INSERT INTO t VALUES (1, 5)`)
+	p.want(`[[400]]`, `SELECT amounts ->> 'n' FROM tidewatch_conflicts`)
 	p.write(p.founder, `ALTER TABLE t DROP FOREIGN KEY (id)`)
 	p.want(fmt.Sprint(before.Rows), `SELECT n FROM t`)
 }

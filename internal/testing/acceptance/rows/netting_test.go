@@ -291,10 +291,9 @@ func TestALaterDeleteInTheTransactionEndsNoRowThatWasEnteredAgain(t *testing.T) 
 			Carry(t, thief, mine)
 			must(mine.Write(t.Context(), TransactionOf(sql)))
 			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
-			if !IsUnderRulesOne(t) { // The old life still points at its first list, which has gone, and nobody knew to tie it.
-				wantStranded(t, mine)
-				want = strings.Replace(want, "405", "5", 1)
-			}
+			// The old life still points at its first list, which has gone, and nobody knew to tie it.
+			wantStranded(t, mine)
+			want = strings.Replace(want, "405", "5", 1)
 			WantRows(t, want, must(mine.Query(t.Context(), `SELECT n FROM t ORDER BY id`)))
 		})
 	}
@@ -318,7 +317,7 @@ func TestARowThatACascadeWouldHaveReachedButForAThiefInheritsNothing(t *testing.
 			Carry(t, thief, mine)
 			must(mine.Write(t.Context(), TransactionOf(sql)))
 			must(mine.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
-			if !IsUnderRulesOne(t) && !strings.Contains(sql, "up = NULL") { // The old life goes with its parent, whenever that does.
+			if !strings.Contains(sql, "up = NULL") { // The old life goes with its parent, whenever that does.
 				wantStranded(t, mine)
 				want = `[[5]]`
 			}

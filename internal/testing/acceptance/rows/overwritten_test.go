@@ -483,10 +483,6 @@ func TestAReplayNamesTheWinnerUnderThePresentVerdicts(t *testing.T) {
 	}
 }
 
-func TestUnderRulesTwoAWriterHearsThatAnInsertHasResetANewColumn(t *testing.T) {
-	TestAWriterHearsThatAnOlderSchemasInsertHasResetANewColumn(t)
-}
-
 // The member has not heard of the new columns.
 func TestAWriterHearsThatAnOlderSchemasInsertHasResetANewColumn(t *testing.T) {
 	const replace = `REPLACE INTO t VALUES (1, 'Ann')`
@@ -495,7 +491,7 @@ func TestAWriterHearsThatAnOlderSchemasInsertHasResetANewColumn(t *testing.T) {
 		isOverwritten bool
 	}{
 		"a REPLACE":   {`UPDATE t SET medicine = 'insulin'`, replace, true},
-		"an insert":   {`INSERT INTO t (id, guest, medicine) VALUES (2, 'Cy', 'insulin')`, `INSERT INTO t VALUES (2, 'Cy')`, IsUnderRulesTwo(t)},
+		"an insert":   {`INSERT INTO t (id, guest, medicine) VALUES (2, 'Cy', 'insulin')`, `INSERT INTO t VALUES (2, 'Cy')`, false},
 		"the default": {`INSERT INTO t (id, guest) VALUES (2, 'Cy')`, `INSERT INTO t VALUES (2, 'Cy')`, false},
 		"a counter":   {`UPDATE t SET doses = doses + 1`, replace, false},
 		"an update":   {`UPDATE t SET medicine = 'insulin'`, `UPDATE t SET guest = 'Bob'`, false},

@@ -17,7 +17,7 @@ const beds = `
 // Two rows are entered again, with causes that name a concurrent write.
 // Row 1 forgets its first 15 while that write is live, and row 2 while it is not.
 // The view that has the write only in its from is asked for before and after that write is cancelled.
-func testACauseCountsNothingOutsideAPastViewAsLive(t *testing.T) {
+func TestACauseCountsNothingOutsideAPastViewAsLive(t *testing.T) {
 	const whileLive, whileNotLive = `[[1 39] [2 54]]`, `[[1 54] [2 39]]`
 	for _, arrival := range []string{"before", "after"} {
 		for _, earlier := range []string{"none", "from the present", "from itself", "with the write"} {
@@ -25,6 +25,7 @@ func testACauseCountsNothingOutsideAPastViewAsLive(t *testing.T) {
 				w := newFloodTown(t, beds)
 				first := *must(w.hq.Exec(t.Context(), `INSERT INTO beds VALUES (1, 15), (2, 15)`)).Op
 				writer, thief := w.forger("volunteer", "*"), w.forger("volunteer", "*")
+				first = w.upgradeFromRules1(writer, thief).ID(first)
 				insert := func(id, taken int64) op.Change {
 					return op.Change{Verb: op.Insert, Key: []op.Value{op.Int(id)}, Sets: []op.Set{{Column: 1, Add: true, Value: op.Int(taken)}}}
 				}

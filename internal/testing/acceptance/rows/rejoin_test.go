@@ -43,11 +43,7 @@ type board struct {
 
 func newBoard(t *testing.T) board {
 	dir, second := t.TempDir(), t.TempDir()
-	if others := []tidewatch.Key{must(tidewatch.DeviceKey(second))}; IsUnderRulesTwo(t) {
-		InitSharedUnderRules(dir, depots, 2, others, 2)
-	} else {
-		must(tidewatch.InitShared(dir, depots, others, 2))
-	}
+	must(tidewatch.InitShared(dir, depots, []tidewatch.Key{must(tidewatch.DeviceKey(second))}, 2))
 	b := board{t, OpenOffline(t, dir), second}
 	must(b.first.Submit(t.Context(), b.sign(tidewatch.Action{Grants: []tidewatch.Grant{{Key: b.first.Key(), Role: "coordinator", Scope: "*"}}})))
 	return b
@@ -81,6 +77,7 @@ func TestAConstraintThatSeveralFoundersDropBringsNoOldRowIntoANewOne(t *testing.
 			t.Parallel()
 			b := newBoard(t)
 			Play(t, b.first, waterAtTheGym+c.removal)
+			b = b.upgradedIfAsked()
 			must(b.first.Submit(t.Context(), b.signDrop(c.dropped)))
 			other := OpenOffline(t, b.second)
 			Carry(t, b.first, other)
@@ -110,33 +107,10 @@ func TestAUniqueThatSeveralFoundersDropBringsNoOldRowIntoANewOne(t *testing.T) {
 	}
 	Carry(t, rival, b.first)
 	Play(t, b.first, `INSERT INTO stock VALUES ('water', 'hall', 'middle', 5)`)
+	b = b.upgradedIfAsked()
 	must(b.first.Submit(t.Context(), b.signDrop(onOneShelf)))
 	Play(t, b.first, `SELECT id, quantity FROM stock ORDER BY id => [["cots" 30] ["soap" 9] ["water" 5]]
 		SELECT count(*) FROM orders => [[0]]`)
-}
-
-// Rules 2 have no partings, so there the adjustments alone keep old rows out.
-func TestUnderRulesTwoNoLostConstraintBringsAnOldRowIntoANewOne(t *testing.T) {
-	t.Run("foreign keys", TestAConstraintThatSeveralFoundersDropBringsNoOldRowIntoANewOne)
-	t.Run("UNIQUE", TestAUniqueThatSeveralFoundersDropBringsNoOldRowIntoANewOne)
-	t.Run("CHECK", TestALoosenedCheckBringsNoOldRowIntoANewOne)
-	t.Run("at random", TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop)
-}
-
-func TestUnderRulesTwoADeviceThatMayNotKeepAnOldRowOutRefusesToSubmitTheDrop(t *testing.T) {
-	t.Parallel()
-	b := newBoard(t)
-	Play(t, b.first, waterAtTheGym+"DELETE FROM towns\nINSERT INTO stock VALUES ('water', 'hall', 'middle', 5)")
-	proposal := b.signDrop(atAShelter)
-	other := OpenOffline(t, b.second)
-	Carry(t, b.first, other)
-	if _, err := other.Submit(t.Context(), proposal); err == nil || !strings.Contains(err.Error(), `stock ["water"]`) {
-		t.Fatalf("got %v, want a refusal that names the row", err)
-	}
-	Play(t, other, `SELECT id, quantity FROM stock => [["water" 5]]`)
-	if result := must(other.ForceSubmit(t.Context(), proposal)); !strings.Contains(result.Warning, `stock ["water"]`) {
-		t.Errorf("the warning %q does not name the row", result.Warning)
-	}
 }
 
 func TestALoosenedCheckBringsNoOldRowIntoANewOne(t *testing.T) {
@@ -146,6 +120,7 @@ func TestALoosenedCheckBringsNoOldRowIntoANewOne(t *testing.T) {
 	p.write(p.founder, `ALTER TABLE t ALTER CHECK (size < 50) TO (size < 5)`)
 	p.want(`[["mop"]]`, `SELECT id FROM t`)
 	p.write(p.founder, `INSERT INTO t VALUES ('sweep', 4, 5)`)
+	p = p.upgradedIfAsked()
 	p.write(p.founder, `ALTER TABLE t DROP CHECK (size < 5)`)
 	p.want(`[[4 5]]`, `SELECT size, hours FROM t WHERE id = 'sweep'`)
 }

@@ -93,22 +93,6 @@ func TestAnEditThatReturnsBehindAnEarlierOnesApplicationStaysListed(t *testing.T
 
 const selectLapsed = `SELECT kind, amounts, (SELECT group_concat(value) FROM json_each(written)) FROM tidewatch_conflicts`
 
-func TestUnderRulesTwoAnAppliedEditThatARevocationUndoesIsListedAgain(t *testing.T) {
-	for decision, want := range map[tidewatch.Decision]string{tidewatch.Apply: `[["boil it" 105 0]]`, tidewatch.Dismiss: `[["retyped" 105 0]]`} {
-		t.Run(string(decision), func(t *testing.T) {
-			p, thief := applyToRetypedRow(t, `UPDATE t SET note = 'boil it', n = n + 5`)
-			p.revoke(thief)
-			p.want(`[["stranded" "{}" "boil it"]]`, selectLapsed)
-			WantCode(t, tidewatch.ErrConstraint, settle(t, p.founder, "stranded", applyTo("cots")))
-			request := tidewatch.Settlement{Conflict: conflictOf(t, p.founder, "stranded"), Decision: decision, RequestID: "once"}
-			if first, retried := must(p.founder.Settle(t.Context(), request)), must(p.founder.Settle(t.Context(), request)); *first.Op != *retried.Op {
-				t.Errorf("the retry gives %v, want %v", retried.Op, first.Op)
-			}
-			p.want(want, selectWater)
-		})
-	}
-}
-
 // dropAfterTheft has the founder drop the foreign key of tasks whose sites a thief and a member have deleted. The thief is then revoked.
 func dropAfterTheft(t *testing.T, action string) pair {
 	t.Parallel()
@@ -161,30 +145,4 @@ func TestANewRowUnderItsOldKeyLeavesAStrandedWriteListed(t *testing.T) {
 	p.want(`[["old" 1] ["new" 1]]`, selectNotes)
 	must(0, settle(t, p.founder, "stranded", applyTo()))
 	p.want(`[["old" 0] ["delivered" 0]]`, selectNotes)
-}
-
-func TestUnderRulesTwoANewRowUnderItsOldKeyLosesNoWrite(t *testing.T) {
-	t.Run("not applied", func(t *testing.T) {
-		p := strandByRevocation(t)
-		p.write(p.founder, enterNewWater)
-		p.want(`[["old" 1] ["new" 1]]`, selectNotes)
-	})
-	t.Run("refused", func(t *testing.T) {
-		p := strandByRevocation(t)
-		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
-		Play(t, p.founder, enterNewWater+` => !t ["cots"] (first set its`)
-		p.write(p.founder, `UPDATE t SET note = note`, enterNewWater)
-		p.want(`[["delivered" 0] ["new" 0]]`, selectNotes)
-	})
-	t.Run("listed again", func(t *testing.T) {
-		p := strandByRevocation(t)
-		must(0, settle(t, p.founder, "stranded", applyTo("cots")))
-		p.write(p.member, enterNewWater)
-		p.want(`[["old" 1] ["new" 1]]`, selectNotes)
-		request := applyTo("cots")
-		WantCode(t, tidewatch.ErrConstraint, settle(t, p.founder, "stranded", request))
-		request.Set = map[string]any{"note": "delivered"}
-		must(0, settle(t, p.founder, "stranded", request))
-		p.want(`[["delivered" 0] ["new" 0]]`, selectNotes)
-	})
 }

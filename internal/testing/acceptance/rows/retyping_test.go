@@ -199,14 +199,6 @@ func TestOneTransactionMayHaveManyCauses(t *testing.T) {
 	w.want(`[[900 900]]`, `SELECT count(*), sum(quantity) FROM supplies`)
 }
 
-// A retyped row leaves an addition out only once the delete in its cause is revived.
-func testAWriterHearsThatARevivedCascadeHasLeftItsAdditionOut(t *testing.T) {
-	vera, position := reviveACascadeOverAnAddition(t)
-	if told := overwrites(t, vera, position); len(told) != 1 {
-		t.Errorf("she is told of %d deliveries, and has lost 1", len(told))
-	}
-}
-
 // A thief enters the stock, which the founder replaces before the thief deletes it.
 func TestACountThatReplacedAThiefsComesBackWithARetypedRow(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
@@ -255,12 +247,14 @@ func (w *floodTown) plantWaterAndRevoke(keys int) {
 }
 
 // A cause may mention an operation that comes later, as a leftover does once a revocation is withdrawn.
-func testAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
+func TestAWriterHearsThatACauseHoldsOnceItsOperationHasCome(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, addWater, 7)
-	retyper, other, mistaken := w.forger("volunteer", "north"), w.forger("volunteer", "north"), w.enrol("volunteer")
+	retyper, other := w.forger("volunteer", "north"), w.forger("volunteer", "north")
 	w.exec(w.hq, `UPDATE supplies SET quantity = quantity + 500`)
+	w.upgradeFromRules1(retyper, other)
+	mistaken := w.enrol("volunteer")
 	awaited, again := other.Next(op.Merge{}), forgedSupplies("north", "water")
 	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{{{Op: awaited.Op().ID}}}
 	retyper.Time += 60_000
@@ -307,7 +301,7 @@ func TestTwoThievesDeletesCrowdNoHonestCascadeOutOfACause(t *testing.T) {
 }
 
 // A thief pads its cause with honest operations, in the hope that an honest cause which takes it over leaves the thief's own out.
-func testAThiefsPaddedCauseEndsNoCountsForGood(t *testing.T) {
+func TestAThiefsPaddedCauseEndsNoCountsForGood(t *testing.T) {
 	const addHours = `INSERT INTO shifts VALUES ('north', 't', ?1) ON CONFLICT DO UPDATE SET hours = hours + ?1`
 	w := newFloodTown(t, examples.Flood+`
 		CREATE TABLE shifts (org TEXT NOT NULL, task TEXT NOT NULL, hours COUNTER NOT NULL DEFAULT 0,
@@ -320,6 +314,10 @@ func testAThiefsPaddedCauseEndsNoCountsForGood(t *testing.T) {
 		padding = append(padding, op.Term{Op: *must(w.hq.Exec(t.Context(), countIn, 1)).Op})
 	}
 	thief := w.forger("coordinator", "north")
+	old := w.upgradeFromRules1(thief)
+	for i := range padding {
+		padding[i].Op = old.ID(padding[i].Op)
+	}
 	thief.Time += 500
 	again := ledgertest.Shelter("north", "gym")
 	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{padding}
@@ -409,38 +407,6 @@ func TestARowThatOnlyAThiefsClockRemovedComesBackThoughAnotherClockIsFast(t *tes
 	w.want(`[["water" 5]]`, selectSupplies)
 	w.revoke(thief.Key())
 	w.want(`[["water" 405]]`, selectSupplies)
-}
-
-// The task is moved by a key that stays live. It has closed the shelter under another grant, which a thief gave it.
-func testACauseRestsOnEachGrantThatAKeyHasUsed(t *testing.T) {
-	w := newFloodTown(t, examples.Flood)
-	w.exec(w.hq, enterGym)
-	w.exec(w.hq, strings.Replace(enterGym, "gym", "hall", 1))
-	w.exec(w.hq, strings.Replace(enterTask, "gym", "hall", 1))
-	w.exec(w.hq, assignVera)
-	thief, carla := w.enrol("lead"), w.forger("coordinator", "north")
-	second := must(thief.Grant(t.Context(), tidewatch.Grant{Key: carla.Key(), Role: "coordinator", Scope: "north"}))
-	w.carry(thief, w.hq)
-	other := w.forger("volunteer", "north")
-	var padding []op.Verified
-	again := ledgertest.Shelter("north", "gym")
-	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{nil}
-	for i := range 20 {
-		padding = append(padding, other.Next(op.Merge{}))
-		again[0].Cause[0] = append(again[0].Cause[0], op.Term{Op: padding[i].Op().ID})
-	}
-	first := carla.Uses
-	carla.Uses, carla.Time = []op.GrantRef{{Op: *second.Op}}, carla.Time+500
-	w.send(carla.Next(again))
-	w.send(padding...)
-	move := forgedMove("gym")
-	move[0].References = []op.Seen{everything}
-	carla.Uses = first
-	w.send(carla.Next(move))
-	w.exec(w.hq, enterTask)
-	w.want(`[]`, selectAssignments)
-	w.revoke(thief.Key())
-	w.want(`[["t" "vera"]]`, selectAssignments)
 }
 
 // retypedUnderADeepTree enters a step again that had 400 hours, once a coordinator has deleted its 10,002nd ancestor.

@@ -42,13 +42,6 @@ func TestADismissalUndoesNoApplication(t *testing.T) {
 	applyAndDismiss(t).want(`[["stale" 5 0]]`, selectWater)
 }
 
-func TestUnderRulesTwoAnApplicationThatADismissalUndidIsListedAgain(t *testing.T) {
-	p := applyAndDismiss(t)
-	p.want(`[["" 0 1]]`, selectWater)
-	must(0, settle(t, p.founder, "stranded", applyTo()))
-	p.want(`[["stale" 5 0]]`, selectWater)
-}
-
 func TestASecondSettlementMovesNoWriteBehindThoseThatHadSeenIt(t *testing.T) {
 	p := strandFive(t)
 	must(0, settle(t, p.founder, "stranded", applyTo()))
@@ -108,6 +101,7 @@ func TestDeletingARowAppliesNoWriteThatHadReturnedToIt(t *testing.T) {
 			must(0, settle(t, p.founder, "stranded", applyTo("mop")))
 			must(p.founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
 			p.want(`[[100] [50]]`, `SELECT hours FROM t ORDER BY id`)
+			p = p.upgradedIfAsked()
 			p.write(p.founder, removal)
 			p.want(`[[100 0]]`, `SELECT hours, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
 		})
@@ -122,6 +116,7 @@ func TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote(t *testing.T) {
 	p.write(p.member, `UPDATE t SET size = 7, n = n + 5 WHERE id = 'old'`)
 	Carry(t, p.member, p.founder)
 	must(0, settle(t, p.founder, "stranded", applyTo("new")))
+	p = p.upgradedIfAsked()
 	Play(t, p.founder, tighten+` => !t ["new"] (first set its
 		SELECT size, n FROM t => [[7 405]]`)
 	p.write(p.founder, `UPDATE t SET size = 7`, `UPDATE t SET n = 405`, tighten)
@@ -142,20 +137,11 @@ func appliedSize(t *testing.T) pair {
 }
 
 func TestARewordedCheckTakesNoAppliedValueOut(t *testing.T) {
-	p := appliedSize(t)
+	p := appliedSize(t).upgradedIfAsked()
 	Play(t, p.founder, loosenSizes+` => !t ["new"] (first set its`)
 	p.write(p.founder, `UPDATE t SET size = size`, loosenSizes)
 	must(0, settle(t, p.founder, "stranded", dismissal))
 	p.want(`[[7 0]]`, `SELECT size, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
-}
-
-func TestUnderRulesTwoNoRequestChangesAnApplicationByAccident(t *testing.T) {
-	t.Run("a delete", TestDeletingARowAppliesNoWriteThatHadReturnedToIt)
-	t.Run("a CHECK", TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote)
-	t.Run("a looser CHECK", TestARewordedCheckTakesNoAppliedValueOut)
-	t.Run("a UNIQUE", TestANewUniqueTakesNoAppliedAmountOut)
-	t.Run("a thief's settlement", TestANewUniqueKeepsNoThiefsSettlement)
-	t.Run("a thief's value", TestARewordedCheckLosesNoAppliedValueThatAThiefHasCovered)
 }
 
 const makeNotesUnique = `CREATE UNIQUE INDEX notes ON t (note)`
@@ -163,6 +149,7 @@ const makeNotesUnique = `CREATE UNIQUE INDEX notes ON t (note)`
 func TestANewUniqueTakesNoAppliedAmountOut(t *testing.T) {
 	p := strandFive(t)
 	must(0, settle(t, p.founder, "stranded", applyTo()))
+	p = p.upgradedIfAsked()
 	Play(t, p.founder, "UPDATE t SET note = NULL\n"+makeNotesUnique+` => !t ["water"] (first recount its`)
 	p.want(`[[NULL 5 0]]`, selectWater)
 	p.write(p.founder, `UPDATE t SET n = 5 WHERE id = 'water'`, makeNotesUnique)
@@ -183,7 +170,7 @@ func TestANewUniqueKeepsNoThiefsSettlement(t *testing.T) {
 }
 
 func TestARewordedCheckLosesNoAppliedValueThatAThiefHasCovered(t *testing.T) {
-	p := appliedSize(t)
+	p := appliedSize(t).upgradedIfAsked()
 	thief := p.enrol()
 	p.write(thief, `UPDATE t SET size = 0`)
 	Carry(t, thief, p.founder)

@@ -112,7 +112,7 @@ func TestNoNumberOfRevokedKeysMakesARetypedRowInherit(t *testing.T) {
 	w.exec(w.hq, closeShelters)
 	w.exec(w.hq, enterGym)
 	w.plantWaterAndRevoke(limit.CauseTerms)
-	w.execOnceRaised(addWater, 5)
+	w.exec(w.hq, addWater, 5)
 	w.want(`[["water" 5]]`, selectSupplies)
 }
 
@@ -132,7 +132,7 @@ func TestNoNumberOfRevokedKeysMakesARetypedTaskInherit(t *testing.T) {
 		w.send(thief.Next(planted))
 		w.revoke(thief.Key())
 	}
-	w.execOnceRaised(enterTask)
+	w.exec(w.hq, enterTask)
 	w.want(`[]`, selectAssignments)
 }
 
@@ -151,7 +151,7 @@ func TestNoNumberOfThievesDeletesMakesARetypedRowInherit(t *testing.T) {
 		w.carry(closer, w.hq)
 	}
 	w.exec(w.hq, strings.ReplaceAll(enterGym, "gym", "hall"))
-	w.execOnceRaised(strings.ReplaceAll(enterTask, "gym", "hall"))
+	w.exec(w.hq, strings.ReplaceAll(enterTask, "gym", "hall"))
 	for _, thief := range closers[1:] {
 		w.revoke(thief.Key())
 	}

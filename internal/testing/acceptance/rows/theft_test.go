@@ -225,7 +225,7 @@ func TestAWriterHearsThatARetypedRowHasLeftItsAdditionOut(t *testing.T) {
 		"she does so after the founder's one": {knows: true, isLater: true, total: 520},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if !test.knows && !IsUnderRulesOne(t) {
+			if !test.knows {
 				test.total = 20 // She adds to the old life, whenever she does.
 			}
 			w := newFloodTown(t, examples.Flood)
@@ -385,12 +385,13 @@ func TestChildrenComeBackHoweverTheRetyperHeardOfTheDelete(t *testing.T) {
 	}
 }
 
-func testAForgedCauseHidesNothingAfterTheRevocation(t *testing.T) {
+func TestAForgedCauseHidesNothingAfterTheRevocation(t *testing.T) {
 	w := newFloodTown(t, examples.Flood)
 	w.exec(w.hq, enterGym)
 	w.exec(w.hq, enterTask)
 	w.exec(w.hq, assignVera)
 	thief := w.forger("coordinator", "north")
+	w.upgradeFromRules1(thief)
 	again := ledgertest.Shelter("north", "gym")
 	again[0].Entry, again[0].Ends, again[0].Cause = op.Again, everything, op.Cause{{{Op: thief.Uses[0].Op}}}
 	w.send(thief.Next(again))
@@ -657,14 +658,15 @@ func TestACauseThatNamesAnotherGroupSplitsNoReplicas(t *testing.T) {
 	phone, _ := c.Enrol("volunteer", "north")
 	southern := *must(AddTask(t, c.Hub, "south", "evacuate")).Op
 	inRoot := *must(c.Hub.Exec(t.Context(), `UPDATE shelters SET capacity = 90`)).Op
-	liar := w.forger("volunteer", "north")
-	liar.Partition, liar.Time = "north", liar.Time+60_000
+	liar := &ledgertest.Author{Signer: op.GenerateSigner(), DB: c.Id, Partition: "north", Time: time.Now().UnixMilli() + 60_000}
+	liar.Uses = []op.GrantRef{{Op: *c.Grant(liar.Key(), "volunteer", "north").Op}}
 	for item, term := range map[string]op.Term{"cots": {Op: southern}, "rice": {Op: southern, Cancelled: true}, "soap": {Op: inRoot}} {
-		stocked := *must(c.Hub.Exec(t.Context(), `INSERT INTO supplies VALUES ('north', 'north', 'gym', ?, 7, '')`, item)).Op
-		again := forgedSupplies("north", item)
+		first, again := forgedSupplies("north", item), forgedSupplies("north", item)
+		first[0].Table, first[0].Sets[0].Value = 2, op.Int(7)
+		stocked := liar.Next(first)
 		again[0].Table, again[0].Entry = 2, op.Again
-		again[0].Ends, again[0].Cause = op.MakeSeen(op.Dot{Tag: stocked.Word()}), op.Cause{{term}}
-		w.send(liar.Next(again))
+		again[0].Ends, again[0].Cause = op.MakeSeen(op.Dot{Tag: stocked.Op().ID.Word()}), op.Cause{{term}}
+		w.send(stocked, liar.Next(again))
 	}
 	last := must(AddTask(t, c.Hub, "north", "last"))
 	agrees := func(db *tidewatch.DB, partitions int) {

@@ -99,27 +99,6 @@ func TestATieNeedsTheRightToUpdateItsColumns(t *testing.T) {
 	}
 }
 
-func TestUnderRulesTwoARequestThatNeedsATieIsRefused(t *testing.T) {
-	for request, remedy := range map[string]string{
-		closeTheGym: `UPDATE t SET shelter = 'hall'`,
-		`INSERT INTO t VALUES ('mop', NULL, 'a', 0)`: `UPDATE t SET tag = 'b'`,
-	} {
-		t.Run(request, func(t *testing.T) {
-			p := twinTasks(t, "")
-			Play(t, p.founder, request+` => !with UPDATE, or raise the database to rules 3`)
-			p.write(p.founder, remedy+"; "+request)
-			p.want(`[["hall" "b" 405 1]]`, selectTask)
-		})
-	}
-}
-
-func TestUnderRulesTwoARaiseLetsOldLivesBeTied(t *testing.T) {
-	p := twinTasks(t, "")
-	must(p.founder.Do(t.Context(), tidewatch.Action{Schema: "RULES 3"}))
-	p.write(p.founder, closeTheGym)
-	p.want(`[["hall" "b" 405 1]]`, selectTask)
-}
-
 // The founder deletes a shelter that is empty. The member, who knows only its own life, moves that and deletes the new shelter.
 func TestATieThatSparesALifeHidesNothing(t *testing.T) {
 	t.Parallel()
@@ -131,11 +110,6 @@ func TestATieThatSparesALifeHidesNothing(t *testing.T) {
 	p.write(p.founder, `UPDATE t SET shelter = 'school'`, closeTheGym)
 	p.write(p.member, `UPDATE t SET shelter = 'barn'`, `DELETE FROM shelters WHERE id = 'barn'`)
 	p.want(`[["school" NULL 400 1]]`, selectTask)
-}
-
-func TestUnderRulesTwoAWriterWhoMayNotDeleteAParentIsNotToldOfTies(t *testing.T) {
-	_, err := twinTasks(t, "").member.Exec(t.Context(), closeTheGym)
-	WantCode(t, tidewatch.ErrForbidden, err)
 }
 
 // The member's life is hidden by a move that is later than the tie. The founder's next move must not bring it back.
@@ -174,19 +148,10 @@ func TestACascadeLeavesNoCycleOfLives(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := enteredTwiceInATree(t, story[0])
+			p := enteredTwiceInATree(t, story[0]).upgradedIfAsked()
 			p.write(p.founder, story[1:]...)
 			p.want(`[]`, `SELECT id FROM t WHERE id <> 'camp'`)
 			p.want(`[]`, `SELECT kind, key FROM tidewatch_conflicts`)
 		})
 	}
-}
-
-func TestUnderRulesTwoOnlyACascadeThatWouldLeaveACycleIsRefused(t *testing.T) {
-	t.Parallel()
-	Play(t, enteredTwiceInATree(t, `('gym', 'annex', 10)`).founder, strikeTheCamp+"\nSELECT id FROM t => []")
-	Play(t, enteredTwiceInATree(t, `('gym', 'gym', 10)`).founder, strikeTheCamp+` => !t ["gym"] (first set its
-		UPDATE t SET parent = 'camp' WHERE id = 'gym'
-		`+strikeTheCamp+`
-		SELECT id FROM t => []`)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -31,17 +32,12 @@ func awaitAlert(t *testing.T, db *tidewatch.DB, kind, words string) {
 }
 
 func underBothRules(t *testing.T, test func(t *testing.T, rules uint32)) {
-	for _, rules := range []uint32{1, 2} {
+	for _, rules := range []uint32{1, limit.Rules} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, rules) })
 	}
 }
 
-func raiseRules(t *testing.T, db *tidewatch.DB) {
-	t.Helper()
-	must(migrate(t, db, "RULES 2"))
-}
-
-// playUnlessStale is Play for a transcript of rules 1. It ends early, with no failure, at a text that fails clearly under rules 2.
+// playUnlessStale is Play for a transcript of rules 1. It ends early, with no failure, at a text that fails clearly under later rules.
 func playUnlessStale(t *testing.T, db *tidewatch.DB, transcript string) {
 	t.Helper()
 	for line := range strings.Lines(strings.TrimSpace(transcript)) {
@@ -52,7 +48,7 @@ func playUnlessStale(t *testing.T, db *tidewatch.DB, transcript string) {
 		case err != nil && strings.Contains(err.Error(), staleText):
 			return
 		case wantsError != (err != nil), wantsError && !strings.Contains(err.Error(), part), !wantsError && want != "" && fmt.Sprint(result.Rows) != want:
-			t.Fatalf("under rules 2, %s: got %v, %v; want %s", sql, result.Rows, err, want)
+			t.Fatalf("under the latest rules, %s: got %v, %v; want %s", sql, result.Rows, err, want)
 		}
 	}
 }
@@ -107,35 +103,25 @@ func TestAConcurrentUniqueThatHoldsTheKeysColumnsStays(t *testing.T) {
 	Play(t, a, `INSERT INTO t VALUES ('north', 'a', 'x'), ('north', 'b', 'x') => !UNIQUE`)
 }
 
-func TestARaiseIsRefusedWhileItWouldShowARowThatAUniqueHides(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, reservedKeys)
+// Under rules 1 the UNIQUE stayed, and let the clerk hide a row that the policy keeps it from writing.
+func TestAnUpgradeDropsAUniqueOfRules1ThatLeavesOutAPolicysColumn(t *testing.T) {
+	a, b := twoFounders(t, reservedKeys)
 	Play(t, a, reserve)
 	Play(t, b, `CREATE UNIQUE INDEX u ON t (v)`)
-	exchange(t, a, b)
-	takeReservedValue(t, a)
-	Play(t, a, `SELECT k FROM t WHERE v = 'good' => [["own.good"]]`)
-	if _, err := migrate(t, a, "RULES 2"); err == nil || !strings.Contains(err.Error(), "UNIQUE (v) on t leaves out k") {
-		t.Fatalf("the raise gives %v", err)
-	}
-	Play(t, a, `SELECT k FROM t WHERE v = 'good' => [["own.good"]]
-		DELETE FROM t WHERE k = 'own.good'`)
-	hidden := must(a.Query(t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows[0][0].Text()
-	must(a.Settle(t.Context(), tidewatch.Settlement{Conflict: hidden, Decision: tidewatch.Apply}))
-	Play(t, a, `DROP INDEX u`)
-	raiseRules(t, a)
-	playEverywhere(t, a, `SELECT k FROM t WHERE v = 'good' => [["sys.url"]]`)
-}
-
-// The founder who raises the rules has not heard of the UNIQUE.
-func TestAMergeDropsAUniqueOfRules1ThatARaiseHasNotSeen(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, reservedKeys)
-	Play(t, a, reserve)
-	Play(t, b, `CREATE UNIQUE INDEX u ON t (v)`)
-	raiseRules(t, a)
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	takeReservedValue(t, a)
 	playEverywhere(t, a, `SELECT k FROM t WHERE v = 'good' ORDER BY k => [["own.good"] ["sys.url"]]`)
 	awaitAlert(t, a, "dropped_unique", "UNIQUE (v) on t")
+}
+
+func TestAnUpgradeRaisesNoAlertForAUniqueThatAFounderHasDropped(t *testing.T) {
+	a, b := twoFounders(t, reservedKeys)
+	Play(t, a, reserve)
+	Play(t, b, "CREATE UNIQUE INDEX u ON t (v)\nDROP INDEX u")
+	a, _ = mergedUnder(t, 1, a, b)
+	if alert := alertOf(a, "dropped_unique"); alert != "" {
+		t.Errorf("the alert says %q", alert)
+	}
 }
 
 // The view's author put the b of h in its last column, and the new column must not take that place.
@@ -157,16 +143,12 @@ func TestANewViewShiftsNoValueBetweenOffsetStars(t *testing.T) {
 // Both founders migrate twice while they are apart.
 func TestAnOlderTriggerOutlivesTwoRemakesByEachFounder(t *testing.T) {
 	t.Parallel()
-	remakeATriggersTableTwice(t, 2, "BEGIN\nDROP TABLE log\n"+createLog+"\nCOMMIT\n")
-}
-
-const createLog = `CREATE TABLE log (n INT PRIMARY KEY, note TEXT)`
-
-func remakeATriggersTableTwice(t *testing.T, rules uint32, remake string) {
+	const createLog = `CREATE TABLE log (n INT PRIMARY KEY, note TEXT)`
+	const remake = "BEGIN\nDROP TABLE log\n" + createLog + "\nCOMMIT\n"
 	const tables = createLog + `; CREATE TABLE t (id INT PRIMARY KEY);
 			CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (n, note) VALUES (new.id, 'x'); END`
 	for _, second := range []string{remake + remake, remake} {
-		for db := range mergedInEitherOrder(t, rules, tables, remake+remake, second) {
+		for db := range mergedInEitherOrder(t, limit.Rules, tables, remake+remake, second) {
 			Play(t, db, "INSERT INTO t VALUES (1)\nSELECT n FROM log => [[1]]")
 		}
 	}
@@ -175,7 +157,7 @@ func remakeATriggersTableTwice(t *testing.T, rules uint32, remake string) {
 func TestAStaleTextFailsWithAnAlertUntilItIsCreatedAgain(t *testing.T) {
 	const texts = `CREATE VIEW v AS SELECT a FROM t
 		CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.a); END`
-	for db := range mergedInEitherOrder(t, 2, twoColumns, texts, "ALTER TABLE t RENAME a TO z\nALTER TABLE t RENAME b TO a") {
+	for db := range mergedInEitherOrder(t, limit.Rules, twoColumns, texts, "ALTER TABLE t RENAME a TO z\nALTER TABLE t RENAME b TO a") {
 		failing := "SELECT * FROM v => !" + staleText + "\nINSERT INTO t (a) VALUES ('x') => !" + staleText
 		Play(t, db, failing+"\nALTER TABLE t ADD c\n"+failing)
 		awaitAlert(t, db, "failing_text", "the view v or the trigger g")
@@ -188,7 +170,7 @@ func TestAStaleTextFailsWithAnAlertUntilItIsCreatedAgain(t *testing.T) {
 }
 
 func TestAStaleTextStaysSoWhenItsCauseIsUndone(t *testing.T) {
-	for db := range mergedInEitherOrder(t, 2, twoColumns, `CREATE VIEW v AS SELECT * FROM t`, `ALTER TABLE t ADD c`) {
+	for db := range mergedInEitherOrder(t, limit.Rules, twoColumns, `CREATE VIEW v AS SELECT * FROM t`, `ALTER TABLE t ADD c`) {
 		Play(t, db, "ALTER TABLE t DROP c\nSELECT * FROM v => !"+staleText)
 	}
 }
@@ -198,7 +180,7 @@ func TestATextOutlivesConcurrentChangesToWhatItDoesNotUse(t *testing.T) {
 	const texts = `CREATE VIEW v AS SELECT a FROM t
 		CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.a); END
 		ALTER TABLE log ADD mine`
-	for db := range mergedInEitherOrder(t, 2, older, texts, "ALTER TABLE t ADD c\nALTER TABLE t RENAME b TO z\nALTER TABLE log ADD theirs\nCREATE INDEX i ON t (a)") {
+	for db := range mergedInEitherOrder(t, limit.Rules, older, texts, "ALTER TABLE t ADD c\nALTER TABLE t RENAME b TO z\nALTER TABLE log ADD theirs\nCREATE INDEX i ON t (a)") {
 		Play(t, db, `INSERT INTO t VALUES (1, 'a', 'z', 'c')
 			SELECT * FROM everything, v, logged => [[1 "a" "z" "c" "a" "a"]]`)
 	}
@@ -209,7 +191,7 @@ func TestAnOlderTextTakesTheNamesOfConcurrentRenames(t *testing.T) {
 	const older = twoColumns + `; CREATE VIEW v AS SELECT a || b FROM t;
 		CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log (m) VALUES (new.b || new.a); END`
 	for _, second := range []string{"ALTER TABLE t RENAME b TO y\nALTER TABLE log RENAME m TO line", "ALTER TABLE t RENAME b TO x", "ALTER TABLE t RENAME a TO y"} {
-		for db := range mergedInEitherOrder(t, 2, older, "ALTER TABLE t RENAME a TO x", second) {
+		for db := range mergedInEitherOrder(t, limit.Rules, older, "ALTER TABLE t RENAME a TO x", second) {
 			Play(t, db, `INSERT INTO t VALUES (1, 'a', 'b')
 			SELECT * FROM v => [["ab"]]
 			WITH l (id, text) AS (SELECT * FROM log) SELECT text FROM l => [["ba"]]`)
@@ -225,20 +207,14 @@ func TestTextsThatRules1HaveRespeltKeepTheirVerdictsAfterARaise(t *testing.T) {
 	second := strings.ReplaceAll(clash, "@", "b") + "\nALTER TABLE t DROP b"
 	const verdicts = `SELECT * FROM of_a, of_b => [["a" "b"]]
 		SELECT * FROM lost => !could not be respelt`
-	for _, raisesFirst := range []bool{false, true} {
-		a, b := twoFoundersUnder(t, 1, twoColumns)
-		Play(t, a, "INSERT INTO t (id) VALUES (1)\n"+first)
-		Play(t, b, second)
-		if raisesFirst {
-			raiseRules(t, a)
-		}
-		exchange(t, a, b)
-		Play(t, a, verdicts)
-		awaitAlert(t, a, "failing_text", "the view lost")
-		raiseRules(t, b)
-		Play(t, b, verdicts+"\nALTER TABLE t ADD c\nALTER TABLE log ADD c")
-		playEverywhere(t, b, verdicts)
-	}
+	a, b := twoFounders(t, twoColumns)
+	Play(t, a, "INSERT INTO t (id) VALUES (1)\n"+first)
+	Play(t, b, second)
+	a, b = mergedUnder(t, 1, a, b)
+	Play(t, a, verdicts)
+	awaitAlert(t, a, "failing_text", "the view lost")
+	Play(t, b, verdicts+"\nALTER TABLE t ADD c\nALTER TABLE log ADD c")
+	playEverywhere(t, b, verdicts)
 }
 
 func migrate(t *testing.T, db *tidewatch.DB, schema string) (tidewatch.Result, error) {

@@ -16,7 +16,6 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
@@ -42,13 +41,8 @@ func volunteerOf(t *testing.T, founder *tidewatch.DB) *tidewatch.DB {
 // twoFounders founds a database in which either founder may act alone.
 func twoFounders(t *testing.T, schema string) (a, b *tidewatch.DB) {
 	t.Helper()
-	return twoFoundersUnder(t, limit.Rules, schema)
-}
-
-func twoFoundersUnder(t *testing.T, rules uint32, schema string) (a, b *tidewatch.DB) {
-	t.Helper()
 	dirOfA, dirOfB := t.TempDir(), t.TempDir()
-	id := InitUnderRules(dirOfA, schema, rules, must(tidewatch.DeviceKey(dirOfB)))
+	id := must(tidewatch.InitShared(dirOfA, schema, []tidewatch.Key{must(tidewatch.DeviceKey(dirOfB))}, 1))
 	a = must(tidewatch.Open(dirOfA, tidewatch.Options{Offline: true}))
 	b = must(tidewatch.Open(dirOfB, tidewatch.Options{Offline: true, DB: id}))
 	t.Cleanup(func() { a.Close(); b.Close() })

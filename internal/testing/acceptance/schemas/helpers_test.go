@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -31,14 +32,25 @@ func exchange(t *testing.T, a, b *tidewatch.DB) {
 	}
 }
 
+// mergedUnder is exchange for two founders who have worked apart under a rules number. If that is an earlier one, it gives their upgraded twins.
+func mergedUnder(t *testing.T, rules uint32, a, b *tidewatch.DB) (_, _ *tidewatch.DB) {
+	t.Helper()
+	if rules < limit.Rules {
+		old := Backdate(t, rules)
+		a, b = old.Device(a), old.Device(b)
+	}
+	exchange(t, a, b)
+	return a, b
+}
+
 // inEitherOrder has two founders play a transcript each while apart, and then checks the merge. It does so once with each sorting later.
-// The check is for rules 1. Under rules 2 a text may fail clearly instead.
+// The check is for rules 1. Under later rules a text may fail clearly instead.
 func inEitherOrder(t *testing.T, schema, first, second, check string) {
 	t.Helper()
 	for db := range mergedInEitherOrder(t, 1, schema, first, second) {
 		Play(t, db, check)
 	}
-	for db := range mergedInEitherOrder(t, 2, schema, first, second) {
+	for db := range mergedInEitherOrder(t, limit.Rules, schema, first, second) {
 		playUnlessStale(t, db, check)
 	}
 }
@@ -47,11 +59,11 @@ func inEitherOrder(t *testing.T, schema, first, second, check string) {
 func mergedInEitherOrder(t *testing.T, rules uint32, schema, first, second string) iter.Seq[*tidewatch.DB] {
 	return func(yield func(*tidewatch.DB) bool) {
 		for later := range 2 {
-			a, b := twoFoundersUnder(t, rules, schema+"; CREATE TABLE padding (n)")
+			a, b := twoFounders(t, schema+"; CREATE TABLE padding (n)")
 			Play(t, []*tidewatch.DB{a, b}[later], strings.Repeat("INSERT INTO padding VALUES (1)\n", 6))
 			Play(t, a, first)
 			Play(t, b, second)
-			exchange(t, a, b)
+			a, _ = mergedUnder(t, rules, a, b)
 			if !yield(a) {
 				return
 			}

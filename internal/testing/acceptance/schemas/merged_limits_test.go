@@ -19,14 +19,10 @@ func expectRefusal(t *testing.T, db *tidewatch.DB, sql, reason string) {
 
 // The table has one column, and has had one fewer than a table may have.
 func TestAMergeKeepsATablesLastColumns(t *testing.T) {
-	for _, rules := range []uint32{2, 3} {
+	for _, rules := range []uint32{2, limit.Rules} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
-			a, b := twoFoundersUnder(t, rules, "CREATE TABLE t (id INTEGER PRIMARY KEY)"+strings.Repeat("; ALTER TABLE t ADD c; ALTER TABLE t DROP c", limit.Columns-2))
-			if rules < 3 {
-				expectRefusal(t, a, "ALTER TABLE t ADD phone", "raised to rules 3")
-				must(migrate(t, a, "RULES 3"))
-				exchange(t, a, b)
-			}
+			a, b := twoFounders(t, "CREATE TABLE t (id INTEGER PRIMARY KEY)"+strings.Repeat("; ALTER TABLE t ADD c; ALTER TABLE t DROP c", limit.Columns-2))
+			a, b = mergedUnder(t, rules, a, b)
 			Play(t, a, "ALTER TABLE t ADD phone\nINSERT INTO t VALUES (1, 'phone')")
 			Play(t, b, "ALTER TABLE t ADD warden\nINSERT INTO t VALUES (2, 'warden')")
 			exchange(t, a, b)
@@ -40,19 +36,14 @@ func TestForeignKeysBeyondTheLimitOfOneFounderWork(t *testing.T) {
 	for i := range limit.TableParts - 1 {
 		fmt.Fprintf(&columns, ", c%d INTEGER REFERENCES codes", i)
 	}
-	for _, rules := range []uint32{2, 3} {
+	for _, rules := range []uint32{2, limit.Rules} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
-			a, b := twoFoundersUnder(t, rules, "CREATE TABLE codes (id INTEGER PRIMARY KEY); CREATE TABLE forms (id INTEGER PRIMARY KEY"+columns.String()+")")
+			a, b := twoFounders(t, "CREATE TABLE codes (id INTEGER PRIMARY KEY); CREATE TABLE forms (id INTEGER PRIMARY KEY"+columns.String()+")")
 			Play(t, a, "ALTER TABLE forms ADD a INTEGER REFERENCES codes")
 			Play(t, b, "ALTER TABLE forms ADD b INTEGER REFERENCES codes")
 			Play(t, a, "INSERT INTO codes VALUES (1), (2), (3)")
-			exchange(t, a, b)
-			const insert = "INSERT INTO forms (id, a, b) VALUES (1, 1, 1), (2, 2, 1), (3, 1, 3)"
-			if rules < 3 {
-				expectRefusal(t, a, insert, "rules 3")
-				must(migrate(t, a, "RULES 3"))
-			}
-			Play(t, a, insert)
+			a, b = mergedUnder(t, rules, a, b)
+			Play(t, a, "INSERT INTO forms (id, a, b) VALUES (1, 1, 1), (2, 2, 1), (3, 1, 3)")
 			Play(t, b, "DELETE FROM codes WHERE id > 1\nINSERT INTO codes VALUES (2), (3)")
 			exchange(t, a, b)
 			Play(t, b, "SELECT id FROM forms => [[1]]")

@@ -431,10 +431,7 @@ func TestAPolicyIsRefusedIfItCannotShareAnOperationWithAnEarlierDrop(t *testing.
 		schema = openToVolunteers + `CREATE TABLE t (id INT PRIMARY KEY)`
 		around = "BEGIN\nDROP POLICY own ON t\nINSERT INTO t VALUES (1)\nCREATE POLICY own ON t USING (TRUE)"
 	)
-	underRules1, _ := twoFoundersUnder(t, 1, schema)
-	Play(t, underRules1, around+" => !would cancel")
-
-	// Under rules 2 a write may stand between them, and they still cancel nothing.
+	// A write may stand between them, and they still cancel nothing.
 	founder := Found(t, schema)
 	phone := volunteerOf(t, founder)
 	Play(t, phone, `INSERT INTO t VALUES (2)`)

@@ -29,14 +29,14 @@ func TestARenameLeavesViewsAndTriggersWhatTheyAre(t *testing.T) {
 	} {
 		t.Run(second, func(t *testing.T) {
 			t.Parallel()
-			a, b := twoFoundersUnder(t, 1, `CREATE TABLE sales (id TEXT PRIMARY KEY, amount INT, note TEXT, memo TEXT);
+			a, b := twoFounders(t, `CREATE TABLE sales (id TEXT PRIMARY KEY, amount INT, note TEXT, memo TEXT);
 				CREATE TABLE totals (id INT PRIMARY KEY, n COUNTER);
 				CREATE VIEW notes AS SELECT note, memo FROM sales;
 				CREATE TRIGGER total AFTER INSERT ON sales BEGIN UPDATE totals SET n = n + new.amount; END;
 				CREATE TRIGGER other AFTER UPDATE OF note, memo ON sales BEGIN UPDATE totals SET n = n + 100; END`)
 			Play(t, a, `ALTER TABLE sales RENAME note TO remark -- with a comment`)
 			Play(t, b, strings.ReplaceAll(second, "; CREATE", "\nCREATE"))
-			exchange(t, a, b)
+			a, _ = mergedUnder(t, 1, a, b)
 			Play(t, a, "INSERT INTO totals VALUES (1, 0)\nINSERT INTO sales VALUES ('s', 5, 'n', 'm')\n"+transcript)
 		})
 	}
@@ -282,12 +282,12 @@ func TestARespeltTriggerReadsALaterViewThatSelectsAll(t *testing.T) {
 }
 
 func TestAViewThatARenameHasMissedReadsNoOtherColumn(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, twoColumns)
+	a, b := twoFounders(t, twoColumns)
 	Play(t, a, `CREATE VIEW v AS SELECT a FROM t`)
 	Play(t, b, `INSERT INTO t VALUES (1, 'aa', 'bb')
 		ALTER TABLE t RENAME a TO x
 		ALTER TABLE t RENAME b TO a`) // The insert makes these sort later.
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	playEverywhere(t, a, `SELECT * FROM v => !could not be respelt`)
 }
 
@@ -319,11 +319,11 @@ func TestTheCheckOfARespellingGivesUpOnATextThatIsSlowToCompile(t *testing.T) {
 	for i := range 10 {
 		schema += fmt.Sprintf("; CREATE VIEW v%d AS SELECT (SELECT n FROM v%d) + (SELECT n FROM v%[2]d) AS n", i+1, i)
 	}
-	a, b := twoFoundersUnder(t, 1, schema)
+	a, b := twoFounders(t, schema)
 	for _, db := range []*tidewatch.DB{a, b} {
 		Play(t, db, "ALTER TABLE t ADD line TEXT\nCREATE TRIGGER g AFTER UPDATE ON t BEGIN SELECT new.line FROM v10; END")
 	}
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	Play(t, a, "INSERT INTO t (id) VALUES (1)\nUPDATE t SET c0 = 1 => !could not be respelt")
 }
 

@@ -14,7 +14,7 @@ import (
 // These tests are of views and triggers that a merge respells, because two things have one name.
 
 func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
 	Play(t, a, `INSERT INTO one VALUES (1)`)
 	exchange(t, a, b)
 	queries := []string{
@@ -35,7 +35,7 @@ func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
 			Play(t, db, fmt.Sprintf("CREATE VIEW %s%d AS %s", name, i, query))
 		}
 	}
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	Play(t, a, "INSERT INTO inbox_a VALUES ('a')\nINSERT INTO inbox_b VALUES ('b')")
 	var transcript string
 	for i := range queries {
@@ -45,7 +45,7 @@ func TestViewsAndTriggersKeepTheirOwnWhenTwoThingsHaveOneName(t *testing.T) {
 }
 
 func TestAViewKeepsItsOwnHoweverItNamesIt(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY)`)
 	queries := []string{
 		`SELECT body FROM search('word')`,
 		`SELECT highlight(search, 0, '', '') FROM search WHERE search MATCH 'word'`,
@@ -62,7 +62,7 @@ func TestAViewKeepsItsOwnHoweverItNamesIt(t *testing.T) {
 		must(db.Do(t.Context(), tidewatch.Action{Schema: text + `CREATE VIEW further_down AS SELECT 'word ` + name + `'`}))
 		Play(t, db, `INSERT INTO notes VALUES (1, 'word `+name+`')`)
 	}
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	for i, query := range queries {
 		t.Run(query, func(t *testing.T) {
 			Play(t, a, fmt.Sprintf(`SELECT * FROM a%d, b%[1]d => [["word a" "word b"]]`, i))
@@ -73,10 +73,10 @@ func TestAViewKeepsItsOwnHoweverItNamesIt(t *testing.T) {
 // mergedTwins has two founders play one transcript apart, each with its own letter for "@", and gives a replica that has both.
 func mergedTwins(t *testing.T, transcript string) *tidewatch.DB {
 	t.Helper()
-	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (line TEXT)`)
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (line TEXT)`)
 	Play(t, a, strings.ReplaceAll(transcript, "@", "a"))
 	Play(t, b, strings.ReplaceAll(transcript, "@", "b"))
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	return a
 }
 
@@ -235,7 +235,7 @@ func TestARenameReachesAViewThatAMergeHasRespelt(t *testing.T) {
 // It gives a replica that has both, and what each view gave on its author's device.
 func twinLines(t *testing.T, query string) (merged *tidewatch.DB, before map[string]string) {
 	t.Helper()
-	a, b := twoFoundersUnder(t, 1, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (n INTEGER PRIMARY KEY, line TEXT); CREATE TABLE plain (word TEXT)`)
+	a, b := twoFounders(t, `CREATE TABLE one (id INTEGER PRIMARY KEY); CREATE TABLE log (n INTEGER PRIMARY KEY, line TEXT); CREATE TABLE plain (word TEXT)`)
 	Play(t, a, "INSERT INTO one VALUES (1), (2)\nINSERT INTO log VALUES (7, 'a1'), (8, 'b1'), (9, 'b2')\nINSERT INTO plain VALUES ('a15')")
 	exchange(t, a, b)
 	before = map[string]string{}
@@ -243,7 +243,7 @@ func twinLines(t *testing.T, query string) (merged *tidewatch.DB, before map[str
 		Play(t, db, strings.ReplaceAll("ALTER TABLE one ADD line TEXT\nUPDATE one SET line = '@' || id\nCREATE VIEW of_@ AS "+query, "@", letter))
 		before["of_"+letter] = fmt.Sprint(must(db.Query(t.Context(), "SELECT * FROM of_"+letter)).Rows)
 	}
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	return a, before
 }
 
@@ -368,9 +368,9 @@ func TestRespellingHoldsInASchemaOfManyPages(t *testing.T) {
 		change += number.Replace("ALTER TABLE t# ADD line TEXT; CREATE VIEW of_@# AS SELECT line FROM t#;")
 		reading += number.Replace("SELECT a.line, b.line FROM of_a# a, of_b# b => []\n")
 	}
-	a, b := twoFoundersUnder(t, 1, tables)
+	a, b := twoFounders(t, tables)
 	must(a.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "a")}))
 	must(b.Do(t.Context(), tidewatch.Action{Schema: strings.ReplaceAll(change, "@", "b")}))
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	Play(t, a, reading)
 }

@@ -23,12 +23,11 @@ func TestUnderRulesOneAViewShiftsNoValueBetweenOffsetStars(t *testing.T) {
 	} {
 		t.Run(query, func(t *testing.T) {
 			t.Parallel()
-			a, b := twoFoundersUnder(t, 1, `CREATE TABLE t (a TEXT, b TEXT); CREATE TABLE h (a TEXT, b TEXT); CREATE TABLE pad (last TEXT)`)
+			a, b := twoFounders(t, `CREATE TABLE t (a TEXT, b TEXT); CREATE TABLE h (a TEXT, b TEXT); CREATE TABLE pad (last TEXT)`)
 			Play(t, a, "INSERT INTO h VALUES ('a', 'b')\nINSERT INTO pad VALUES ('')\nCREATE VIEW v AS "+query+"\nSELECT last FROM v => "+works)
 			Play(t, b, "ALTER TABLE t ADD c TEXT DEFAULT 'c'\nALTER TABLE h ADD c TEXT DEFAULT 'c'")
-			exchange(t, a, b)
+			a, b = mergedUnder(t, 1, a, b)
 			Play(t, b, `SELECT last FROM v => `+want)
-			raiseRules(t, a)
 			Play(t, a, `SELECT last FROM v => `+want)
 		})
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,17 +19,6 @@ import (
 )
 
 var schemaTransactions = flag.Uint64("schema-transactions", long.Count[uint64](30, 4), "how many random transactions that change the schema to try")
-
-func opsOf(t *testing.T, db *tidewatch.DB) (ops []*op.Op) {
-	t.Helper()
-	for r := opfile.NewReader(bytes.NewReader(historyOf(t, db))); ; {
-		o, err := r.Next()
-		if err == io.EOF {
-			return ops
-		}
-		ops = append(ops, must(o, err))
-	}
-}
 
 func fileOf(db op.ID, ops ...*op.Op) []byte {
 	var file bytes.Buffer
@@ -50,7 +38,7 @@ func TestATransactionThatChangesTheSchemaArrivesWhole(t *testing.T) {
 	last := *must(founder.Write(t.Context(), Request("move",
 		`UPDATE t SET n = 0 WHERE id = 'from'`, `ALTER TABLE t ADD note TEXT`, `UPDATE t SET n = 10, note = 'moved' WHERE id = 'to'`))).Op
 
-	ops := opsOf(t, founder)
+	ops := OpsOf(t, founder)
 	foldFile(t, other, fileOf(ops[0].ID, ops[:len(ops)-1]...))
 	Play(t, other, `SELECT * FROM t ORDER BY id => [["from" 10] ["to" 0]]`)
 	exchange(t, founder, other)
@@ -63,31 +51,6 @@ func TestATransactionThatChangesTheSchemaArrivesWhole(t *testing.T) {
 		t.Errorf("the row's history is %+v", writes)
 	}
 	must(other.Verify(t.Context(), nil))
-}
-
-func TestUnderRules1ATransactionThatWouldArriveInPartsIsRefused(t *testing.T) {
-	founder, _ := twoFoundersUnder(t, 1, openToVolunteers+`CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER)`)
-	Play(t, founder, `INSERT INTO t VALUES ('from', 10)`)
-	before := len(opsOf(t, founder))
-	for _, script := range []string{
-		`UPDATE t SET n = 0; ALTER TABLE t ADD note TEXT`,
-		`ALTER TABLE t ADD note TEXT; UPDATE t SET note = 'moved'`,
-		`ALTER TABLE t RENAME n TO old; ALTER TABLE t ADD n INTEGER`,
-	} {
-		_, err := founder.Write(t.Context(), TransactionOf(script))
-		WantCode(t, tidewatch.ErrConstraint, err)
-	}
-	Play(t, founder, `BEGIN
-		SELECT * FROM t => [["from" 10]]
-		ALTER TABLE t ADD note TEXT
-		COMMIT
-		BEGIN
-		DROP POLICY own ON t
-		CREATE POLICY own ON t USING (TRUE)
-		COMMIT`)
-	if saved := len(opsOf(t, founder)) - before; saved != 2 {
-		t.Errorf("two transactions have saved %d operations", saved)
-	}
 }
 
 func TestASchemaTransactionsStatementsMeanWhatTheyDoInTurn(t *testing.T) {
@@ -112,7 +75,7 @@ func TestASchemaTransactionsStatementsMeanWhatTheyDoInTurn(t *testing.T) {
 		ROLLBACK TO s
 		COMMIT`)
 	playEverywhere(t, db, `SELECT * FROM keyless, old => [[1 2 "x" "new" NULL 6 NULL]]`)
-	if ops := opsOf(t, db); len(ops) != 3 {
+	if ops := OpsOf(t, db); len(ops) != 3 {
 		t.Errorf("there are %d operations, and should be the genesis and two transactions", len(ops))
 	}
 }
@@ -282,7 +245,7 @@ func rowsIn(t *testing.T, s *tidewatch.Session) (rows string) {
 }
 
 func rowsInModel(t *testing.T, db *tidewatch.DB) (rows string) {
-	for _, table := range must(model.Of(opsOf(t, db))).Current().Tables {
+	for _, table := range must(model.Of(OpsOf(t, db))).Current().Tables {
 		if table.Name != "spare" {
 			slices.SortFunc(table.Rows, func(a, b []op.Value) int { return int(a[0].Int() - b[0].Int()) })
 			rows += fmt.Sprintln(table.Rows)

@@ -17,12 +17,12 @@ const usersAndBans = `CREATE TABLE users (email TEXT PRIMARY KEY); CREATE TABLE 
 // The ban may be refused, but must not delete a user who is not banned.
 func TestAnEditUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
 	underBothRules(t, func(t *testing.T, rules uint32) {
-		a, b := twoFoundersUnder(t, rules, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+		a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
 		Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
 		Play(t, b, `DROP VIEW base
 		CREATE VIEW base AS SELECT id, email AS address FROM banned`)
-		exchange(t, a, b)
+		a, _ = mergedUnder(t, rules, a, b)
 		_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
 		t.Log("the ban gives", err)
 		Play(t, a, `SELECT email FROM users => [["ann"]]`)
@@ -64,13 +64,13 @@ func TestANewTriggerFailsIfItTakesReorderedColumnsByPosition(t *testing.T) {
 // The ban may be refused, but must not delete a user who is not banned.
 func TestATableUnderAStarViewLetsNoNameFallToAnOuterQuery(t *testing.T) {
 	underBothRules(t, func(t *testing.T, rules uint32) {
-		a, b := twoFoundersUnder(t, rules, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+		a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT id, email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
 		Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
 		Play(t, b, `DROP VIEW base
 		CREATE TABLE base (id INT PRIMARY KEY, address TEXT)
 		INSERT INTO base VALUES (1, 'bob')`)
-		exchange(t, a, b)
+		a, _ = mergedUnder(t, rules, a, b)
 		_, err := a.Exec(t.Context(), `INSERT INTO banned VALUES (1, 'bob')`)
 		t.Log("the ban gives", err)
 		Play(t, a, `SELECT email FROM users => [["ann"]]`)
@@ -148,12 +148,12 @@ func TestOnlyWhatAStarStandsForLiesUnderIt(t *testing.T) {
 // The new view may fail, but must not give one column's values under the other's name.
 func TestANewViewDoesNotSwapTheColumnsOfAReorderedView(t *testing.T) {
 	underBothRules(t, func(t *testing.T, rules uint32) {
-		a, b := twoFoundersUnder(t, rules, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+		a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
 		Play(t, a, `INSERT INTO t VALUES (1, 'aa', 'bb')
 		CREATE VIEW named (a, b) AS SELECT * FROM base`)
 		Play(t, b, `DROP VIEW base
 		CREATE VIEW base AS SELECT b, a FROM t`)
-		exchange(t, a, b)
+		a, _ = mergedUnder(t, rules, a, b)
 		if _, err := a.Exec(t.Context(), `SELECT a, b FROM named`); err == nil {
 			Play(t, a, `SELECT a, b FROM named => [["aa" "bb"]]`)
 		}
@@ -209,13 +209,13 @@ func TestAnOlderTextOutlivesWhatBothFoundersMakeAnew(t *testing.T) {
 
 // The second founder does not know of the trigger, so its view cannot vouch for it.
 func TestANewTriggerFallsToNoViewThatAnotherFounderMadeAnew(t *testing.T) {
-	a, b := twoFoundersUnder(t, 1, usersAndBans+`; CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
+	a, b := twoFounders(t, usersAndBans+`; CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base`)
 	Play(t, a, `INSERT INTO users VALUES ('ann')
 		CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END
 		DROP VIEW base
 		CREATE VIEW base AS SELECT id, email FROM banned`)
 	Play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT id FROM banned")
-	exchange(t, a, b)
+	a, _ = mergedUnder(t, 1, a, b)
 	Play(t, a, `INSERT INTO banned VALUES (1, 'bob') => !could not be respelt`)
 }
 
@@ -255,11 +255,11 @@ func TestANewTextFailsIfItTakesAConcurrentlyDroppedColumnByPosition(t *testing.T
 // The new view may fail, but must not sort by another column.
 func TestANewViewSortsByTheColumnThatItsAuthorNumbered(t *testing.T) {
 	underBothRules(t, func(t *testing.T, rules uint32) {
-		a, b := twoFoundersUnder(t, rules, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
+		a, b := twoFounders(t, twoColumns+`; CREATE VIEW base AS SELECT a, b FROM t`)
 		Play(t, a, `INSERT INTO t VALUES (1, 'first', 'z'), (2, 'second', 'y')
 		CREATE VIEW v AS SELECT * FROM base ORDER BY 1 LIMIT 1`)
 		Play(t, b, "DROP VIEW base\nCREATE VIEW base AS SELECT b, a, id FROM t")
-		exchange(t, a, b)
+		a, _ = mergedUnder(t, rules, a, b)
 		if _, err := a.Exec(t.Context(), `SELECT a FROM v`); err == nil {
 			Play(t, a, `SELECT a FROM v => [["first"]]`)
 		}
@@ -321,7 +321,7 @@ func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
 	underBothRules(t, func(t *testing.T, rules uint32) {
 		for padding := range 6 {
 			for _, afterwards := range []string{"", "\nALTER TABLE sweeps ADD email TEXT"} {
-				a, b := twoFoundersUnder(t, rules, usersAndBans+`; CREATE TABLE sweeps (n INT);
+				a, b := twoFounders(t, usersAndBans+`; CREATE TABLE sweeps (n INT);
 				CREATE VIEW base AS SELECT email FROM banned; CREATE VIEW whole AS SELECT * FROM base;
 				CREATE TRIGGER ban AFTER INSERT ON sweeps BEGIN DELETE FROM users WHERE email IN (SELECT email FROM whole); END`)
 				Play(t, a, "DROP VIEW whole\nCREATE VIEW whole AS SELECT * FROM base WHERE TRUE\nINSERT INTO users VALUES ('ann')\nINSERT INTO banned VALUES (1, 'bob')"+afterwards)
@@ -330,7 +330,7 @@ func TestAnOlderTriggerLetsNoNameFallBetweenTwoFoundersEdits(t *testing.T) {
 				}
 				must(b.Do(t.Context(), tidewatch.Action{Schema: `DROP VIEW whole; DROP VIEW base;
 				CREATE VIEW base AS SELECT email AS address FROM banned; CREATE VIEW whole AS SELECT address AS email FROM base`}))
-				exchange(t, a, b)
+				a, _ = mergedUnder(t, rules, a, b)
 				if _, err := a.Exec(t.Context(), `INSERT INTO sweeps (n) VALUES (1)`); err == nil {
 					Play(t, a, `SELECT email FROM users => [["ann"]]`)
 				}
