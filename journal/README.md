@@ -16,6 +16,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [attacks-on-real-processes.md](attacks-on-real-processes.md): what valid operations cost a replica with links and a writer, and what still misses
 - [succession.md](succession.md): replacing a founder without cancelling anything
 - [two-builds.md](two-builds.md): testing a rules number that does not exist yet, and other processors
+- [standard-raise.md](standard-raise.md): a build writes only under its own rules, and raises an old database by itself
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
