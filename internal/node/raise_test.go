@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
@@ -60,22 +61,16 @@ func TestAStartRaisesTheRulesOnce(t *testing.T) {
 func TestOnAFullDiskNothingIsWrittenUntilTheRulesAreRaised(t *testing.T) {
 	t.Parallel()
 	fs, signer := foundedUnderRules1(testSchema)
-	fs.SetLimit(fs.Used())
-	fs.SetHook(func(call disktest.Call) error {
-		if call.Name == "ops.log" && call.Kind == disktest.Write {
-			return disktest.ErrInjected
-		}
-		return nil
-	})
+	sayIfNew(fs, signer)
+	fs.SetHook(refuseChanges)
 	h := startHost(t, fs, Config{Signer: signer, Offline: true})
-	if _, err := h.noteOnce("", `INSERT INTO notes VALUES ('a', '')`); err == nil || must(h.Status()).Rules != 1 {
+	if _, err := h.noteOnce("", `INSERT INTO notes VALUES ('a', '')`); !errors.Is(err, disk.ErrFull) || must(h.Status()).Rules != 1 {
 		t.Fatalf("a write gave %v", err)
 	}
-	if _, err := h.Propose(h.ctx(), replica.Action{Grants: []apitype.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}); err == nil || errors.Is(err, replica.ErrBadRequest) {
+	if _, err := h.Propose(h.ctx(), replica.Action{Grants: []apitype.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}); !errors.Is(err, disk.ErrFull) {
 		t.Errorf("a proposal gave %v", err)
 	}
 	fs.SetHook(nil)
-	fs.SetLimit(1 << 40)
 	h.wantUnderOwnRules(h.note("a"))
 }
 

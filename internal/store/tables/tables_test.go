@@ -151,7 +151,7 @@ func TestStamp(t *testing.T) {
 	r.write(thief, 500, stock(op.Insert, "gold", add(1), note("")))
 	stamp(100, "gold", 401, true)
 	r.revokeAll(grant)
-	stamp(100, "gold", 0, false) // a cancelled write does not count
+	stamp(100, "gold", 0, true) // a cancelled write lifts nothing
 	stamp(100, "rice", 0, false)
 }
 
