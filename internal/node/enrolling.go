@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -37,8 +37,10 @@ func (e enrolling) HoldsEarlierGrants(offer invite.Offer, key op.Key) bool {
 		return isWhole
 	}
 	for _, right := range offer.Rights {
-		partition := n.replica.Author.PartitionOfGrant(n.replica.Signer.Key(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope})
-		if partition != schema.Root && !n.groups.everSynced[partition] {
+		// The earlier run may have been the first release's, which made such a grant in its group.
+		l := n.replica.Ledger
+		isLocal := ledger.IsGroupRole(l.Catalog(), op.Grant{Key: key, Role: right.Role, Scope: right.Scope}) && l.HasGroup(right.Scope)
+		if isLocal && l.Roster().MayHaveGrantsInGroups() && !n.groups.everSynced[right.Scope] {
 			return false
 		}
 	}

@@ -1,13 +1,20 @@
 package acceptance
 
 import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/ports"
@@ -76,6 +83,24 @@ func (c *County) GrantAt(db *tidewatch.DB, role, scope string, keys ...tidewatch
 		c.openers[scope] = grant.ID
 	}
 	return must(db.ForceSubmit(c.T.Context(), grant.Encode()))
+}
+
+// SpendBeforeUpgrade gives the hub of an old county the grant by which a closed inviter's one ticket has enrolled a volunteer under rules 1.
+func (c *County) SpendBeforeUpgrade(inviterDir, group string) {
+	ctx, inviter := c.T.Context(), SignerOf(inviterDir)
+	date := regexp.MustCompile(`"first_date": *(\d+)`).FindSubmatch(must(os.ReadFile(filepath.Join(inviterDir, "invites.json"))))[1]
+	var own op.GrantRef
+	must(0, own.Op.UnmarshalText([]byte(must(c.Hub.Query(ctx, `SELECT op FROM tidewatch_grants WHERE key = ?`, inviter.Key())).Rows[0][0].Text())))
+	grant := must(ledgertest.Sign(inviter, op.Draft{
+		DB: c.Id, Partition: group, Seq: 1, Time: must(strconv.ParseInt(string(date), 10, 64)), Parents: []op.ID{c.openers[group]}, Uses: []op.GrantRef{own},
+		Body: op.Grants{{Key: op.GenerateSigner().Key(), Role: "volunteer", Scope: group}},
+	}))
+	var file bytes.Buffer
+	out := opfile.NewWriter(&file, c.Id)
+	must(0, errors.Join(out.Write(grant.Op()), out.Close()))
+	if report := must(c.Hub.Import(ctx, &file, 0, nil)); report.Imported != 1 {
+		c.T.Fatalf("the hub has not taken the grant: %+v", report)
+	}
 }
 
 // Enrol starts a device that is linked to the hub, and returns it and its folder once it is synced.

@@ -158,15 +158,8 @@ func TestATicketIsNotHonouredUntilItsGroupHasBeenSynced(t *testing.T) {
 	}
 	must(0, inviter.Close())
 	backup := BackUp(t, dir)
-	inviter = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
-	must(0, inviter.Ready(t.Context()))
-	ticket.Addrs = must(inviter.Status()).Addrs
-	first := c.Open(t.TempDir(), tidewatch.Options{})
-	grant := must(first.Join(t.Context(), ticket)).Op
-	wantAnswer(t, first)
-	must(0, first.Pause())
-	awaitOp(t, c.Hub, grant)
-	must(0, errors.Join(inviter.Close(), c.Hub.Pause()))
+	c.SpendBeforeUpgrade(dir, "north")
+	must(0, c.Hub.Pause())
 
 	inviter = c.Open(backup, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
 	must(0, inviter.Ready(t.Context()))
@@ -175,7 +168,6 @@ func TestATicketIsNotHonouredUntilItsGroupHasBeenSynced(t *testing.T) {
 	}
 	must(0, c.Hub.Resume())
 	must(0, inviter.AddPeer(must(c.Hub.Status()).Addrs[0]))
-	Link(first, inviter) // The inviter may now learn that it is old, and must then ask this past peer too.
 	Eventually(t, "the inviter is synced", func() bool { return must(inviter.Status()).Synced })
 	if err := join(); !errors.Is(err, tidewatch.ErrTicketUsed) {
 		t.Errorf("once it is synced, a second device was told: %v", err)
@@ -262,10 +254,8 @@ func TestAHubDoesNotHonourATicketUntilItsGroupHasBeenSynced(t *testing.T) {
 	}
 	must(0, inviter.Close())
 	backup := BackUp(t, dir)
-	inviter = c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
-	Eventually(t, "the first device gets in", func() bool { return join() == nil })
-	Eventually(t, "the hub has the grant", func() bool { return must(inviter.Status()).Unacknowledged == 0 })
-	must(0, errors.Join(inviter.Close(), c.Hub.Pause()))
+	c.SpendBeforeUpgrade(dir, "north")
+	must(0, c.Hub.Pause())
 
 	inviter = c.Open(backup, tidewatch.Options{Peers: must(outsider.Status()).Addrs})
 	must(0, inviter.Ready(t.Context()))
