@@ -43,7 +43,6 @@ func expectRaise(d *released.Device) (oldHash string) {
 	return oldHash
 }
 
-
 func forgetHashes(calls []released.Call) {
 	editAnswers(calls, "/v1/status", func(status map[string]any) { delete(status, "state_hash") })
 }
