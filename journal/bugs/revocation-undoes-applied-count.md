@@ -21,4 +21,4 @@ The fold decides that for each counter, in the order of writes, so an applied co
 
 **Test.** applied_count_test.go in internal/testing/acceptance/rows, and `TestAppliedCountsInCrowdedHistories` against the slow model.
 
-**Cost.** A recount of a row to which an applied write has returned has the fold review that row's settlements. An application that an earlier build signed keeps its old meaning.
+**Cost.** The fold reviews a row's settlements if a recount arrives that may precede such an application. To do so for every recount took 45 ms each on a row of 20,000 writes. An application that an earlier build signed keeps its old meaning.

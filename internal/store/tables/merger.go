@@ -2,6 +2,7 @@ package tables
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/lthash"
@@ -34,8 +35,8 @@ type outcome struct {
 	isEntered bool
 	// updatesLinks says that one of its edits is an update of a cell that a constraint reads.
 	updatesLinks bool
-	// shiftsRecounts says that one of its edits is a recount, or is not new to the history.
-	shiftsRecounts bool
+	// sameRecountsBeforeMs is a time before which its edits leave the row's recounts as they were, unless links is set.
+	sameRecountsBeforeMs int64
 
 	primary []op.Value
 	before  []op.Value // if it showed
@@ -90,7 +91,8 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 	row, edits := m.decode(o.stored), m.fold.edits
 	o.primary = decodeKey(o.primary[:0], []byte(o.key))
 	o.showed = row.Shown && !t.dropped
-	o.links, o.isEntered, o.updatesLinks, o.shiftsRecounts = o.recheck, false, false, false
+	o.links, o.isEntered, o.updatesLinks = o.recheck, false, false
+	o.sameRecountsBeforeMs = math.MaxInt64
 	if o.showed {
 		o.before = t.values(o.before, o.primary, row)
 		t.null(o.before, row)
@@ -103,7 +105,11 @@ func (m *merger) merge(t *table, o *outcome, index lsm.Index) bool {
 		o.links = o.links || links
 		o.updatesLinks = o.updatesLinks || links && e.verb == op.Update
 		o.isEntered = o.isEntered || e.verb == op.Insert && e.entry != op.Replace
-		o.shiftsRecounts = o.shiftsRecounts || e.action&record == 0 || slices.ContainsFunc(m.items, isRecount)
+		if e.action&record == 0 {
+			o.sameRecountsBeforeMs = math.MinInt64
+		} else if slices.ContainsFunc(m.items, isRecount) {
+			o.sameRecountsBeforeMs = min(o.sameRecountsBeforeMs, e.write.Time)
+		}
 	}
 	o.links = o.links || row.IsReordered()               // Then any of its writes may have come to prevail.
 	o.links = o.links || wasFirstUse != row.IsFirstUse() // Then it becomes a suspect.

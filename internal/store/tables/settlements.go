@@ -47,8 +47,8 @@ type settlements struct {
 	marked map[string]bool
 	// unreviewed has the marked keys that have changed since the last review.
 	unreviewed map[string]bool
-	// hasReturned has the marked keys to which a write had returned at their last review.
-	hasReturned map[string]bool
+	// appliedMs has the marked keys to which a write had returned at their last review, each with the time of its last application.
+	appliedMs map[string]int64
 }
 
 func (s *settlements) withholds(p Pos, slot int) bool {
@@ -62,9 +62,9 @@ func (s *settlements) touch(key string) {
 	}
 }
 
-// touchCounts is for any row that has changed. What the application of a returned write counts depends on the row's recounts.
+// touchCounts is for any row that has changed. What the application of a returned write counts depends on the recounts before it.
 func (s *settlements) touchCounts(o *outcome) {
-	if o.shiftsRecounts && s.hasReturned[o.key] {
+	if timeMs, hasReturned := s.appliedMs[o.key]; hasReturned && o.sameRecountsBeforeMs <= timeMs {
 		s.touch(o.key)
 	}
 }
@@ -106,7 +106,7 @@ func (s *settlements) wake(f *fold) {
 	for p := whole; int(p) < len(s.withheld); p++ {
 		s.refold(f, slices.Collect(s.takenOut(p).All()), p, apply)
 	}
-	s.returned, s.marked, s.unreviewed, s.hasReturned = bitmap.Set{}, nil, nil, nil
+	s.returned, s.marked, s.unreviewed, s.appliedMs = bitmap.Set{}, nil, nil, nil
 }
 
 // takenOut is the set of the settlements that lack a part.
@@ -153,7 +153,7 @@ func withOrWithout(set bitmap.Set, p Pos, isIn bool) bitmap.Set {
 // It also does if a schema change has let an application hide rows. The first round makes that one idle for good.
 func (s *settlements) review(f *fold) {
 	if s.marked == nil {
-		s.marked, s.hasReturned = map[string]bool{}, map[string]bool{}
+		s.marked, s.appliedMs = map[string]bool{}, map[string]int64{}
 		f.db.each(getMarkedKeys, func(row *sqlite3.Stmt) { s.marked[string(row.ColumnRawBlob(0))] = true })
 		s.unreviewed = maps.Clone(s.marked)
 	}
@@ -181,8 +181,9 @@ func (s *settlements) reviewKey(f *fold, key string, due refolds) {
 	if t == nil || t.dropped {
 		return
 	}
-	delete(s.hasReturned, key)
-	for pos, extent := range extentsAt(f, t, key) {
+	delete(s.appliedMs, key)
+	extents, appliedMs := extentsAt(f, t, key)
+	for pos, extent := range extents {
 		note := func(p part, wasOut, isOut bool) {
 			if wasOut && !isOut {
 				due[apply][p] = append(due[apply][p], pos)
@@ -200,13 +201,14 @@ func (s *settlements) reviewKey(f *fold, key string, due refolds) {
 			s.returned = withOrWithout(s.returned, pos, extent.HasReturned)
 		}
 		if extent.HasReturned {
-			s.hasReturned[key] = true
+			s.appliedMs[key] = appliedMs
 		}
 	}
 }
 
 // extentsAt says of each live settlement of a key that has an application how much of that counts.
-func extentsAt(f *fold, t *table, key string) map[Pos]conflict.Extent {
+// It also gives the time of the last application in the key's row whose write has returned, or 0.
+func extentsAt(f *fold, t *table, key string) (_ map[Pos]conflict.Extent, appliedMs int64) {
 	source := newConflictSource(f)
 	row := &conflict.Row{Table: t.Table, Settlements: source.settlementsAt(key)}
 	extents, named := map[Pos]conflict.Extent{}, map[op.Life]bool{}
@@ -216,7 +218,7 @@ func extentsAt(f *fold, t *table, key string) map[Pos]conflict.Extent {
 		}
 	}
 	if len(extents) == 0 {
-		return nil
+		return nil, 0
 	}
 	isSettled := func(w merge.Write) bool { return named[op.LifeOf(f.log.ID(w.Pos), w.Place)] }
 	row.Writes, row.Barred = source.writesAt(t, key, isSettled)
@@ -228,5 +230,10 @@ func extentsAt(f *fold, t *table, key string) map[Pos]conflict.Extent {
 		})
 	}
 	maps.Copy(extents, row.Counting(source))
-	return extents
+	for _, w := range row.Writes {
+		if extents[w.Pos].HasReturned {
+			appliedMs = w.OrderMs
+		}
+	}
+	return extents, appliedMs
 }
