@@ -1161,6 +1161,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 ## Fixed since caf34bae
 
+- [second-settler-undoes-correction](second-settler-undoes-correction.md): two devices that each applied an insert and its correction ended with the uncorrected value †
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
