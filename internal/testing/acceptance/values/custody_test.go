@@ -30,6 +30,10 @@ func TestTheChildOfAHiddenRowKeepsItsValueThoughItsKeyShows(t *testing.T) {
 	away.exec(`INSERT INTO pets VALUES ('north', 'rex', 'ana', ?)`, replaced)
 	away.exec(`UPDATE pets SET photo = ?`, photo)
 	acceptance.Carry(t, hub.DB, away.DB)
+	// No hidden row shows the child's writes, so they are listed. A restore brings them back even if they are dismissed.
+	for _, row := range must(away.Query(t.Context(), `SELECT id FROM tidewatch_conflicts WHERE kind = 'stranded'`)).Rows {
+		must(away.Settle(t.Context(), tidewatch.Settlement{Conflict: row[0].Text(), Decision: "dismiss"}))
+	}
 	away.hurry()
 	if away.outwait(); !away.has(photo) || away.has(replaced) {
 		t.Fatalf("whether the photo is here is %v, and whether the one that it replaced is, %v", away.has(photo), away.has(replaced))
