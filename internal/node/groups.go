@@ -174,6 +174,9 @@ func (n *Node) reviewLingering() {
 	lingering := slices.DeleteFunc(slices.Concat(needed, unsent, n.engine.Lacked()), isKept)
 	slices.Sort(lingering)
 	lingering = slices.Compact(lingering)
+	if !slices.Equal(lingering, n.replica.Ledger.Lingering()) {
+		n.inbox.wake() // The engine asks for another scope only in a step, and on an idle link none may be due.
+	}
 	n.history.Linger(lingering)
 
 	// The device can send a write without reading the write's group, whose backlog would hold up the device's own groups. But no peer
