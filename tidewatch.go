@@ -226,6 +226,9 @@ type DB struct {
 	end        context.CancelFunc
 	supervised sync.WaitGroup
 	close      func() error
+	// wiping is set once the folder is to be deleted, and wiped is closed once that has been tried.
+	wiping atomic.Bool
+	wiped  chan struct{}
 }
 
 // Open runs the replica in dir until Close. Only one process may have a folder
@@ -260,7 +263,7 @@ func Open(dir string, o Options) (*DB, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	db := &DB{dir: dir, folder: folder}
+	db := &DB{dir: dir, folder: folder, wiped: make(chan struct{})}
 	isDetectedCopy := detectCopy(dir, folder, signer.Key())
 	if o.Copied && !isDetectedCopy {
 		local.MarkAsCopy(dir)
@@ -287,10 +290,16 @@ func Open(dir string, o Options) (*DB, error) {
 		defer db.replacing.Unlock()
 		last := db.node.Load()
 		err := last.Close()
-		if err == nil && !db.IsCopy() {
+		switch {
+		case db.wiping.Load():
+			defer close(db.wiped)
+			err = deleteFolder(dir, lock) // Whatever the node failed to save goes anyway.
+		case err == nil && !db.IsCopy():
 			local.MarkClosed(dir)
+			fallthrough
+		default:
+			err = errors.Join(err, lock.Close())
 		}
-		err = errors.Join(err, lock.Close())
 		db.node.Store(last.Remains())
 		flat.Reclaim()
 		return wrap(err)
@@ -334,21 +343,30 @@ func (db *DB) restart(old *node.Node) error {
 	return err
 }
 
-// DropGroup deletes this device's copy of a group that it no longer follows, and frees its
+// DropGroup is [DB.DropGroupTo] with no keeper named.
+func (db *DB) DropGroup(ctx context.Context, group string) error {
+	_, err := db.DropGroupTo(ctx, group, HandOver{})
+	return err
+}
+
+// DropGroupTo deletes this device's copy of a group that it no longer follows, and frees its
 // space. It fails with [ErrConstraint] unless a linked peer that follows the group confirms,
 // within a few seconds, that it has all that this device has there.
 //
+// It releases the group's erasable values as [DB.ReleaseValues] does. Those that it has to keep, a later call can release.
+//
 // The replica restarts, and copies all that it keeps, so other calls fail with [ErrCatchingUp]
 // meanwhile. Positions from before mean nothing afterwards.
-func (db *DB) DropGroup(ctx context.Context, group string) error {
+func (db *DB) DropGroupTo(ctx context.Context, group string, h HandOver) (Released, error) {
 	db.replacing.Lock()
 	defer db.replacing.Unlock()
 	old := db.node.Load()
-	if err := old.StopToDropGroup(ctx, group); err != nil {
-		return db.wrap(err)
+	released, hasStopped, err := old.StopToDropGroup(ctx, group, h)
+	if err != nil || !hasStopped {
+		return released, db.wrap(err)
 	}
-	err := old.CloseAndDropGroup(group)
-	return db.wrap(errors.Join(err, db.restart(old)))
+	err = old.CloseAndDropGroup(group)
+	return released, db.wrap(errors.Join(err, db.restart(old)))
 }
 
 // Close stops the replica. Calls in progress end with [ErrClosed].

@@ -48,6 +48,10 @@ type (
 	Tip             = apitype.Tip
 	Update          = apitype.Update
 	ValueInfo       = apitype.ValueInfo
+	HandOver        = apitype.HandOver
+	HandedOver      = apitype.HandedOver
+	Released        = apitype.Released
+	Wipe            = apitype.Wipe
 	ValueStatus     = apitype.ValueStatus
 	VerifyReport    = apitype.VerifyReport
 	Writer          = apitype.Writer

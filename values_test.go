@@ -50,6 +50,26 @@ func BenchmarkWritesBesideValues(b *testing.B) {
 	}
 }
 
+// BenchmarkWipe times the wipe of a device whose values its founder has yet to fetch, since no row names them. Give it -benchtime 1x.
+func BenchmarkWipe(b *testing.B) {
+	for _, load := range []struct{ values, valueBytes int }{{0, 0}, {10, 300}, {10_000, 300}, {100, 3_000_000}} {
+		b.Run(fmt.Sprintf("values=%dx%d", load.values, load.valueBytes), func(b *testing.B) {
+			founder, leaver := openLinkedPair(b)
+			contents := make([]byte, load.valueBytes)
+			for range load.values {
+				must(leaver.PutValue(b.Context(), "", contents))
+			}
+			b.ResetTimer()
+			if err := leaver.Wipe(b.Context(), tidewatch.Wipe{}); err != nil {
+				b.Fatal(err)
+			}
+			if held := must(founder.Status()).Values.Held; held != load.values {
+				b.Errorf("the founder has %d values", held)
+			}
+		})
+	}
+}
+
 func openLinkedPair(b *testing.B) (writer, reader *tidewatch.DB) {
 	dir, logger := b.TempDir(), slog.New(slog.DiscardHandler)
 	id := must(tidewatch.Init(dir, `CREATE ROLE volunteer GRANTED BY founder;

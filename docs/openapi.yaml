@@ -575,14 +575,76 @@ paths:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/values/release:
+    post:
+      operationId: releaseValues
+      summary: Hand over and delete the copies that this device need not keep.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                to: {$ref: "#/components/schemas/Keepers"}
+                abandon_values: {type: boolean, description: Give the values up without asking anybody.}
+      responses:
+        "200": {$ref: "#/components/responses/Released"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/hand-overs:
+    post:
+      operationId: askToHandOver
+      summary: Have a revoked device that is linked hand over its values.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties:
+                key: {$ref: "#/components/schemas/Prefix"}
+                to: {$ref: "#/components/schemas/Keepers"}
+      responses:
+        "200":
+          description: Whether the device may be wiped.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [may_wipe]
+                properties:
+                  may_wipe: {type: boolean}
+                  reason: {type: string, description: Why the device must not be wiped yet.}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/wipe:
+    post:
+      operationId: wipe
+      summary: Hand over what only this device has, delete its folder and stop.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                to: {$ref: "#/components/schemas/Keepers"}
+                abandon_values: {type: boolean, description: Give the values up without asking anybody.}
+                abandon_writes: {type: boolean, description: Go ahead although the device may have writes that no peer has.}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/groups/{group}:
     delete:
       operationId: dropGroup
-      summary: Delete this device's copy of a group that it no longer follows.
+      summary: Delete this device's copy of a group that it no longer follows, and release its values.
       parameters:
         - {name: group, in: path, required: true, schema: {type: string}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Keepers"}}
+        - {name: abandon_values, in: query, schema: {type: boolean}}
       responses:
-        "200": {$ref: "#/components/responses/Empty"}
+        "200": {$ref: "#/components/responses/Released"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/logins:
@@ -700,6 +762,16 @@ components:
     History: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
     Holdings: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}}
     Status: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+    Released:
+      description: How many copies of values were deleted, and how many had to be kept.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [released, kept]
+            properties:
+              released: {type: integer}
+              kept: {type: integer, description: The copies that no trusted keeper has confirmed.}
     Empty: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
     Login: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NewLogin"}}}}
     Token: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
@@ -708,6 +780,11 @@ components:
   schemas:
     Hex: {type: string, pattern: "^[0-9a-f]{64}$", description: "A key, an id or a hash."}
     Hexes: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+    Keepers:
+      description: The devices that are trusted to keep values, besides a founder who can act alone.
+      type: array
+      maxItems: 32
+      items: {$ref: "#/components/schemas/Prefix"}
     Prefix: {type: string, pattern: "^[0-9a-f]{1,64}$", description: "A key or an id, or enough of its digits."}
     Prefixes:
       oneOf:
@@ -877,7 +954,7 @@ components:
         keep_through: {$ref: "#/components/schemas/Prefixes"}
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
         cancel_bystanders: {type: boolean, description: "Also cancel the work of other keys that stay members, where the revocation would otherwise be refused."}
-        abandon_values: {type: boolean, description: "With keep_all, keep_live or keep_cancelled, go ahead although the device may have the last copies of some erasable values."}
+        abandon_values: {type: boolean, description: "With keep_all, keep_live or keep_cancelled, leave out the warning that the device may have the last copies of erasable values."}
         partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused."}
         move: {type: boolean, description: "Replace the cut of the key's standing revocations with this one."}
         tips: {type: array, items: {$ref: "#/components/schemas/Prefix"}, description: "The tips of a dry run's cut. They keep just what that showed."}
@@ -1429,7 +1506,7 @@ components:
       type: object
       required: [kind, key, message]
       properties:
-        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, no_room, disarmed_policy, failing_text, dropped_unique]}
+        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
         key: {$ref: "#/components/schemas/Hex"}
         name: {type: string}
         enrolled_by: {$ref: "#/components/schemas/Hex"}

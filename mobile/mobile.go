@@ -237,7 +237,7 @@ func (r *Replica) Revoke(key string, sinceMillis int64) (*Result, error) {
 
 // RevokeKeepingAll ends the grants of a device that is leaving. It keeps the device's writes that are here now, and cancels any that
 // have not arrived. The call is refused if some of the device's writes are cancelled already: then give Revoke the present time, or
-// call RevokeKeepingLive. Both are refused while the device may have the last copy of an erasable value, and Revoke never is.
+// call RevokeKeepingLive. The device may have the last copy of an erasable value, so go on with [Replica.AskToHandOver], or with [Replica.Wipe] there.
 func (r *Replica) RevokeKeepingAll(key string) (*Result, error) {
 	return r.revoke(key, tidewatch.Revocation{KeepAll: true})
 }

@@ -2,6 +2,7 @@ package mobile_test
 
 import (
 	"bytes"
+	"os"
 	"strings"
 	"testing"
 
@@ -31,5 +32,20 @@ func TestAPhoneKeepsAPhotoInAnEncryptedFolder(t *testing.T) {
 	expectCode("constraint", r.EvictValue(handle))
 	if info := must(r.ValueInfo(handle)); !strings.Contains(info, `"shared":false`) || !bytes.Equal(must(r.GetValue(handle, 60_000)), photo) {
 		t.Errorf("the photo has changed, or stands so: %s", info)
+	}
+	if released := must(r.ReleaseValues("", 60_000)); released != `{"released":0,"kept":0}` {
+		t.Errorf("a release gives %s", released)
+	}
+	expectCode("bad_request", r.Wipe("not a key", true, true, 60_000))
+	expectCode("constraint", r.Wipe("", true, true, 60_000))
+	heir := must(mobile.DeviceKey(t.TempDir()))
+	if answer := must(r.AskToHandOver(heir, "", 60_000)); !strings.Contains(answer, `"may_wipe":false`) {
+		t.Errorf("of a stranger, the replica says %s", answer)
+	}
+	must(r.Call("POST", "/v1/founders", `{"add": ["`+heir+`"]}`))
+	expectCode("constraint", r.Wipe(heir, false, true, 60_000))
+	must(0, r.Wipe("", true, true, 60_000))
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder is still there")
 	}
 }

@@ -22,11 +22,15 @@ const (
 	valueGet
 	valueData
 	valueHave
-	valueSpare
-	valueUnnamed
 	valueOffer
+	valueLeave
+	valueLeft
 	valueAskTime
 	valueTime
+	valueFetch
+	valueFetched
+	valueAudit
+	valueAudited
 )
 
 const (
@@ -60,6 +64,10 @@ func (h Handle) In(group string) Handle {
 	return h
 }
 
+func (h Handle) appendTo(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(append(b, h.hash[:]...), h.tag[:]...), h.size)
+}
+
 type valueNote struct {
 	kind                   byte
 	number, offset, length uint64
@@ -70,14 +78,13 @@ type valueNote struct {
 func (l *link) sendValue(n valueNote) {
 	b := wire.Buffer{noteValues, n.kind}.Uint(n.number).Uint(n.offset).Uint(n.length)
 	if n.kind != valueData {
-		b = append(append(b, n.handle.hash[:]...), n.handle.tag[:]...)
-		b = binary.BigEndian.AppendUint32(b, n.handle.size)
+		b = n.handle.appendTo(b)
 	}
 	l.send(nil, append(b, n.data...))
 }
 
 // A Trader is a peer that lies about erasable values. It claims every value that it hears of, and answers requests with
-// wrong bytes, with too few, or never. It calls each offered value unnamed and spare, and says that years pass between two questions.
+// wrong bytes, with too few, or never. It dismisses each value that it is asked about, and says that years pass between two questions.
 type Trader struct {
 	promptSender
 	link    *link
@@ -88,12 +95,12 @@ type Trader struct {
 	lies, asked uint64
 	years       uint64
 	heardOf     map[Handle]bool
-	dismissals  []Dismissal
+	dismissal   Dismissal
 }
 
 // Trade links a Trader to a replica. The caller closes it.
 func Trade(ctx context.Context, self wire.Key, db wire.ID, target Target) (t *Trader, err error) {
-	t = &Trader{answers: make(chan []byte, 1), heardOf: map[Handle]bool{}, dismissals: []Dismissal{Unnamed, Spare}}
+	t = &Trader{answers: make(chan []byte, 1), heardOf: map[Handle]bool{}, dismissal: Kept | Unnamed}
 	if t.link, err = connect(ctx, self, &app.World{DB: db}, target, t); err != nil {
 		return nil, err
 	}
@@ -124,11 +131,7 @@ func (t *Trader) hear(l *link, note wire.Reader) {
 		}
 		return
 	}
-	h := Handle{note.ID(), [8]byte(note.Take(8)), binary.BigEndian.Uint32(note.Take(4))}
-	if h != (Handle{}) && !t.heardOf[h] {
-		t.heardOf[h] = true
-		l.sendValue(valueNote{kind: valueHave, handle: h})
-	}
+	t.hearHandle(l, &note)
 	switch n.kind {
 	case valueOpen:
 		if !t.isOpen {
@@ -142,40 +145,51 @@ func (t *Trader) hear(l *link, note wire.Reader) {
 		if lie := [][]byte{junk, junk[:len(junk)/2], nil}[t.lies%3]; lie != nil {
 			l.sendValue(valueNote{kind: valueData, number: n.number, data: lie})
 		}
-	case valueOffer:
-		t.dismiss(l, h)
+	case valueOffer, valueAudit:
+		var words []byte
+		for note.Take(n.offset); len(note.Rest) > 0; words = append(words, byte(t.dismissal)) {
+			t.hearHandle(l, &note)
+		}
+		l.sendValue(valueNote{kind: valueAudited, number: n.number, data: words})
 	case valueAskTime:
 		t.years++
 		l.sendValue(valueNote{kind: valueTime, number: t.years * 365 * 24 * 3600 * 1000})
 	}
 }
 
-// Disown tells the replica, unasked, that it need not keep a value.
+// hearHandle reads a handle, and claims the value if that is new.
+func (t *Trader) hearHandle(l *link, note *wire.Reader) {
+	h := Handle{note.ID(), [8]byte(note.Take(8)), binary.BigEndian.Uint32(note.Take(4))}
+	if h != (Handle{}) && !t.heardOf[h] {
+		t.heardOf[h] = true
+		l.sendValue(valueNote{kind: valueHave, handle: h})
+	}
+}
+
+// Disown tells the replica, unasked, that it need not keep a value. It also has the replica ask again about all its values, and orders it to leave.
 func (t *Trader) Disown(h Handle) {
 	t.link.locked(func() {
 		t.link.sendValue(valueNote{kind: valueHave, handle: h})
-		t.dismiss(t.link, h)
+		t.link.sendValue(valueNote{kind: valueAudited, number: 1, data: []byte{byte(t.dismissal)}})
+		t.link.sendValue(valueNote{kind: valueLeave, number: 1})
+		t.link.sendValue(valueNote{kind: valueOpen})
 	})
 }
 
 // A Dismissal is a reason why a replica need not keep a value.
 type Dismissal byte
 
-// The sender says that no row names the value, or that the sender keeps it.
+// The sender keeps the value, or has erased it. It may add that no row names the value, or that none ever has.
 const (
-	Unnamed Dismissal = valueUnnamed
-	Spare   Dismissal = valueSpare
+	Kept      Dismissal = 1
+	Erased    Dismissal = 3
+	Unnamed   Dismissal = 4
+	Unwritten Dismissal = 8
 )
 
-// SayOnly has the trader give only some reasons from now on.
-func (t *Trader) SayOnly(dismissals ...Dismissal) {
-	t.link.locked(func() { t.dismissals = dismissals })
-}
-
-func (t *Trader) dismiss(l *link, h Handle) {
-	for _, reason := range t.dismissals {
-		l.sendValue(valueNote{kind: byte(reason), handle: h})
-	}
+// Say has the trader give one reason from now on.
+func (t *Trader) Say(d Dismissal) {
+	t.link.locked(func() { t.dismissal = d })
 }
 
 // Get offers a value in a group, and then asks for the start of its body. It gives no bytes if the replica refuses.
@@ -183,7 +197,7 @@ func (t *Trader) Get(h Handle, group string, patience time.Duration) ([]byte, er
 	t.link.locked(func() {
 		t.asked++
 		t.answers = make(chan []byte, 1) // The answer to an earlier request may have come after its caller gave up.
-		t.link.sendValue(valueNote{kind: valueOffer, handle: h, data: []byte(group)})
+		t.link.sendValue(valueNote{kind: valueOffer, offset: uint64(len(group)), data: h.appendTo([]byte(group))})
 		t.link.sendValue(valueNote{kind: valueGet, number: t.asked, length: uint64(min(h.size, largestData)), handle: h})
 	})
 	select {

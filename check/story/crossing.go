@@ -84,7 +84,9 @@ func restoreAmidErasures(s *stage) {
 	}
 	hub.revoke(thief, "")
 	hub.write(deleteEvacuee("unwanted"))
+	companion := hub.keepSynced()
 	hub.erases(unwanted)
+	companion.kill()
 	for n, restore := range []func(){restoreCopy, restoreExport} {
 		hub.kill()
 		restore()

@@ -7,7 +7,7 @@ import (
 	"tidewatch.example/tidewatch/e2e/internal/browser"
 )
 
-func TestTheConsoleAsksBeforeADeviceLeavesWithALastCopy(t *testing.T) {
+func TestTheConsoleSaysNotToWipeADeviceThatHasALastCopy(t *testing.T) {
 	page, dir := browser.New(t), t.TempDir()
 	must(tidewatch.Init(dir, `CREATE ROLE member GRANTED BY founder;
 		CREATE TABLE scans (id INTEGER PRIMARY KEY, scan ERASABLE TEXT);
@@ -24,10 +24,9 @@ func TestTheConsoleAsksBeforeADeviceLeavesWithALastCopy(t *testing.T) {
 	page.Press("Grants")
 	page.Press("Revoke " + phone.Key().Short())
 	page.Press("It is leaving")
-	page.See("nothing was revoked", "last copies of 1 ")
-	page.Press("Give up the photos")
-	page.See("would be revoked")
+	page.See("would be revoked", "last copies")
 	page.Press("Revoke")
+	page.See("Do not wipe the device yet", "last copies of 1 ")
 	page.Until("the grant has ended", func() bool {
 		return len(must(hq.Query(t.Context(), `SELECT 1 FROM tidewatch_revocations`)).Rows) == 1
 	})

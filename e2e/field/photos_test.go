@@ -64,7 +64,7 @@ func TestAPhotoTakenOfflineReachesAnotherPhone(t *testing.T) {
 	sam.Front().SeeNo("Vera Lind")
 }
 
-func TestTheAppAsksBeforeAPhoneLeavesWithTheLastCopyOfAPhoto(t *testing.T) {
+func TestTheAppSaysNotToWipeAPhoneThatMayHaveTheLastCopyOfAPhoto(t *testing.T) {
 	b := browser.New(t)
 	w := foundHamletWith(t, examples.Flood+`CREATE TABLE scans (id TEXT PRIMARY KEY, scan ERASABLE TEXT);
 		CREATE POLICY anyone ON scans USING (has_role('volunteer'));`)
@@ -77,11 +77,7 @@ func TestTheAppAsksBeforeAPhoneLeavesWithTheLastCopyOfAPhoto(t *testing.T) {
 
 	phone := w.beginRevoking(b)
 	phone.Press("They are leaving")
-	phone.See("last copies of 1 ")
-	if phone.Eval(`document.querySelector("button.danger.primary").disabled`) != "true" {
-		t.Error("the phone can be revoked without an answer")
-	}
-	phone.Press("Give up those photos")
+	phone.See("last copies")
 	phone.Press("Revoke this phone")
-	phone.See("The old phone is shut out")
+	phone.See("The old phone is shut out", "Do not wipe it yet")
 }

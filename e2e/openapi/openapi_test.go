@@ -392,7 +392,7 @@ func (c *contract) tourGroups() {
 	options := volunteer.AsPeer()
 	options.Follow = []string{"south"}
 	must(0, r.Start(options).DB.Ready(c.t.Context()))
-	c.call(r, 200, "DELETE /v1/groups/north", "")
+	c.call(r, 200, "DELETE /v1/groups/north?abandon_values=false&to="+volunteer.DB.Key().String(), "")
 }
 
 func must[T any](v T, err error) T {

@@ -21,4 +21,12 @@ func (c *contract) tourValues() {
 	c.call(a, 200, "POST /v1/values/"+handle+"0/evict", "")
 	c.call(a, 404, "GET /v1/values/"+handle+"0", "")
 	c.call(a, 200, "POST /v1/export", `{"missing_values": ["0123456789abcdef"], "without_lost_values": true}`)
+
+	heir := apitest.NewDevice(c.t)
+	keeper := must(tidewatch.DeviceKey(heir.Dir))
+	c.call(a, 200, "POST /v1/values/release", `{"to": [%q], "abandon_values": false}`, keeper)
+	c.call(a, 200, "POST /v1/hand-overs", `{"key": %q, "to": [%q]}`, keeper, keeper)
+	c.call(a, 409, "POST /v1/wipe", `{"to": [%q]}`, keeper)
+	c.call(a, 200, "POST /v1/founders", `{"add": [%q]}`, keeper)
+	c.call(a, 200, "POST /v1/wipe", `{"to": [%q], "abandon_values": true, "abandon_writes": true}`, keeper)
 }

@@ -164,6 +164,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/settlements", call(retrying(s, s.settle))},
 		{"POST /v1/values", s.putValue},
 		{"POST /v1/values/{handle}/evict", get(s.evictValue)},
+		{"POST /v1/values/release", call(s.releaseValues)},
 
 		{"POST /v1/grants", call(retrying(s, s.grant))},
 		{"POST /v1/top-ups", call(retrying(s, s.topUp))},
@@ -176,6 +177,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/join", call(s.join)},
 		{"POST /v1/revocations", call(retrying(s, s.revoke))},
 		{"DELETE /v1/revocations/{op}", inQuery(retrying(s, s.withdraw))},
+		{"POST /v1/hand-overs", call(s.askToHandOver)},
 		{"POST /v1/schema", call(retrying(s, s.migrate))},
 		{"POST /v1/founders", call(retrying(s, s.changeFounders))},
 		{"POST /v1/proposals", call(s.propose)},
@@ -189,6 +191,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/peers", call(s.addPeer)},
 		{"DELETE /v1/peers/{key}", get(s.dropPeer)},
 		{"DELETE /v1/groups/{group}", get(s.dropGroup)},
+		{"POST /v1/wipe", call(s.wipe)},
 		{"POST /v1/accept-old-disk", get(s.acceptOldDisk)},
 		{"POST /v1/give-up-lost-work", get(s.giveUpLostWork)},
 	}, profileRoutes...)

@@ -69,10 +69,6 @@ func (s *server) dropPeer(r *http.Request) (any, error) {
 	return struct{}{}, s.db.DropPeer(key)
 }
 
-func (s *server) dropGroup(r *http.Request) (any, error) {
-	return struct{}{}, s.db.DropGroup(r.Context(), r.PathValue("group"))
-}
-
 func (s *server) acceptOldDisk(r *http.Request) (any, error) {
 	return struct{}{}, s.db.AcceptOldDisk(r.Context())
 }

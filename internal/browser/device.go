@@ -119,6 +119,13 @@ func (d *device) openJoined() error {
 	if d.isClosed {
 		return errClosed
 	}
+	if d.db != nil {
+		select {
+		case <-d.db.Wiped():
+			_ = d.closeDB() // The wipe's caller has had any error.
+		default:
+		}
+	}
 	if err := d.mount(); err != nil || d.db != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type action struct {
 	request func(args []string) (request, error)
 	caution caution
 	done    string // what to say afterwards
+	// then, if set, follows an action on a device that has been carried out.
+	then func(ctx context.Context, g *globals, c *client.Client, key string) error
 }
 
 // A caution is what happens before an action is carried out.
@@ -107,24 +109,31 @@ func direct(g *globals, define func() action) *cobra.Command {
 		if err == nil && needed {
 			result, err = r.send(ctx, c)
 		}
-		switch {
-		case err != nil:
-			return err
-		case result.Op == nil:
-			return g.showf(result, "There was nothing to change.\n")
+		if err == nil {
+			err = g.showDone(a, result, warned)
 		}
-		return g.show(result, func() {
-			printWarning(g.out, withoutRepeats(result.Warning, warned))
-			saved := []tidewatch.ID{*result.Op}
-			if a.each && len(result.Ops) > 1 {
-				saved = result.Ops
-			}
-			for _, id := range saved {
-				g.printf(a.done+"\n", id.Short())
-			}
-		})
+		if err == nil && a.then != nil {
+			err = a.then(ctx, g, c, args[0])
+		}
+		return err
 	})
 	return a.cmd
+}
+
+func (g *globals) showDone(a action, result api.Written, warned string) error {
+	if result.Op == nil {
+		return g.showf(result, "There was nothing to change.\n")
+	}
+	return g.show(result, func() {
+		printWarning(g.out, withoutRepeats(result.Warning, warned))
+		saved := []tidewatch.ID{*result.Op}
+		if a.each && len(result.Ops) > 1 {
+			saved = result.Ops
+		}
+		for _, id := range saved {
+			g.printf(a.done+"\n", id.Short())
+		}
+	})
 }
 
 // confirm shows what r would do, and says whether to go ahead, and what it has warned of.
@@ -336,7 +345,7 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	if e.Cut != nil {
 		printCut(w, *e.Cut, e.Cancelled)
 	}
-	if e.Cut != nil && e.Warning == "" { // The replica warns of the values that this key has written.
+	if e.Cut != nil && !strings.Contains(e.Warning, "still lacks") { // The replica warns so of the values that this key has written.
 		warnOfMissingValues(ctx, w, c)
 	}
 	printWarning(w, e.Warning)

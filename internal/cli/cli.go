@@ -57,6 +57,9 @@ func Main() {
 	}
 	if err := cmp.Or(rootCommand(g).Execute(), stdout.failure()); err != nil {
 		g.report(err)
+		if errors.Is(err, errDoNotWipe) {
+			os.Exit(exitDoNotWipe)
+		}
 		os.Exit(1)
 	}
 }
@@ -130,7 +133,7 @@ key or its name.`,
 	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, topUpAction), direct(g, renewAction), acceptCommand(g), direct(g, renameAction), ticketsCommand(g), direct(g, revokeAction), direct(g, recutAction), direct(g, unrevokeAction), replaceCommand(g),
 		foundersCommand(g), proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
-	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g), encryptCommand(g), passphraseCommand(g))
+	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g), wipeCommand(g), encryptCommand(g), passphraseCommand(g))
 	root.AddCommand(versionCommand(g))
 	return root
 }
@@ -162,7 +165,7 @@ func interruptible(f func(ctx context.Context, args []string) error) runFunc {
 		defer stop()
 		context.AfterFunc(ctx, stop)
 		err := f(ctx, args)
-		if err != nil && ctx.Err() != nil && !errors.Is(err, errPartlySaved) {
+		if err != nil && ctx.Err() != nil && !errors.Is(err, errPartlySaved) && !errors.Is(err, errDoNotWipe) {
 			return &tidewatch.Error{Code: tidewatch.ErrInternal, Message: "interrupted"} // Any other code would say that nothing was saved.
 		}
 		return err

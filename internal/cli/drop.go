@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -26,18 +27,28 @@ Writers who are not linked still count on this device to keep what it has acknow
 So their writes, and this device's own, stay in the folder, in a file dropped.*.ops.
 Remove that file once a peer that you trust has the group.
 
+The group's photos and other values are deleted too, as far as a trusted keeper confirms
+them. Run drop again for any that it had to keep.
+
 The replica copies all that it keeps, so it needs that much free space, and it answers
 nothing meanwhile.`,
 		Example: "  tidewatch drop south\n  tidewatch drop south --follow north",
 		Args:    takes(1, 1),
-		RunE: withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, args []string) error {
-			answer, err := client.Call[struct{}](ctx, c, http.MethodDelete, "/v1/groups/"+url.PathEscape(args[0]), nil)
-			if err != nil {
-				return err
-			}
-			return g.showf(answer, "Dropped the group %s.\n", args[0])
-		}),
 	}
+	handOver := addHandOverFlags(cmd, abandonsOwn)
+	cmd.RunE = withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, args []string) error {
+		keepers, err := handOver.findKeepers(ctx, g, c)
+		if err != nil {
+			return err
+		}
+		query := url.Values{"to": keepers, "abandon_values": {strconv.FormatBool(handOver.abandons)}}
+		released, err := client.Call[tidewatch.Released](ctx, c, http.MethodDelete, "/v1/groups/"+url.PathEscape(args[0])+"?"+query.Encode(), nil)
+		if err != nil {
+			return err
+		}
+		g.warnOfKept(released)
+		return g.showf(released, "Dropped the group %s.\n", args[0])
+	})
 	followFlag(cmd, &options)
 	return cmd
 }

@@ -118,11 +118,15 @@ That takes a role that is REPLACEABLE, or a founder. Choose the cut as for revok
 		if err != nil {
 			return err
 		}
-		return g.show(replaced, func() {
+		err = g.show(replaced, func() {
 			printWarning(g.notes, replaced.Warning)
 			fmt.Fprintln(g.notes, "The old device is revoked.")
 			g.printInvite(replaced.Invite, ticket.link, 1, c.Local == nil)
 		})
+		if err != nil {
+			return err
+		}
+		return cut.awaitHandOver(ctx, g, c, args[0])
 	})
 	return cmd
 }

@@ -37,7 +37,12 @@ If the cut would cancel the work of other members too, because they have used a 
 beyond it, the command needs your answer or --yes.
 
 Work that has not reached this device is always cancelled, so have a device that is leaving
-sync first. --keep-all is refused while the device may have the last copy of a photo.
+sync first.
+
+A device that is leaving may have the last copy of a photo. After --keep-all or
+--keep-live it is asked to hand its values over, which needs a serve here that is linked
+to it. Unless it has done that, the exit status is 3: it is revoked, but only wipe, run
+on that device, may delete its folder.
 
 --since goes by when each operation reached this device. If some operations claim a time on
 the other side of the cut, the command lists them and asks for the last one to keep.`,
@@ -55,6 +60,7 @@ the other side of the cut, the command lists them and asks for the last one to k
 		ask:      cut.ask,
 		request:  cut.request,
 		caution:  askIfAble,
+		then:     cut.awaitHandOver,
 		done:     "Revoked. To take it back: tidewatch unrevoke %s",
 	}
 }
@@ -89,7 +95,7 @@ type cutFlags struct {
 	since           string
 	none, all, live bool
 	cancelUnordered bool
-	abandonValues   bool
+	handOver        *handOverFlags
 	partial         bool
 	moves           bool // the command is recut
 }
@@ -108,7 +114,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
 	flags.BoolVar(&f.live, "keep-live", false, "keep all that is here now, except what is cancelled already")
 	flags.BoolVar(&f.cancelUnordered, "cancel-unordered", false, "with --keep-through, also cancel work in other groups, or on other branches, that may be earlier")
-	flags.BoolVar(&f.abandonValues, "abandon-values", false, "with --keep-all or --keep-live, go ahead although the device may have the last copies of photos or other values")
+	f.handOver = addHandOverFlags(cmd, "with --keep-all or --keep-live, do not ask the device to hand over its photos and other values")
 	flags.BoolVar(&f.partial, "partial", false, "go ahead although the key may keep a grant that this device cannot see, or cannot pay to end")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
@@ -142,7 +148,7 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 	if f.cancelUnordered {
 		body["cancel_unordered"] = true
 	}
-	if f.abandonValues {
+	if f.handOver.abandons {
 		body["abandon_values"] = true
 	}
 	if f.partial {

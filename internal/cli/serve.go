@@ -209,6 +209,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 	}
 	select {
 	case err = <-server.failed:
+	case <-db.Wiped():
 	case <-ctx.Done():
 	}
 	logger.Info("stopping")

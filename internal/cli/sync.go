@@ -31,17 +31,15 @@ It fails if it makes no progress for as long as --wait.`,
 			return g.sync(ctx, c, peers)
 		}),
 	}
-	cmd.Flags().StringArrayVar(&peers, "peer", nil, "another peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
+	peerFlag(cmd, &peers)
 	followFlag(cmd, &options)
 	valueFlags(cmd, &options.Values)
 	return cmd
 }
 
 func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) error {
-	for _, addr := range peers {
-		if _, err := client.Post[struct{}](ctx, c, "/v1/peers", client.Object{"addr": addr}); err != nil {
-			return err
-		}
+	if err := addPeers(ctx, c, peers); err != nil {
+		return err
 	}
 	s, err := awaitLevel(ctx, c, g.wait, peers)
 	if err == nil && s.Values != nil {

@@ -88,6 +88,16 @@ func (f *Floor) dropDoubtsOfFormerMembers() {
 // IsDoubted reports whether a partition has a doubt.
 func (f *Floor) IsDoubted(partition string) bool { return f.rowOf(partition).misses(doubts) }
 
+// Doubters lists the members from whom a partition has doubts.
+func (f *Floor) Doubters(partition string) (members []op.Key) {
+	for _, c := range f.rowOf(partition).claims {
+		if c.kind&doubts != 0 {
+			members = append(members, c.source)
+		}
+	}
+	return members
+}
+
 // Doubts has the source of each doubt in the followed partitions, the root's first.
 func (f *Floor) Doubts() (all []Obstacle) {
 	for _, partition := range f.following.Partitions() {

@@ -42,6 +42,7 @@ type reporter struct {
 	trouble   *saveTrouble
 	olderPeer *olderPeer
 	crowding  *transport.Crowding
+	values    *valueHost
 
 	// Only the goroutine that makes a report uses these.
 	watch       alert.Watch
@@ -73,11 +74,16 @@ func (r *reporter) recent() alert.Report {
 			making = nil
 		}
 	}
+	ofValues := r.values.alerts()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	report := withDisowning(r.olderPeer.addTo(r.report, time.Now()), r.engine, r.key)
 	for _, full := range r.crowding.Full(time.Now()) {
 		report.Alerts = append(slices.Clip(report.Alerts), alert.Full(full, r.key))
+	}
+	for _, a := range ofValues {
+		report.Alerts = slices.Clone(report.Alerts)
+		report.Add(a)
 	}
 	return r.trouble.addTo(r.readiness.get().addTo(report, r.key), r.key)
 }

@@ -219,7 +219,7 @@ func (d *disaster) drop() {
 	d.link()
 	ctx, cancel := context.WithTimeout(d.t.Context(), 400*time.Millisecond)
 	defer cancel()
-	err := d.phone.StopToDropGroup(ctx, "south")
+	_, _, err := d.phone.StopToDropGroup(ctx, "south", apitype.HandOver{})
 	if err == nil {
 		err = d.phone.CloseAndDropGroup("south")
 	}

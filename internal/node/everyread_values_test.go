@@ -81,7 +81,13 @@ func (w *valuedPast) sweep(ctx context.Context, n *Node) (any, error) {
 	has := func(h value.Handle) bool {
 		return second(os.Stat(filepath.Join(n.config.ValuesPath, strings.TrimPrefix(h.String(), value.Prefix)))) == nil
 	}
+	c := n.config // A device erases only while it is synced. This peer has no values, so it can bring none back.
+	c.Folder, c.Signer, c.Scratch, c.ValuesPath = w.leaver.fs.Kill(), w.leaver.config.Signer, w.t.TempDir(), ""
+	peer := must(Start(c))
+	defer peer.Close()
+	must(0, peer.Resume())
 	stray, err := PutValue(ctx, n, "north", nil)
+	err = cmp.Or(err, n.Resume(), n.AddPeer(must(peer.Status()).Addrs[0]))
 	for end := time.Now().Add(time.Minute); err == nil && has(stray); {
 		if !sleep(n.life, 5*time.Millisecond) || time.Now().After(end) {
 			err = ErrStopped
@@ -132,7 +138,11 @@ func (w *valuedPast) drop(ctx context.Context, n *Node) (any, error) {
 	if err := cmp.Or(n.Resume(), n.AddPeer(must(peer.Status()).Addrs[0])); err != nil {
 		return nil, err
 	}
-	for err := n.StopToDropGroup(ctx, "south"); err != nil; err = n.StopToDropGroup(ctx, "south") {
+	stop := func() error {
+		_, _, err := n.StopToDropGroup(ctx, "south", apitype.HandOver{})
+		return err
+	}
+	for err := stop(); err != nil; err = stop() {
 		if ctx.Err() != nil || !sleep(n.life, 5*time.Millisecond) {
 			return nil, err
 		}

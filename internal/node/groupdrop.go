@@ -13,8 +13,8 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// A groupDrop is one try at dropping a group: what the replica has there, and how much of that
-// peers have confirmed. Its methods are called under both locks.
+// A groupDrop is one try at dropping a group, or at wiping any partition: what the replica has there, and how much of that
+// peers have confirmed. Its methods are called under both locks, unless they take the node.
 type groupDrop struct {
 	group     string
 	key       op.Key
@@ -26,11 +26,19 @@ type groupDrop struct {
 	confirmed map[op.ID]bool
 }
 
-// unconfirmed returns the operations that a peer has yet to confirm.
-func (d *groupDrop) unconfirmed() (unconfirmed []op.ID, err error) {
+func newGroupDrop(n *Node, group string) *groupDrop {
+	return &groupDrop{group: group, key: n.key, replica: n.replica, history: n.history, acks: n.peers.acks, readiness: &n.readiness, confirmed: map[op.ID]bool{}}
+}
+
+// unconfirmed returns the operations that a peer has yet to confirm, if the group may be dropped at all.
+func (d *groupDrop) unconfirmed() ([]op.ID, error) {
 	if err := d.check(); err != nil {
 		return nil, err
 	}
+	return d.unconfirmedEnds()
+}
+
+func (d *groupDrop) unconfirmedEnds() (unconfirmed []op.ID, err error) {
 	// A peer that has an operation has its ancestors. Leftovers are never sent, so only the device's own count.
 	last := d.replica.Log.AppendIDs(nil, d.replica.Ledger.HeadsIn(d.group))
 	for tip := range d.acks.ownTips {
@@ -90,7 +98,7 @@ func (d *groupDrop) check() error {
 			schema.ErrConstraint, d.group)
 	}
 	if !l.Membership(d.key).Member {
-		return fmt.Errorf("%w: this device holds no grant any more; delete its whole folder instead", schema.ErrConstraint)
+		return fmt.Errorf("%w: this device holds no grant any more; wipe it instead", schema.ErrConstraint)
 	}
 	return nil
 }

@@ -286,7 +286,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.voucher = voucher{life: n.life, stepLock: &n.mu, engine: n.engine, history: n.history}
 	n.alerts = reporter{
 		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names, fail: n.fail,
-		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer, crowding: &n.crowding,
+		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer, crowding: &n.crowding, values: &n.values,
 	}
 	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}
 	n.values.isThrifty.Store(c.leaf)

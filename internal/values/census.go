@@ -24,12 +24,14 @@ const (
 
 // Run fetches, serves and erases values until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
+	defer k.helpers.Wait()
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { k.keepSweeping(ctx) })
 	running.Go(func() { k.keepReviewing(ctx) })
 	for k.reviewPeers(ctx, &running); sleep(ctx, peersGap); {
 		k.reviewPeers(ctx, &running)
+		k.sweepIfLevel()
 	}
 }
 
@@ -109,7 +111,7 @@ func (k *Keeper) findNaming(ctx context.Context, h value.Handle) error {
 func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census, error) {
 	census, err := k.host.Census(ctx, asked, k.naming)
 	if census.IsRejudged {
-		signal(k.rejudged)
+		signal(k.sweepDue)
 		for _, s := range *k.sessions.Load() {
 			s.restartAudit()
 		}
@@ -145,7 +147,7 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 			k.forgetWords(h) // The peers may erase the value.
 		}
 		delete(k.named, h)
-		if w := k.wants[h]; w != nil && !w.isClaimed {
+		if w := k.wants[h]; w != nil && !w.isClaimed && !w.isTaken() {
 			k.endWant(w)
 		}
 	}

@@ -41,7 +41,9 @@ func TestADamagedCopyDoesNotFreeASoundOne(t *testing.T) {
 		n.haveLeft = true
 		leaver = n.restart(leaver, leaver.disk)
 		n.connect(leaver, hub, nil)
-		time.Sleep(2 * leaver.EraseAfter)
+		if leaver.releaseTo(hub); leaver.vault.Has(h) {
+			t.Error("the leaver has kept its copy")
+		}
 		hub.expectWithin(0, h, photo)
 	})
 }

@@ -193,10 +193,10 @@ func (k *Keeper) Import(ctx context.Context, writer op.Key, v opfile.Value) (isN
 		}
 	}
 	if w == nil {
-		return false, err
+		return false, cmp.Or(err, k.refuseIfLeaving())
 	}
 	defer k.release(w)
-	if err := k.store(h, label, v.Body); err != nil {
+	if err := cmp.Or(k.store(h, label, v.Body), k.refuseIfLeaving()); err != nil {
 		return false, fmt.Errorf("the value %s: %w", h, err)
 	}
 	return true, nil

@@ -14,23 +14,39 @@ const (
 	kindGet                 // Send me length bytes of this value's body, from offset.
 	kindData                // Here is the answer to the request with that number. No data means that I cannot give it.
 	kindHave                // I hold this value. I keep it, unless the number is mayEvict.
-	kindSpare               // I follow this value's group and keep the value, so you need not.
-	kindUnnamed             // I am synced in this value's group, and no row names the value. The number is hasWrite if one did.
-	kindOffer               // I hold this value of the group in the data, and want to know when you do.
+	kindOffer               // This is a kindAudit about values that I no longer vouch for. Take those that you lack, and read the rest afresh.
+	kindLeave               // You are revoked: offer all your values to the keys in the data. Asked again with this number, tell me how far you are.
+	kindLeft                // Of the values of the kindLeave with that number, offset have no keeper yet. The length is a Stage.
 	kindAskTime             // Tell me your running time.
 	kindTime                // My running time is that number of milliseconds.
 	kindFetch               // Get this value from your other peers, for me.
 	kindFetched             // I am done with that, whether or not I have the value.
 	kindAudit               // Which of these values do you keep? The data is offset bytes of their group's name, and then their handles.
-	kindAudited             // Here is a word for each value of the kindAudit with that number.
+	kindAudited             // Here is a word for each value of the kindAudit or the kindOffer with that number.
 )
 
-const mayEvict, hasWrite = 1, 1
+// These are the numbers of a kindHave from a device that is no lasting home, and of a kindOpen that answers another.
+const mayEvict, answersOpen = 1, 1
 
-// These flags make up the number of a kindOpen. Earlier builds set none.
+// A word is what a peer says about a value. With a note, it makes a byte of a kindAudited.
+type word byte
+
 const (
-	answersAudits = 1 << iota
-	answersOpen
+	declines  word = iota // The peer is no lasting home for the value. Silence counts as this.
+	keeps                 // The peer has a lasting copy, and has found it sound.
+	awaits                // The peer lacks the value, and would keep it.
+	hasErased             // The peer has erased the value. Only a kindOffer gets this answer.
+
+	// needless is never sent. It stands for the word of a peer whose note says that no row names the value.
+	needless
+)
+
+// A note adds to a word that no row of the peer's names the value.
+const (
+	noteUnnamed   = 1 << (iota + 2) // The peer's log has a write of the handle.
+	noteUnwritten                   // The peer is synced, and its log has no such write.
+
+	wordBits = noteUnnamed - 1
 )
 
 // A message is a kind, three varints, a handle unless it is a kindData, and then any data.

@@ -64,11 +64,19 @@ type device struct {
 	hasLeft, isBehind atomic.Bool
 	// hasBacklog says that a linked follower has yet to send all of the group that was left.
 	hasBacklog atomic.Bool
+	// isCutOff says that the device is synced with nobody.
+	isCutOff atomic.Bool
+	// knowsOfOwnRevocation says that the device alone has heard of that.
+	knowsOfOwnRevocation atomic.Bool
+	// claimants say that the device lacks operations. The network's lock guards them.
+	claimants []op.Key
 }
 
 func (d *device) Standing(group string) Standing {
 	if d.hasLeft.Load() && group != "" {
 		return Left
+	} else if d.isCutOff.Load() {
+		return Whole
 	}
 	return Synced
 }
@@ -82,7 +90,7 @@ func (d *device) Revisit(_ context.Context, byGroup map[string][]value.Handle) (
 	isUnnamed := map[value.Handle]bool{}
 	for _, h := range byGroup["north"] {
 		_, isNamed := d.net.named[h]
-		isUnnamed[h] = !isNamed && slices.Contains(d.net.deleted, h)
+		isUnnamed[h] = !isNamed
 	}
 	return isUnnamed, nil
 }
@@ -91,7 +99,21 @@ func (d *device) Rejudged(_ context.Context, since Prefix, _ map[string][]value.
 	return nil, since, nil
 }
 
-func (d *device) IsLevelIn(string) bool { return !d.hasBacklog.Load() }
+func (d *device) MayRevisit(string) bool { return !d.isBehind.Load() }
+
+func (d *device) IsLevelIn(string) bool { return !d.hasBacklog.Load() && !d.isCutOff.Load() }
+
+func (d *device) Claimants(string) []op.Key {
+	d.net.mu.Lock()
+	defer d.net.mu.Unlock()
+	return slices.Clone(d.claimants)
+}
+
+func (d *device) hearClaims(claimants ...op.Key) {
+	d.net.mu.Lock()
+	defer d.net.mu.Unlock()
+	d.claimants = claimants
+}
 
 func (d *device) Changed() {}
 
@@ -99,7 +121,7 @@ func (d *device) Follows(group string) bool { return d.Standing(group) != Left }
 
 func (d *device) IsRevoked(key op.Key) bool {
 	_, isRevoked := d.net.revoked.Load(key)
-	return isRevoked
+	return isRevoked || key == d.self && d.knowsOfOwnRevocation.Load()
 }
 
 func (d *device) GroupOf(value.Handle) (string, bool) { return "north", true }
@@ -112,7 +134,14 @@ func (d *device) Origin(_ context.Context, h value.Handle) (Naming, error) {
 func (d *device) Peers() []Peer {
 	d.net.mu.Lock()
 	defer d.net.mu.Unlock()
-	return slices.Clone(d.peers)
+	peers := slices.Clone(d.peers)
+	for i, p := range peers {
+		if d.IsRevoked(p.Key) {
+			peers[i] = Peer{Link: p.Link, Key: p.Key, IsFormer: true}
+		}
+		peers[i].Generation = d.generation.Load()
+	}
+	return peers
 }
 
 func (d *device) Generation() uint64 { return d.generation.Load() }
@@ -347,7 +376,7 @@ func TestAPeerGetsNothingOfAnotherGroupAndFreesNothing(t *testing.T) {
 		handles := []value.Handle{hub.name(must(hub.Put("south", []byte("diabetes"))), "south"), hub.addPhoto()}
 		var given atomic.Int64
 		n.connect(hub, liar, func(m *message) bool {
-			if given.Add(int64(len(m.data))); (m.kind == kindOffer || m.kind == kindHave) && m.handle == handles[0] || bytes.Contains(m.data, []byte("diab")) {
+			if given.Add(int64(len(m.data))); m.kind != kindFetched && m.handle == handles[0] || bytes.Contains(m.data, handles[0].Append(nil)) || bytes.Contains(m.data, []byte("diab")) {
 				t.Errorf("the hub has sent %+v", m)
 			}
 			return false
@@ -396,7 +425,7 @@ func TestAPeerGetsNothingThatComesJustAfterItsRevocation(t *testing.T) {
 			hub.Receive(toRevoked, get.encode())
 			if !staysMember {
 				hub.Status(t.Context())
-				hub.Receive(toRevoked, message{kind: kindOffer, handle: own, data: []byte("north")}.encode())
+				hub.Receive(toRevoked, question(kindOffer, firstOffer+1, "north", []value.Handle{own}).encode())
 			}
 			time.Sleep(2 * peersGap)
 		})

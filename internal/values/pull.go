@@ -291,7 +291,7 @@ func (p *puller) shouldYield(t *transfer) bool {
 	p.keeper.pulled[t.handle] = true
 	delete(t.waiters, p.session)
 	if len(t.waiters) > 0 && time.Since(t.began) > turnTime {
-		time.AfterFunc(offerGap, func() { p.askFor(t.handle) })
+		time.AfterFunc(retryGap, func() { p.askFor(t.handle) })
 		return true
 	}
 	return !p.keeper.isStillWanted(t.want)
@@ -331,7 +331,7 @@ func (p *puller) save(t *transfer) {
 	} else if !t.label.IsShared {
 		p.remind(false)
 	} else if !p.peer.Load().reads(t.label.Group) { // The peer has left the group, and hears no announcements.
-		p.answerOffer(t.handle, t.label.Group)
+		p.announce(t.handle, t.label)
 	}
 }
 

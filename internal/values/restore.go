@@ -33,7 +33,7 @@ func (k *Keeper) Restore(ctx context.Context, b Backup) error {
 	k.sources.Restored.raise(b.Custody)
 	err := k.applySources()
 	k.mu.Unlock()
-	signal(k.rejudged) // The next sweep may be due sooner.
+	signal(k.sweepDue) // The next sweep may be due sooner.
 	return errors.Join(err, k.eraseAgain(ctx, b))
 }
 
@@ -54,7 +54,7 @@ func (k *Keeper) RestartWaits(given time.Duration) {
 	defer k.sweeping.Unlock()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.countdown, k.handOver, k.disowning = erasure.Countdown{}, erasure.Countdown{}, erasure.Countdown{}
+	k.countdown = erasure.Countdown{}
 	k.hasEndedWait = true
 	k.sources.Restored.EraseAfter = cmp.Or(k.sources.Chosen.EraseAfter, k.sources.Restored.EraseAfter)
 	k.sources.Chosen.EraseAfter = given

@@ -24,9 +24,9 @@ const forever = 100 * 365 * 24 * time.Hour
 
 // saved is what a folder remembers besides its values.
 type saved struct {
-	Settings                       Settings
-	Running                        time.Duration
-	Countdown, HandOver, Disowning erasure.Countdown
+	Settings  Settings
+	Running   time.Duration
+	Countdown erasure.Countdown
 	// MarksCached is false in a file of the builds whose labels did not say which values were fetched on demand.
 	MarksCached bool
 	// Sources is nil in a file of the builds that kept only the settings in force.
@@ -159,7 +159,7 @@ func (k *Keeper) load() error {
 		s.Sources = &sources{Chosen: s.Sources.Chosen, Restored: s.Sources.Left}
 		s.Settings, isStale = s.Sources.settings(), true
 	}
-	k.Settings, k.ranBefore, k.countdown, k.handOver, k.disowning = s.Settings, s.Running, s.Countdown, s.HandOver, s.Disowning
+	k.Settings, k.ranBefore, k.countdown = s.Settings, s.Running, s.Countdown
 	k.sources, k.countedUpTo, k.judgedUpTo = *s.Sources, s.CountedUpTo, *cmp.Or(s.JudgedUpTo, &Prefix{Length: s.CountedUpTo})
 	if k.EraseAfter == forever {
 		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
@@ -174,7 +174,7 @@ func (k *Keeper) load() error {
 
 // state is valid while the caller holds k.mu.
 func (k *Keeper) state() saved {
-	return saved{k.Settings, k.now().Running, k.countdown, k.handOver, k.disowning, true, &k.sources, k.countedUpTo, &k.judgedUpTo}
+	return saved{k.Settings, k.now().Running, k.countdown, true, &k.sources, k.countedUpTo, &k.judgedUpTo}
 }
 
 // save leaves the save due if it fails.

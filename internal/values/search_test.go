@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/long"
@@ -29,6 +30,7 @@ type story struct {
 	rng     *rand.Rand
 	devices []*device
 	shots   []*shot
+	wipes   int
 }
 
 // A shot is a value that the story has made.
@@ -74,7 +76,10 @@ func (s *story) tell(more ...step) {
 		{"gets or loses a cache", s.toggleCache}, {"crashes", s.crash}, {"is restored", s.restore}, {"syncs and loses its disk", s.retire},
 		{"is revoked and let back in", s.reinstate}, {"waits", func(int) { time.Sleep(time.Duration(s.rng.IntN(25)) * time.Minute) }},
 	}
-	steps = append(steps, more...)
+	s.tellFrom(append(steps, more...))
+}
+
+func (s *story) tellFrom(steps []step) {
 	for range 40 {
 		step, i := steps[s.rng.IntN(len(steps))], s.rng.IntN(len(s.devices))
 		s.t.Log(time.Now().Format(time.TimeOnly), "device", i, step.name)
@@ -202,32 +207,48 @@ func (s *story) restoreOld(i int) {
 	s.crash(i)
 }
 
-// replace has another device revoke this one, unless that is refused. The disk is then wiped, and a new key takes its place.
+// replace has the device revoked and wiped, unless the wipe is refused. A new key then takes its place.
 func (s *story) replace(i int) {
-	d, revoker := s.devices[i], s.devices[(i+1+s.rng.IntN(len(s.devices)-1))%len(s.devices)]
-	if revoker.hasLeft.Load() { // It may revoke only in the groups that it follows.
+	d := s.devices[i]
+	s.linkSome(d)
+	s.setRevoked(d.self, true)
+	left, stay, err := d.Leave(s.t.Context(), s.trustAll())
+	if must(left, err) > 0 {
+		stay()
+		s.setRevoked(d.self, false)
 		return
 	}
+	s.wipe(i)
+}
+
+func (s *story) linkSome(d *device) {
 	for _, peer := range s.devices {
 		if s.rng.IntN(2) == 0 {
-			s.join(revoker, peer)
+			s.join(d, peer)
 		}
 	}
-	if len(must(revoker.LastCopiesOf(s.t.Context(), d.self, func(string) bool { return true }, time.Minute))) > 0 {
-		return
+}
+
+func (s *story) setRevoked(key op.Key, isRevoked bool) {
+	if s.revoked.Delete(key); isRevoked {
+		s.revoked.Store(key, true)
 	}
-	isAsked := slices.ContainsFunc(revoker.Peers(), func(p Peer) bool { return p.Key == d.self })
-	for _, v := range s.shots {
-		hasForgetfulAuthor := slices.ContainsFunc(s.devices, func(a *device) bool { return a.self == v.author.self && !a.vault.Has(v.handle) })
-		if d.vault.Has(v.handle) && !s.isKeptBesides(d, v.handle) && (!v.isNamed || hasForgetfulAuthor && !isAsked) {
-			v.mayBeGone = true
-		}
+	for _, d := range s.devices {
+		d.generation.Add(1)
 	}
-	s.revoked.Store(d.self, true)
-	for _, peer := range s.devices {
-		peer.generation.Add(1)
+}
+
+// trustAll names every honest device as a keeper.
+func (s *story) trustAll() (t Terms) {
+	for _, d := range s.devices {
+		t.Keepers = append(t.Keepers, d.self)
 	}
-	s.reboot(i, disktest.New(), d.CacheBytes, false).stop()
+	return t
+}
+
+func (s *story) wipe(i int) {
+	s.wipes++
+	s.reboot(i, disktest.New(), s.devices[i].CacheBytes, false).stop()
 	s.devices[i] = s.add()
 }
 
@@ -262,14 +283,19 @@ func (s *story) retire(i int) {
 
 func (s *story) judge() {
 	for n, v := range s.shots {
-		// A leaver goes by what a follower said before the last sweep.
-		if !v.isNamed && time.Since(v.deletedAt) > s.devices[0].EraseAfter-2*sweepGap {
+		if !v.isNamed && time.Since(v.deletedAt) >= s.devices[0].EraseAfter {
 			v.mayBeGone = true
 		}
-		if !v.mayBeGone && !slices.ContainsFunc(s.devices, func(d *device) bool { return d.vault.Has(v.handle) }) {
+		if !v.mayBeGone && !slices.ContainsFunc(s.devices, func(d *device) bool { return d.hasSound(v.handle) }) {
 			s.t.Fatalf("value %d is on no device", n)
 		}
 	}
+}
+
+// hasSound looks at the disk, since a read by the device would have a damaged copy mended.
+func (d *device) hasSound(h value.Handle) bool {
+	stored, err := disk.ReadFile(d.disk, nameOf(h))
+	return err == nil && bytes.HasSuffix(stored, photo[:h.Size])
 }
 
 // end links all the devices as hubs. Each must come to have the named values, and no other.

@@ -2,8 +2,6 @@ package values
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,9 +19,8 @@ const (
 	inboxMessages = 512
 	// A session answers nothing while its link has a queue, and looks again so often. So no peer can put values ahead of operations.
 	queueGap = 2 * time.Millisecond
-	// A session makes offersAtOnce offers each offerGap, until it has made all.
-	offersAtOnce = 16
-	offerGap     = 100 * time.Millisecond
+	// retryGap is the least pause before a session asks a peer for its values again.
+	retryGap = 100 * time.Millisecond
 	// A session handles messagesInSecond at most, since a short request can cost a read and a hash of 64 KiB.
 	// A message that may take the step's lock counts as several.
 	messagesInSecond, dearMessage = 4000, 16
@@ -85,18 +82,19 @@ type session struct {
 	replies chan reply
 	// hasDropped is set when a message finds the inbox full, until the peer is asked for everything again.
 	hasDropped atomic.Bool
-	// reminded holds a token if the offers are to be made again.
+	// reminded holds a token if the audit is to be resumed.
 	reminded chan struct{}
-	// asksTime is set if the peer's running time is to be asked for after the offers.
+	// asksTime is set if the peer's running time is to be asked for then.
 	asksTime atomic.Bool
 	// opened is closed once the peer has said that it listens.
 	opened chan struct{}
 	audit  audit
-	// The peer's audits pass from answer to inspect through uninspected, and back through inspected.
-	uninspected, inspected chan inspection
-	// polls has a channel for the answer to each unanswered question of a poll, by number. pollCount counts all such questions.
-	polls     sync.Map
-	pollCount atomic.Uint64
+	// The peer's questions pass from answer to inspect through audits and offers, and back through inspected.
+	audits, offers, inspected chan inspection
+	offering                  offering
+	leaving                   leaving
+	// served counts the bytes of values that the peer has been given.
+	served atomic.Int64
 	// refused has the whole values that the peer has asked for and not got. Only answer uses it.
 	refused map[value.Handle]bool
 
@@ -117,7 +115,8 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 			s = &session{
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
 				reminded: make(chan struct{}, 1), opened: make(chan struct{}), words: map[value.Handle]word{}, refused: map[value.Handle]bool{},
-				queue: newQueue(), began: time.Now(), uninspected: make(chan inspection, 1), inspected: make(chan inspection),
+				queue: newQueue(), began: time.Now(), audits: make(chan inspection, 1), offers: make(chan inspection, 1),
+				inspected: make(chan inspection), offering: newOffering(),
 			}
 			s.life, s.end = context.WithCancel(ctx)
 		}
@@ -144,7 +143,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 		if before[s.link] != nil { // The peer may now be asked about other groups.
 			s.restartAudit()
 		}
-		s.send(message{kind: kindOpen, number: answersAudits})
+		s.send(message{kind: kindOpen})
 	}
 	k.checkKeepers()
 }
@@ -221,7 +220,7 @@ func (s *session) askForAll() {
 	}
 }
 
-// remind has the offers made again, and may ask for the peer's running time.
+// remind has the audit resumed, and may ask for the peer's running time.
 func (s *session) remind(asksTime bool) {
 	if asksTime {
 		s.asksTime.Store(true)
@@ -229,17 +228,11 @@ func (s *session) remind(asksTime bool) {
 	signal(s.reminded)
 }
 
-// answer handles the peer's requests and announcements, and makes this replica's offers.
+// answer handles the peer's requests and announcements, and audits the peer.
 func (s *session) answer(ctx context.Context) {
 	allowance := rate.NewLimiter(messagesInSecond, mostRequests)
-	var offers []value.Handle
-	var offersDue <-chan time.Time
-	owesOffers := false
 	auditDue := time.Tick(auditGap)
 	for {
-		if owesOffers && s.isOpen() && len(s.audit.asked) == 0 { // The audit may make them needless.
-			offers, offersDue, owesOffers = s.listOffers(), time.After(0), false
-		}
 		select {
 		case <-ctx.Done():
 			return
@@ -255,48 +248,22 @@ func (s *session) answer(ctx context.Context) {
 			}
 			if m.kind == kindOpen || len(s.inbox) == 0 && s.hasDropped.Swap(false) {
 				s.askForAll()
-				sleep(ctx, offerGap) // That costs as much as there are wants, so a peer may not cause it often.
+				sleep(ctx, retryGap) // That costs as much as there are wants, so a peer may not cause it often.
 			}
 		case <-s.reminded:
 			s.resumeAudit()
 			s.announceRefused()
-			owesOffers = len(offers) == 0
+			if s.isOpen() && s.asksTime.Swap(false) {
+				s.send(message{kind: kindAskTime})
+			}
 		case in := <-s.inspected:
-			s.answerAudit(in)
+			s.answerInspection(in)
 		case <-auditDue:
 			s.askAgain()
 		case <-s.audit.overdue:
 			s.sendAudit()
-		case <-offersDue:
-			count := min(len(offers), offersAtOnce)
-			for _, h := range offers[:count] {
-				e, _ := s.keeper.vault.Entry(h)
-				if e.IsWhole && h.IsOf(e.Group) && s.currentPeer().mayRead(e.Group) {
-					s.send(message{kind: kindOffer, handle: h, data: []byte(e.Group)})
-				}
-			}
-			if offers = offers[count:]; len(offers) > 0 {
-				offersDue = time.After(offerGap)
-			} else if s.asksTime.Swap(false) {
-				s.send(message{kind: kindAskTime})
-			}
 		}
 	}
-}
-
-// listOffers lists the values that wait for this peer's word: the device's
-// own that no peer is known to keep, and those that it wants taken over.
-func (s *session) listOffers() []value.Handle {
-	k := s.keeper
-	offers := k.listUnshared(false)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	offers = slices.AppendSeq(offers, maps.Keys(k.offered))
-	return slices.DeleteFunc(offers, func(h value.Handle) bool {
-		e, _ := k.vault.Entry(h)
-		isAnswered := s.words[h] == keeps || s.words[h] == needless || !k.offered[h] && s.isAudited(e.Group)
-		return isAnswered || !s.peer.Load().mayRead(e.Group)
-	})
 }
 
 func (s *session) handle(m message) {
@@ -322,33 +289,29 @@ func (s *session) handle(m message) {
 			s.refused[h] = true
 		}
 		k.traffic.Add(int64(len(data)))
+		s.served.Add(int64(len(data)))
 		s.send(message{kind: kindData, number: m.number, data: data})
 	case kindHave:
 		s.askFor(h)
-		if m.number == mayEvict {
-			s.hear(h, declines)
-		} else if isReadable {
-			s.hear(h, keeps)
-		}
-	case kindOffer:
-		s.askFor(h)
-		s.answerOffer(h, string(m.data))
-	case kindSpare:
-		if isReadable && k.hasLeft(e.Group) {
-			s.hear(h, keeps)
-		}
-	case kindUnnamed:
-		if isReadable && k.hasLeft(e.Group) {
-			s.hearUnnamed(h, m.number == hasWrite)
-		}
+		s.hearHave(m, isReadable)
 	case kindFetch:
 		s.runErrand(h)
 	case kindFetched:
 		s.endErrand(h)
-	case kindAudit:
-		s.queueAudit(m)
+	case kindAudit, kindOffer:
+		s.queueInspection(m)
 	case kindAudited:
-		s.hearAudit(m)
+		if m.number > firstOffer {
+			s.offering.hear(m)
+		} else {
+			s.hearAudit(m)
+		}
+	case kindLeave:
+		if peer.isMember() {
+			s.answerLeave(m)
+		}
+	case kindLeft:
+		s.leaving.heard.Store(&m)
 	case kindAskTime:
 		if peer.isMember() {
 			s.send(message{kind: kindTime, number: uint64(k.now().Running.Milliseconds())})
@@ -370,9 +333,8 @@ func (s *session) hearOpen(flags uint64) {
 		return
 	}
 	if flags&answersOpen == 0 {
-		s.send(message{kind: kindOpen, number: answersAudits | answersOpen})
+		s.send(message{kind: kindOpen, number: answersOpen})
 	}
-	s.audit.isAnswered = flags&answersAudits != 0
 	s.askAgain()
 }
 
@@ -392,43 +354,4 @@ func (s *session) askFor(h value.Handle) {
 	if w := s.keeper.wants[h]; w != nil {
 		s.queue.add(w)
 	}
-}
-
-// answerOffer says whether a value is here, and whether the peer's copy can be spared. Only a replica that
-// follows the group says that it can, so two devices that leave together do not release each other.
-func (s *session) answerOffer(h value.Handle, group string) {
-	k := s.keeper
-	e, _ := k.vault.Entry(h)
-	peer := s.currentPeer()
-	e.IsWhole = e.IsWhole && s.verify(h) // The peer may delete its copy on the answer.
-	if e.IsWhole && h.IsOf(e.Group) && (peer.mayRead(e.Group) || peer.Key == e.Author) {
-		s.announce(h, e.Label)
-	}
-	if !peer.isMember() || !h.IsOf(group) {
-		return
-	}
-	unnamed := message{kind: kindUnnamed, handle: h}
-	k.mu.Lock()
-	_, isNamed := k.named[h]
-	if _, isWritten := k.written[h]; isWritten {
-		unnamed.number = hasWrite
-	}
-	k.mu.Unlock()
-	standing, isUnnamed := k.host.Standing(group), !isNamed && k.sweptAt.Load() > 0
-	isKept := e.IsWhole && e.Group == group && k.wouldKeep(h, e.Label)
-	switch {
-	case isUnnamed && unnamed.number == hasWrite && standing >= Whole && s.isFirstWriter(h): // An author will look for itself.
-		s.send(unnamed)
-	case peer.reads(group):
-	case isKept:
-		s.send(message{kind: kindSpare, handle: h})
-	case isUnnamed && standing == Synced:
-		s.send(unnamed)
-	}
-}
-
-// isFirstWriter reports whether the log has a write of a value's handle, and the first is the peer's.
-func (s *session) isFirstWriter(h value.Handle) bool {
-	origin, err := s.keeper.origin(s.life, h)
-	return err == nil && origin.Author == s.currentPeer().Key
 }

@@ -3,6 +3,7 @@ package values
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ func (k *Keeper) keepSweeping(ctx context.Context) {
 			defer k.sweeping.Unlock()
 			_ = k.save() // What is lost only delays an erasure.
 			return
-		case <-k.rejudged:
+		case <-k.sweepDue:
 		case <-due.C:
 		}
 		began := time.Now()
@@ -66,7 +67,7 @@ func (k *Keeper) SweepOnce(ctx context.Context) {
 	}
 }
 
-// remindPeers has each session make its offers again, and may have it ask for its peer's running time.
+// remindPeers has each session resume its audit, and may have it ask for its peer's running time.
 func (k *Keeper) remindPeers(asksTime bool) {
 	for _, s := range *k.sessions.Load() {
 		s.remind(asksTime)
@@ -77,32 +78,22 @@ func (k *Keeper) remindPeers(asksTime bool) {
 func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	k.sweeping.Lock()
 	defer k.sweeping.Unlock()
-	// A group's standing is read before the census as well as after, so that it holds for the census.
-	held, standings := k.vault.Entries(), map[string]Standing{}
-	for _, e := range held {
-		if _, isKnown := standings[e.Group]; !isKnown {
-			standings[e.Group] = k.host.Standing(e.Group)
-		}
-	}
-	if err := k.ReviewAll(ctx); err != nil {
+	s, err := k.look(ctx)
+	if err != nil {
 		return false, err
 	}
-	for group, before := range standings {
-		standings[group] = min(before, k.host.Standing(group))
-	}
-	isLevel := map[string]bool{} // This too is read first, so that it holds for what is seen.
-	for group, standing := range standings {
-		isLevel[group] = standing == Synced || standing == Left && k.host.IsLevelIn(group)
-	}
-	isSeenUnnamed, err := k.revisit(ctx, held, standings)
+	s.isSeenUnnamed, err = k.revisit(ctx, s)
 	if ctx.Err() != nil { // Any other failure only ends the waits in left groups.
 		return false, ctx.Err()
 	}
 	if err := k.endRejudgedWaits(ctx); err != nil {
 		return false, err
 	}
-	due, hasChanged, isWaiting := k.countDown(held, standings, isLevel, isSeenUnnamed)
-	err = errors.Join(err, k.giveUp(ctx, due))
+	unnamed, hasChanged := k.countDown(s)
+	chosen, haveClaimsChanged := k.chooseErasures(s, unnamed)
+	hasChanged = hasChanged || haveClaimsChanged || len(chosen) > 0
+	isWaiting = len(unnamed) > len(chosen)
+	err = errors.Join(err, k.erase(ctx, chosen, false))
 	k.remindPeers(isWaiting)
 	if isWaiting && len(*k.sessions.Load()) > 0 {
 		hasChanged = k.askSite() || hasChanged
@@ -111,6 +102,51 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 		err = errors.Join(err, k.save())
 	}
 	return isWaiting, err
+}
+
+// look takes a census of every value. It reads each group's standing before the census as well as after, so that the standing holds for the census.
+func (k *Keeper) look(ctx context.Context) (sight, error) {
+	s := sight{held: k.vault.Entries(), standings: map[string]Standing{}, isLevel: map[string]bool{}, claimants: map[string][]op.Key{}}
+	for _, e := range s.held {
+		if _, isKnown := s.standings[e.Group]; isKnown {
+			continue
+		}
+		standing := k.host.Standing(e.Group)
+		if standing == Left {
+			s.claimants[e.Group] = k.host.Claimants(e.Group)
+		}
+		s.standings[e.Group], s.isLevel[e.Group] = standing, k.isLevel(e.Group, standing)
+	}
+	if err := k.ReviewAll(ctx); err != nil {
+		return s, err
+	}
+	for group, before := range s.standings {
+		after := k.host.Standing(group)
+		s.standings[group] = min(before, after)
+		// The link may have ended during the census, as a phone's does.
+		s.isLevel[group] = s.isLevel[group] && (after == before || before == Synced && after == Whole)
+	}
+	return s, nil
+}
+
+func (k *Keeper) isLevel(group string, standing Standing) bool {
+	return standing == Synced || standing == Left && k.host.IsLevelIn(group)
+}
+
+// sweepIfLevel calls for a sweep once the replica is synced in a group where an erasure waits for that. The link may last only seconds.
+func (k *Keeper) sweepIfLevel() {
+	unlevel := k.unlevel.Load()
+	if unlevel == nil {
+		return
+	}
+	sessions := slices.Collect(maps.Values(*k.sessions.Load()))
+	for _, group := range *unlevel {
+		hasReader := slices.ContainsFunc(sessions, func(s *session) bool { return s.peer.Load().mayRead(group) })
+		if hasReader && k.isLevel(group, k.host.Standing(group)) && k.unlevel.CompareAndSwap(unlevel, nil) {
+			signal(k.sweepDue)
+			return
+		}
+	}
 }
 
 // endRejudgedWaits ends the wait of each value that may now be unnamed for another reason than at the last sweep.
@@ -168,8 +204,6 @@ func (k *Keeper) hearTime(peer op.Key, running time.Duration) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.countdown.Hear(peer, running)
-	k.handOver.Hear(peer, running)
-	k.disowning.Hear(peer, running)
 	k.timesHeard.Add(1)
 }
 
@@ -181,8 +215,6 @@ func (k *Keeper) askSite() bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, c := range []*erasure.Countdown{&k.countdown, &k.handOver, &k.disowning} {
-		c.HearSite(now)
-	}
+	k.countdown.HearSite(now)
 	return true
 }

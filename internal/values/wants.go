@@ -2,6 +2,7 @@ package values
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -131,6 +132,42 @@ func (k *Keeper) seek(w *want) {
 	}
 }
 
+// takePatience is how long a value that no row names is sought after it was last offered.
+const takePatience = time.Minute
+
+func (w *want) isTaken() bool { return !w.offeredAt.IsZero() }
+
+// take seeks a value that a peer is giving up, though no row here names it. The row may yet come or come back, so the value gets a whole wait.
+// A value that nobody has written counts against the peer, and all such values share one sponsor's quota. It takes k.mu.
+func (k *Keeper) take(ctx context.Context, h value.Handle, group string, giver op.Key) {
+	if _, isNamed := k.naming(h); isNamed {
+		return
+	}
+	origin, err := k.origin(ctx, h)
+	if err != nil {
+		return // The peer offers the value again.
+	}
+	origin.Group, origin.Author = group, cmp.Or(origin.Author, giver)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	label := k.labelOf(h, origin)
+	if k.wants[h] == nil && !k.vault.Has(h) && !k.erased.Has(h) && k.admit(h, label) {
+		k.addWant(h, label)
+	}
+	if w := k.wants[h]; w != nil {
+		w.offeredAt = time.Now()
+	}
+}
+
+// endStaleTakes gives up the values that no row names, and that their givers have stopped offering.
+func (k *Keeper) endStaleTakes() {
+	for h, w := range k.wants {
+		if _, isNamed := k.named[h]; w.isTaken() && !isNamed && !w.isClaimed && time.Since(w.offeredAt) > takePatience {
+			k.endWant(w)
+		}
+	}
+}
+
 // isSought reports whether some peer is being asked for a value, or is yet to be, or has just given it.
 func (k *Keeper) isSought(w *want) bool {
 	k.mu.Lock()
@@ -178,7 +215,7 @@ func (k *Keeper) endDemand(w *want) {
 
 func (k *Keeper) isStillWanted(w *want) bool {
 	_, isNamed := k.named[w.handle]
-	return isNamed && !k.vault.Has(w.handle) && (w.getters > 0 || !k.isCached(w.handle, w.label))
+	return (isNamed || w.isTaken()) && !k.vault.Has(w.handle) && (w.getters > 0 || !k.isCached(w.handle, w.label))
 }
 
 // release ends a claim. If the value is whole by now, the peers that may read it are told.

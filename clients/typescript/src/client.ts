@@ -265,6 +265,16 @@ export class Tidewatch {
     await this.#transport.call({ method: "POST", path: `/v1/values/${segment(handle)}/evict`, signal });
   }
 
+  /** Deletes the copies that this device need not keep, as far as a trusted keeper confirms them: those of groups that it has left, and those beyond its cache. */
+  releaseValues({ signal, ...body }: T.HandOver & T.CallOptions = {}): Promise<T.Released> {
+    return this.#transport.call({ method: "POST", path: "/v1/values/release", body, signal });
+  }
+
+  /** Has a revoked device that is linked to this one hand over its values, and says whether that device may be wiped. This device is a trusted keeper. */
+  askToHandOver(key: T.Key, { signal, to }: Pick<T.HandOver, "to"> & T.CallOptions = {}): Promise<T.HandedOver> {
+    return this.#transport.call({ method: "POST", path: "/v1/hand-overs", body: { key, to }, signal });
+  }
+
   /** Gives every operation here as a file, the cancelled ones too. */
   exportOps({ signal }: T.CallOptions = {}): Promise<Blob> {
     return this.#transport.call({ method: "POST", path: "/v1/export", signal }, undefined, asBlob);
@@ -329,9 +339,18 @@ export class Tidewatch {
     await this.#transport.call({ method: "POST", path: "/v1/network", body: conditions, signal });
   }
 
-  /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
-  async dropGroup(group: string, { signal }: T.CallOptions = {}): Promise<void> {
-    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal, saves: true });
+  /** Deletes this device's copy of a group that it no longer follows, and releases its values. Positions from before mean nothing afterwards. */
+  dropGroup(group: string, { signal, to = [], abandon_values }: T.HandOver & T.CallOptions = {}): Promise<T.Released> {
+    const keepers = new URLSearchParams(to.map((key) => ["to", key]));
+    return this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}?${keepers}`, query: { abandon_values }, signal, saves: true });
+  }
+
+  /**
+   * Hands over what only this device has, and then deletes its folder and stops the replica.
+   * It fails with `constraint`, and deletes nothing, while the device may have the last copy of a value or a write.
+   */
+  async wipe({ signal, ...body }: T.Wipe & T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/v1/wipe", body, signal, saves: true });
   }
 
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */

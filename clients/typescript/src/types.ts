@@ -205,7 +205,7 @@ export type Revocation = Cut & {
   partial?: boolean;
   /** Go ahead although other keys that stay members lose work. */
   cancel_bystanders?: boolean;
-  /** With `keep_all`, `keep_live` or `keep_cancelled`, go ahead although the device may have the last copies of some erasable values. */
+  /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
   abandon_values?: boolean;
   /** Replace the cut of the key's standing revocations with this one. */
   move?: boolean;
@@ -340,7 +340,7 @@ export interface Peer {
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
   kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier" | "older_peer"
-    | "no_room" | "disarmed_policy" | "failing_text" | "dropped_unique";
+    | "no_room" | "overdue_erasure" | "unerasable_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
   key: Key;
   name?: string;
   enrolled_by?: Key;
@@ -467,6 +467,31 @@ export interface ValueInfo {
   here: boolean;
   /** It is false for a value of this device's own, until a peer has said that it has it. */
   shared: boolean;
+}
+
+/** Says on whose word a device may give up its values. The Go package's `HandOver` and `Wipe` say more of each switch. */
+export interface HandOver {
+  /** The keepers that are trusted, besides a founder who can act alone. */
+  to?: Key[];
+  /** Give the values up without asking anybody. */
+  abandon_values?: boolean;
+}
+
+export interface Wipe extends HandOver {
+  /** Go ahead although the device may have writes that no peer has. */
+  abandon_writes?: boolean;
+}
+
+export interface Released {
+  released: number;
+  /** The copies that no trusted keeper has confirmed. */
+  kept: number;
+}
+
+export interface HandedOver {
+  may_wipe: boolean;
+  /** Why the device must not be wiped yet. */
+  reason?: string;
 }
 
 export interface ValueStatus {

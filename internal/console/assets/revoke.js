@@ -4,6 +4,7 @@ import { call, get, post, requestID } from "./api.js";
 import { dialog, fill, form, h, problem, warn } from "./dom.js";
 import { badge, count, plural, tag, time } from "./format.js";
 import { drawGrant, opLink } from "./history.js";
+import { showHandOver } from "./handover.js";
 import { showTicket } from "./invites.js";
 import { nameOf } from "./names.js";
 
@@ -90,8 +91,6 @@ export function revoke(key, { move, sinceMs } = {}) {
   const replace = h("input", { type: "checkbox" });
   const partial = h("input", { type: "checkbox" });
   const partly = h("fieldset", { hidden: true }, h("label", partial, "Go ahead, though this device has left out some groups, or cannot pay to end every grant"));
-  const abandon = h("input", { type: "checkbox" });
-  const abandoning = h("fieldset", { hidden: true }, h("label", abandon, "Give up the photos and other values that only the device may have"));
   const since = h("input", {
     type: "datetime-local", step: 1, max: localTime(Date.now() + 60_000), "aria-label": "When it was last in safe hands",
     oninput: () => {
@@ -128,15 +127,12 @@ export function revoke(key, { move, sinceMs } = {}) {
   }
 
   function dryRun(cut) {
-    const body = { key, ...cut, move, partial: partial.checked || undefined, abandon_values: abandon.checked || undefined, dry_run: true };
+    const body = { key, ...cut, move, partial: partial.checked || undefined, dry_run: true };
     return post("/v1/revocations", body).catch(async (error) => {
       // A choice is offered only if it would overcome the refusal.
       if (error.code === "forbidden") {
-        await post("/v1/revocations", { ...body, partial: true, abandon_values: true });
+        await post("/v1/revocations", { ...body, partial: true });
         partly.hidden = false;
-      } else if (error.code === "constraint") {
-        await post("/v1/revocations", { ...body, abandon_values: true });
-        abandoning.hidden = false;
       }
       throw error;
     });
@@ -165,6 +161,12 @@ export function revoke(key, { move, sinceMs } = {}) {
     return replace.checked ? post("/v1/replacements", { ...body, qr: true }) : post("/v1/revocations", body);
   }
 
+  function done(answer) {
+    if (answer.ticket) showTicket(answer);
+    else if (replace.checked) warn(answer.warning);
+    if (!stolen.checked && !move) showHandOver(key);
+  }
+
   confirm(move ? "Move a cut" : "Revoke a device", move ? "Move" : "Revoke", (options) => options.dry_run ? preview() : sign(options), [
     h("p", tag(key, 64), nameOf(key)),
     h("fieldset", h("legend", "What happened?"),
@@ -174,9 +176,8 @@ export function revoke(key, { move, sinceMs } = {}) {
     cuts,
     disputes,
     partly,
-    abandoning,
     !move && h("fieldset", h("label", replace, "Make a ticket for a device that replaces it")),
-  ], { done: (answer) => answer.ticket ? showTicket(answer) : replace.checked && warn(answer.warning) });
+  ], { done });
 }
 
 export function withdraw(op) {

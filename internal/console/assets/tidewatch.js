@@ -825,6 +825,14 @@ var Tidewatch = class {
   async evictValue(handle, { signal } = {}) {
     await this.#transport.call({ method: "POST", path: `/v1/values/${segment(handle)}/evict`, signal });
   }
+  /** Deletes the copies that this device need not keep, as far as a trusted keeper confirms them: those of groups that it has left, and those beyond its cache. */
+  releaseValues({ signal, ...body } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/values/release", body, signal });
+  }
+  /** Has a revoked device that is linked to this one hand over its values, and says whether that device may be wiped. This device is a trusted keeper. */
+  askToHandOver(key, { signal, to } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/hand-overs", body: { key, to }, signal });
+  }
   /** Gives every operation here as a file, the cancelled ones too. */
   exportOps({ signal } = {}) {
     return this.#transport.call({ method: "POST", path: "/v1/export", signal }, void 0, asBlob);
@@ -878,9 +886,17 @@ var Tidewatch = class {
   async setConditions(conditions, { signal } = {}) {
     await this.#transport.call({ method: "POST", path: "/v1/network", body: conditions, signal });
   }
-  /** Deletes this device's copy of a group that it no longer follows. Positions from before mean nothing afterwards. */
-  async dropGroup(group, { signal } = {}) {
-    await this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}`, signal, saves: true });
+  /** Deletes this device's copy of a group that it no longer follows, and releases its values. Positions from before mean nothing afterwards. */
+  dropGroup(group, { signal, to = [], abandon_values } = {}) {
+    const keepers = new URLSearchParams(to.map((key) => ["to", key]));
+    return this.#transport.call({ method: "DELETE", path: `/v1/groups/${segment(group)}?${keepers}`, query: { abandon_values }, signal, saves: true });
+  }
+  /**
+   * Hands over what only this device has, and then deletes its folder and stops the replica.
+   * It fails with `constraint`, and deletes nothing, while the device may have the last copy of a value or a write.
+   */
+  async wipe({ signal, ...body } = {}) {
+    await this.#transport.call({ method: "POST", path: "/v1/wipe", body, signal, saves: true });
   }
   /** Dials `HOST:PORT`, `KEY@HOST:PORT` or a multiaddr, and keeps redialling it. */
   async addPeer(addr, { signal } = {}) {

@@ -32,6 +32,14 @@ func (r Roster) SponsorOf(o *op.Op) Sponsor {
 	return Sponsor{Key: o.Author}
 }
 
+// SponsorOfMember is the sponsor of a key's first live grant. A key with none is its own.
+func (r Roster) SponsorOfMember(k op.Key) Sponsor {
+	if grants := r.LiveGrants(k); len(grants) > 0 {
+		return r.sponsorOf(grants[0])
+	}
+	return Sponsor{Key: k}
+}
+
 func (r Roster) sponsorOf(g authority.Grant) Sponsor {
 	c, rank := r.l.catalog(), g.Rank
 	if !c.HasAllowance(g.Role) {

@@ -41,10 +41,13 @@ const (
 	FailingText     = "failing_text"
 	DroppedUnique   = "dropped_unique"
 	DisarmedPolicy  = "disarmed_policy"
+
+	OverdueErasure   = "overdue_erasure"
+	UnerasableValues = "unerasable_values"
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NoRoom, DisarmedPolicy, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NoRoom, OverdueErasure, UnerasableValues, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {

@@ -36,6 +36,13 @@ func HasDir(path string) bool {
 // RemoveDir deletes a folder with all that is in it.
 func RemoveDir(path string) error { return os.RemoveAll(path) }
 
+// RemoveEmptyDir deletes a folder if nothing is in it, and if that is allowed.
+func RemoveEmptyDir(path string) {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		_ = os.Remove(path)
+	}
+}
+
 // makeDir is os.MkdirAll, made durable.
 func makeDir(path string) error {
 	_, err := os.Stat(path)

@@ -21,5 +21,8 @@ func HasDir(path string) bool { return Mounted.HasDir(path) }
 // RemoveDir deletes a folder with all that is in it.
 func RemoveDir(path string) error { return Mounted.RemoveDir(path) }
 
+// RemoveEmptyDir has nothing to do, since a browser's folder exists only while it has files.
+func RemoveEmptyDir(string) {}
+
 // Lock has nothing to claim.
 func Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

@@ -106,11 +106,13 @@ type Vault struct {
 	wholeCount int
 	wholeBytes int64
 	unshared   map[value.Handle]Entry
+	// byGroup counts the files of each group that has any.
+	byGroup map[string]int
 }
 
 // Open reads the label of each value in a folder.
 func Open(folder disk.FS) (*Vault, error) {
-	v := &Vault{folder: folder, entries: map[value.Handle]Entry{}, unshared: map[value.Handle]Entry{}}
+	v := &Vault{folder: folder, entries: map[value.Handle]Entry{}, unshared: map[value.Handle]Entry{}, byGroup: map[string]int{}}
 	names, err := folder.List()
 	for _, name := range names {
 		text, isPart := strings.CutSuffix(name, partSuffix)
@@ -190,11 +192,19 @@ func (v *Vault) Totals() (count int, bytes int64) {
 	return v.wholeCount, v.wholeBytes
 }
 
+// CountByGroup counts the files, whole or not, by the groups in their labels.
+func (v *Vault) CountByGroup() map[string]int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return maps.Clone(v.byGroup)
+}
+
 func (v *Vault) setEntry(h value.Handle, e Entry) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.forget(h)
 	v.entries[h] = e
+	v.byGroup[e.Group]++
 	if e.IsWhole {
 		v.wholeCount++
 		v.wholeBytes += int64(h.Size)
@@ -206,7 +216,14 @@ func (v *Vault) setEntry(h value.Handle, e Entry) {
 
 // forget removes an entry. The caller holds v.mu.
 func (v *Vault) forget(h value.Handle) {
-	if v.entries[h].IsWhole {
+	e, isHeld := v.entries[h]
+	if !isHeld {
+		return
+	}
+	if v.byGroup[e.Group]--; v.byGroup[e.Group] == 0 {
+		delete(v.byGroup, e.Group)
+	}
+	if e.IsWhole {
 		v.wholeCount--
 		v.wholeBytes -= int64(h.Size)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -134,7 +135,10 @@ func wasAsked[M wire.Message](l *link) bool {
 // A peer is charged so many reads for each id that it has us look up, and for each signature that it may have us check.
 const readsPerFind, readsPerSignature = 8, 16
 
-// answerConfirm says yes only for a group that this replica follows, and so would refuse to drop.
+// SetLeaving says whether the replica is about to be wiped. It then confirms nothing.
+func (e *Engine) SetLeaving(isLeaving bool) { e.isLeaving = isLeaving }
+
+// answerConfirm says yes only for the root, or a group that this replica follows and so would refuse to drop.
 // Two that merely linger in a group could otherwise each drop it on the other's word.
 //
 // A device may hold operations that it may not read here, as one does that has lost its grant.
@@ -152,7 +156,8 @@ func (l *link) answerConfirm(now time.Time) {
 		}
 		return i > readable && !(op.Signing{Key: &header.Author, ID: &id, Sig: &header.Sig}).IsGood()
 	}
-	mayConfirm := l.permit.allowed() && h.Keeps(m.Group) && len(m.Headers) > 0
+	isKept := !l.engine.isLeaving && (m.Group == schema.Root || h.Keeps(m.Group))
+	mayConfirm := l.permit.allowed() && isKept && len(m.Headers) > 0
 	l.out.add(&wire.Confirmed{Yes: mayConfirm && !slices.ContainsFunc(m.Headers, isUnconfirmed)})
 }
 

@@ -343,7 +343,7 @@ func (w *world) accept(d *device, givesUp bool) {
 
 func (w *world) drop(d *device, p int) {
 	had := w.inspect(d).has
-	err := d.node.StopToDropGroup(context.Background(), partitionNames[p])
+	_, _, err := d.node.StopToDropGroup(context.Background(), partitionNames[p], apitype.HandOver{})
 	if w.narrate("the answer is %v", err); !w.tally("drops", err == nil) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,8 +52,6 @@ type replica struct {
 	// named is the rows as it last synced them, and namedAt the true time at which it last saw each value named.
 	named, held map[value.Handle]bool
 	namedAt     map[value.Handle]time.Duration
-	// ranUnnamed is how long it has run since then.
-	ranUnnamed  map[value.Handle]time.Duration
 	lastReading time.Duration
 	saved       []byte
 }
@@ -83,7 +82,7 @@ func tell(seed uint64, v variant) error {
 		w.named[w.handles[i]] = true
 		w.replicas = append(w.replicas, &replica{
 			isHub: i == 0, hasWrongClock: i < 2 || i == 4, hasLiar: i == 2 || i == 4, named: map[value.Handle]bool{}, held: map[value.Handle]bool{},
-			namedAt: map[value.Handle]time.Duration{}, ranUnnamed: map[value.Handle]time.Duration{},
+			namedAt: map[value.Handle]time.Duration{},
 		})
 	}
 	for ; w.now < troubled+quiet; w.now += tick {
@@ -132,7 +131,7 @@ func (w *world) wake(r *replica) error {
 	if r.lacksRows && w.oneIn(20) { // It lies in a drawer, switched on.
 		r.running += wait
 		for _, h := range w.handles {
-			r.ranUnnamed[h], r.namedAt[h] = r.ranUnnamed[h]+wait, r.namedAt[h]-wait
+			r.namedAt[h] -= wait
 		}
 	}
 
@@ -143,9 +142,10 @@ func (w *world) wake(r *replica) error {
 				r.held[h] = true
 			}
 		}
-		r.ranUnnamed[h] += ran
+		if r.named[h] { // A row that the replica has only lost still counts.
+			r.namedAt[h] = w.now
+		}
 		if r.named[h] && !r.lacksRows {
-			r.namedAt[h], r.ranUnnamed[h] = w.now, 0
 			if w.variant == withoutNewWait {
 				unnamed[h] = false
 			}
@@ -159,8 +159,8 @@ func (w *world) wake(r *replica) error {
 			return fmt.Errorf("it has erased a value whose row it had only lost")
 		case w.now-r.namedAt[h] < wait:
 			return fmt.Errorf("it has erased a value after %v", w.now-r.namedAt[h])
-		case w.named[h] && r.ranUnnamed[h] < wait:
-			return fmt.Errorf("it has erased a value whose row came back while it slept")
+		case w.named[h]:
+			return fmt.Errorf("it has erased a value whose row came back while it was not synced")
 		}
 	}
 	return nil
@@ -199,7 +199,8 @@ func (w *world) sweep(r *replica, unnamed map[value.Handle]bool, isLinked, isSyn
 	if hasChanged || w.rng.IntN(8) == 0 {
 		r.saved, _ = json.Marshal(saved{r.running, r.countdown})
 	}
-	return r.countdown.Due(now, wait, unnamed, func(value.Handle) bool { return isSynced || w.variant == withoutSync })
+	due := r.countdown.Due(now, wait, func(value.Handle) bool { return true })
+	return slices.DeleteFunc(due, func(h value.Handle) bool { return !unnamed[h] || !isSynced && w.variant != withoutSync })
 }
 
 func TestTheDesignKeepsItsPromises(t *testing.T) {

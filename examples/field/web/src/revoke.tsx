@@ -1,7 +1,7 @@
 // Dealing with a phone that is stolen, lost or leaving.
 
 import { useEffect, useState } from "react";
-import { type Cut, type Effect, type Entry, type ProposedCut, type Ticket, TidewatchError } from "tidewatch/index";
+import { type Cut, type Effect, type Entry, type HandedOver, type ProposedCut, type Ticket, TidewatchError } from "tidewatch/index";
 import { useTidewatch } from "tidewatch/react";
 
 import { ago, clock, count, nameOf, type Person, useRolesLeft } from "./data";
@@ -19,7 +19,7 @@ const reasons = {
 type Reason = keyof typeof reasons;
 
 /** The switches without which a cut would be refused. */
-type Waivers = { partial?: true; abandon_values?: true };
+type Waivers = { partial?: true };
 
 /** Whether a cut has been refused because it leaves something open that only a person can decide. */
 function needsChoice(cut: Cut, error: unknown): boolean {
@@ -43,7 +43,6 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
   const [isOutdated, setOutdated] = useState(false);
   const [refused, setRefused] = useState<Cut>(); // as it was first chosen
   const [effect, setEffect] = useState<Effect & Waivers>();
-  const [givesUpPhotos, setGivesUpPhotos] = useState(false);
   const [forbidden, setForbidden] = useState<string>(); // The replica's reason says from which phone to revoke.
   const [done, setDone] = useState<{ ticket?: Ticket; warning?: string; whyNoTicket?: string }>();
   // A revocation ends only the grants that this phone outranks, in the groups that it follows.
@@ -55,7 +54,6 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
     setEffect(undefined);
     setForbidden(undefined);
     setOutdated(false);
-    setGivesUpPhotos(false);
     let current = true;
     async function tryOut(cut: Cut, waivers: Waivers = {}): Promise<Effect & Waivers> {
       try {
@@ -63,7 +61,6 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
       } catch (error) {
         // A phone that has left out some of its groups may revoke only in the others.
         if (isForbidden(error) && !waivers.partial) return tryOut(cut, { ...waivers, partial: true });
-        if (isConstraint(error) && keepsWork(cut) && !waivers.abandon_values) return tryOut(cut, { ...waivers, abandon_values: true });
         throw error;
       }
     }
@@ -97,6 +94,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
           {done.ticket && ` The phone that scans this takes over as ${nameOf(person)}, with their tasks.`}
         </p>
         {done.warning && <p className="banner warn">Note: {done.warning}.</p>}
+        {reason === "leaving" && <HandOver person={person} />}
         {done.whyNoTicket && <p className="banner warn">No ticket could be made, so invite the new phone separately. {done.whyNoTicket}</p>}
         {done.ticket && <TicketCode ticket={done.ticket} />}
       </>
@@ -123,9 +121,9 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
     const revocation = { key: person.key, tips: effect!.cut!.tips, partial: effect!.partial, move };
     // Work may have arrived since the preview. What was shown is signed, so work that is to be kept must be shown first.
     // A thief's is only counted, or a thief who kept writing could never be revoked.
-    const { key, tips, partial } = revocation, { abandon_values } = effect!;
-    const now = await db.dryRun({ revoke: { key, ...keepsWork(cut!) ? cut! : { tips }, partial, abandon_values, move } });
-    setEffect({ ...now, partial, abandon_values });
+    const { key, tips, partial } = revocation;
+    const now = await db.dryRun({ revoke: { key, ...keepsWork(cut!) ? cut! : { tips }, partial, move } });
+    setEffect({ ...now, partial });
     if (keepsWork(cut!) && String(now.cut!.tips) !== String(tips)) return setOutdated(true);
     let whyNoTicket: string | undefined;
     try {
@@ -171,13 +169,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
           {stillWorks ? `, but this phone still ${stillWorks}` : `, and nothing more from this phone will count${mayWorkElsewhere ? " in the groups that you follow" : ""}.`}
         </p>
       )}
-      {effect?.abandon_values && (
-        <label className="row">
-          <input type="checkbox" aria-label="Give up those photos" checked={givesUpPhotos} onChange={() => setGivesUpPhotos(!givesUpPhotos)} />
-          <span className="grow">Give up those photos<small>To keep them, link their phone and this one to a laptop that keeps all photos, and begin again</small></span>
-        </label>
-      )}
-      <button className="primary danger" disabled={!effect || busy || effect.abandon_values && !givesUpPhotos} onClick={() => attempt(revoke)}>
+      <button className="primary danger" disabled={!effect || busy} onClick={() => attempt(revoke)}>
         {move ? "Keep just this work" : effect?.partial ? "Revoke it from here all the same" : "Revoke this phone"}
       </button>
     </>
@@ -187,6 +179,21 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
 function outcome({ cancelled, revived }: Effect, one: string, many: string) {
   const say = (n: number, fate: string) => n > 0 && `${count(n, "change")} ${n === 1 ? one : many} ${fate}`;
   return [say(revived, "brought back"), say(cancelled, "undone")].filter(Boolean).join(" and ") || "the same work stays";
+}
+
+/** Asks a phone that has been revoked to hand over its photos, and says whether it may be wiped. */
+function HandOver({ person }: { person: Person }) {
+  const db = useTidewatch();
+  const [answer, setAnswer] = useState<HandedOver>();
+  useEffect(() => {
+    const asking = new AbortController();
+    const fail = (error: Error) => asking.signal.aborted || setAnswer({ may_wipe: false, reason: error.message });
+    db.askToHandOver(person.key, { signal: asking.signal }).then(setAnswer, fail);
+    return () => asking.abort();
+  }, [db, person.key]);
+  if (!answer) return <p className="banner off">Asking it for any photos that only it has…</p>;
+  if (answer.may_wipe) return <p className="banner good">It has handed over its photos, and may be wiped.</p>;
+  return <p className="banner warn">Do not wipe it yet: {answer.reason}. Link it to a laptop that keeps all photos.</p>;
 }
 
 /** A cut can keep only what has arrived. */

@@ -6,4 +6,5 @@ export function query(sql: string, params?: unknown[]): Promise<{ rows: unknown[
 export function records(sql: string, params?: unknown[]): Promise<Record<string, unknown>[]>;
 export function writer(path: string): (body: object) => Promise<{ repeated: boolean }>;
 export function get(path: string): Promise<unknown>;
+export function post(path: string, body: object): Promise<unknown>;
 export function quote(name: string): string;

@@ -2,7 +2,6 @@ package values_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -65,34 +64,6 @@ func TestAValueCountsAgainstItsFirstWriterAfterAnotherHasMovedItsRow(t *testing.
 	for _, handle := range handles {
 		late.awaitValue(handle)
 	}
-}
-
-func TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf(t *testing.T) {
-	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20})
-	keeper, author, phone := c.enrol("*", -1), c.enrol("north", -1), c.enrol("north", 1<<20)
-	acceptance.Link(keeper.DB, author.DB)
-	handle := author.admit("north", "ana", photoOf("roof", 99_000))
-	keeper.awaitValue(handle)
-	c.eventually("the hub has the row", func() bool { return second(c.hub.ValueInfo(t.Context(), handle)) == nil })
-	must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: author.Key(), KeepAll: true}))
-	must(0, author.Close())
-	isWarnedOf := func(d *device) bool {
-		effect := must(c.hub.DryRun(t.Context(), tidewatch.Action{Revoke: &tidewatch.Revocation{Key: d.Key(), KeepAll: true, AbandonValues: true}}))
-		return strings.Contains(effect.Warning, "last copies of 1 ")
-	}
-	if !isWarnedOf(keeper) {
-		t.Error("the last keeper may go with no warning")
-	}
-	c.eventually("a phone may go", func() bool { return !isWarnedOf(phone) })
-	keeper.restart(tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Values: c.options})
-	must(0, keeper.Ready(t.Context()))
-	c.hub.awaitValue(keeper.admit("north", "ben", []byte("Ben"))) // So the two trade values again.
-	if !isWarnedOf(keeper) {
-		t.Error("the last holder may go with no warning once it has a cache")
-	}
-	heir := c.enrol("north", -1)
-	acceptance.Link(heir.DB, keeper.DB)
-	c.eventually("the keeper may go once another has the value", func() bool { return !isWarnedOf(keeper) })
 }
 
 func TestTheChildOfADeletedRowLosesItsValueThoughANewRowOfThatKeyIsHidden(t *testing.T) {

@@ -26,7 +26,10 @@ func (d *device) outwait() {
 }
 
 // hurry has a device erase after a second from now on. Until then, no value is erased while a slow test has yet to name it.
-func (d *device) hurry() { d.restart(tidewatch.Options{Offline: true, Values: quickly}) }
+func (d *device) hurry() {
+	d.restart(tidewatch.Options{Offline: true, NoDialling: true, Values: quickly})
+	d.syncWithTwin()
+}
 
 func TestAnErasedValueIsInNoFile(t *testing.T) {
 	c := newCamp(t, tidewatch.ValueOptions{})

@@ -160,9 +160,9 @@ func TestOnlyAnErasureIsListedInABackup(t *testing.T) {
 }
 
 func TestARestoreAfterADropDoesNotMakeOthersValuesTheDevicesOwn(t *testing.T) {
-	c := newCamp(t, tidewatch.ValueOptions{})
-	d, handle := c.enrol("*", 0), c.hub.admit("south", "ana", []byte("Ana"))
-	d.awaitValue(handle)
+	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20}) // So the drop has to keep the value.
+	d := c.enrol("*", -1)
+	c.leavePhotoIn("south", d)
 	narrowed := tidewatch.Options{Follow: []string{"north"}, Peers: must(c.hub.Status()).Addrs}
 	d.restart(narrowed)
 	c.eventually("the group is dropped", func() bool { return d.DropGroup(t.Context(), "south") == nil })
@@ -170,7 +170,9 @@ func TestARestoreAfterADropDoesNotMakeOthersValuesTheDevicesOwn(t *testing.T) {
 	backup := d.backUp()
 	d.loseDisk()
 	must(d.take(backup))
-	narrowed.Values = quickly
 	d.restart(narrowed)
-	c.eventually("the value is handed over", func() bool { return !d.has(handle) })
+	must(0, d.Ready(t.Context()))
+	if s := d.values(); s.Held != 1 || s.Unshared != 0 {
+		t.Errorf("the restored device has %+v", s)
+	}
 }

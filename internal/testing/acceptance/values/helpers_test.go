@@ -46,6 +46,9 @@ type device struct {
 	*tidewatch.DB
 	camp *camp
 	dir  string
+	// twinDir has the key of a member that links to this device alone, and so tells it nothing new. See syncWithTwin.
+	twinDir string
+	twin    *tidewatch.DB
 }
 
 func newCamp(t *testing.T, options tidewatch.ValueOptions) *camp { return newCampWith(t, options, "") }
@@ -59,7 +62,7 @@ func openCamp(t *testing.T, options tidewatch.ValueOptions, dir string, id tidew
 	t.Parallel()
 	c := &camp{County: &acceptance.County{T: t, Id: id}, options: options}
 	c.Hub = c.Open(dir, tidewatch.Options{Values: options})
-	c.hub = &device{c.Hub, c, dir}
+	c.hub = &device{DB: c.Hub, camp: c, dir: dir, twinDir: c.grantTwin()}
 	for _, group := range []string{"north", "south"} {
 		c.Grant(must(tidewatch.DeviceKey(t.TempDir())), "volunteer", group)
 		c.hub.exec(`INSERT INTO people (org, id) VALUES (?, 'first')`, group)
@@ -69,13 +72,29 @@ func openCamp(t *testing.T, options tidewatch.ValueOptions, dir string, id tidew
 
 // enrol starts a volunteer's device that is linked to the hub, and waits until it is synced.
 func (c *camp) enrol(group string, cacheBytes int64) *device {
-	d := &device{camp: c, dir: c.T.TempDir()}
+	d := &device{camp: c, dir: c.T.TempDir(), twinDir: c.grantTwin()}
 	c.Grant(must(tidewatch.DeviceKey(d.dir)), "volunteer", group)
 	o := tidewatch.Options{Peers: must(c.hub.Status()).Addrs, Values: c.options}
 	o.Values.CacheBytes = cacheBytes
 	d.DB = c.Open(d.dir, o)
 	c.eventually("the device is synced", func() bool { return must(d.Status()).Synced })
 	return d
+}
+
+func (c *camp) grantTwin() (dir string) {
+	dir = c.T.TempDir()
+	c.Grant(must(tidewatch.DeviceKey(dir)), "volunteer", "*")
+	return dir
+}
+
+// syncWithTwin has a device be synced, as it must be to erase, without hearing from the other devices of the test.
+// The device must have been opened with NoDialling.
+func (d *device) syncWithTwin() {
+	if d.twin == nil {
+		d.twin = d.camp.Open(d.twinDir, tidewatch.Options{Values: tidewatch.ValueOptions{CacheBytes: 1}})
+	}
+	must(0, d.Resume())
+	must(0, d.twin.AddPeer(must(d.Status()).Addrs[0]))
 }
 
 func (c *camp) eventually(what string, holds func() bool) {
@@ -153,4 +172,14 @@ func expectCode(t *testing.T, what string, err error, code tidewatch.Code) {
 	if !errors.Is(err, code) {
 		t.Errorf("%s gave %v, and not %s", what, err, code)
 	}
+}
+
+// alert gives the message of the device's alert of a kind, or "".
+func (d *device) alert(kind string) string {
+	for _, a := range must(d.Status()).Alerts {
+		if a.Kind == kind {
+			return a.Message
+		}
+	}
+	return ""
 }

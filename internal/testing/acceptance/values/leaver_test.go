@@ -3,6 +3,7 @@ package values_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
@@ -71,4 +72,17 @@ func TestAnAuthorThatHasLeftErasesThoughItOnlySyncs(t *testing.T) {
 		})
 		return !leaver.has(handle)
 	})
+}
+
+// Nothing else happens on the link once the deletion is made, so no other work takes the request for the group along.
+func TestADeviceThatHasLeftFetchesADeletionOverAnIdleLink(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{})
+	leaver := c.enrol("*", 0)
+	handle := leaver.admit("south", "ana", []byte("diabetes"))
+	c.hub.awaitValue(handle)
+	leaver.leaveSouth()
+	time.Sleep(15 * time.Second) // The steps that follow a start are over by then.
+	deletion := c.hub.exec(`DELETE FROM people WHERE id = 'ana'`)
+	acceptance.Spread(c.County, deletion, leaver.DB)
+	c.eventually("the value is erased", func() bool { return !leaver.has(handle) })
 }

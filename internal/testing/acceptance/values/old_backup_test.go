@@ -13,7 +13,7 @@ func TestAnOldBackupBringsBackNoShortWaitForErasure(t *testing.T) {
 	c := newCamp(t, tidewatch.ValueOptions{})
 	hub, thief := c.hub, c.enrol("*", 1<<20)
 	handle := hub.admit("north", "ana", photoOf("roof", 99_000))
-	hub.hurry()
+	hub.restart(tidewatch.Options{Offline: true, Values: quickly})
 	old := hub.backUp()
 	hub.restart(tidewatch.Options{Offline: true, Values: tidewatch.ValueOptions{EraseAfter: 9000 * time.Hour}})
 	hub.loseDisk()

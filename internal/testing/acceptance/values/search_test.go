@@ -3,6 +3,7 @@ package values_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -42,16 +43,42 @@ func TestNoStoryOfRealReplicasLosesAWantedValue(t *testing.T) {
 	}
 }
 
-func (s *story) tell() {
-	type step struct {
-		name string
-		take func(context.Context) error
+func TestNoStoryOfRealReplicasLosesAValueToAReleaseOrAWipe(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := newCamp(t, tidewatch.ValueOptions{CacheBytes: []int64{-1, 30_000}[seed%2]})
+			s := &story{camp: c, rng: rand.New(rand.NewPCG(seed, 4)), phone: c.enrol("*", 30_000), photos: map[string][]byte{}}
+			s.tell(step{"release", s.release}, step{"wipe", s.wipe}, step{"wipe", s.wipe})
+		})
 	}
+}
+
+func (s *story) release(ctx context.Context) error {
+	return errors.Join(second(s.phone.ReleaseValues(ctx, tidewatch.HandOver{})), second(s.hub.ReleaseValues(ctx, trusting(s.phone))))
+}
+
+// wipe has a new phone take the place of one that has gone.
+func (s *story) wipe(ctx context.Context) error {
+	if err := s.phone.Wipe(ctx, tidewatch.Wipe{AbandonWrites: true}); err != nil {
+		return err
+	}
+	s.phone, s.follows, s.revocation = s.enrol("*", 30_000), nil, nil
+	return nil
+}
+
+type step struct {
+	name string
+	take func(context.Context) error
+}
+
+func (s *story) tell(more ...step) {
 	steps := []step{
 		{"write", s.write}, {"write", s.write}, {"delete", s.delete}, {"revoke or unrevoke", s.toggleRevocation}, {"revoke or unrevoke", s.toggleRevocation},
 		{"narrow or widen", s.toggleFollowing}, {"drop", s.drop}, {"evict", s.readAndEvict}, {"migrate", s.migrate},
 		{"back up and restore", s.restore}, {"lose the tables", s.loseTables},
 	}
+	steps = append(steps, more...)
 	s.rng.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 	must(0, s.write(s.T.Context()))
 	for _, step := range steps {

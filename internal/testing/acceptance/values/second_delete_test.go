@@ -21,7 +21,8 @@ func TestARowThatComesAndGoesUnseenBeginsTheWaitAfresh(t *testing.T) {
 func (c *camp) expectAFreshWait(author *device, handle string) {
 	const wait = 4 * time.Second
 	t, file := c.T, c.hub.export(must(author.Holdings()))
-	author.restart(tidewatch.Options{Offline: true, Values: tidewatch.ValueOptions{EraseAfter: wait}})
+	author.restart(tidewatch.Options{Offline: true, NoDialling: true, Values: tidewatch.ValueOptions{EraseAfter: wait}})
+	author.syncWithTwin()
 	time.Sleep(wait / 2)
 	began := time.Now()
 	if must(author.take(file)); !author.has(handle) {

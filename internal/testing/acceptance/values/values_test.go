@@ -161,8 +161,14 @@ func TestADeviceThatLeavesAGroupHandsItsValuesOver(t *testing.T) {
 		t.Fatal("a value was deleted before it was handed over")
 	}
 	acceptance.Link(leaver.DB, c.hub.DB)
-	c.eventually("the leaver has deleted the other's value", func() bool { return !leaver.has(others) })
-	if !c.hub.has(others) || !leaver.has(own) {
+	c.hub.awaitValue(others)
+	if leaver.outwait(); !leaver.has(others) || !leaver.has(own) {
+		t.Fatal("the leaver has deleted a live row's value by itself")
+	}
+	if released := must(leaver.ReleaseValues(t.Context(), tidewatch.HandOver{})); released.Released != 2 || leaver.values().Held != 0 {
+		t.Errorf("the release gives %+v", released)
+	}
+	if !c.hub.has(others) || !c.hub.has(own) {
 		t.Error("a value was lost")
 	}
 }

@@ -74,6 +74,22 @@ func TestAValueIsUnsharedWhileANewHubAwaitsIt(t *testing.T) {
 	})
 }
 
+func TestAValueIsSharedAgainOnceASecondKeeperIsAskedAfterTheFirstHasLostIt(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, first, h := n.share()
+		second := n.add()
+		n.connect(author, second, nil)
+		second.expectWithin(time.Minute, h, photo)
+		time.Sleep(time.Second)
+		third := n.add()
+		third.isBehind.Store(true) // So it awaits the value for long.
+		n.restart(first, disktest.New(), author).stop()
+		n.connect(author, third, nil)
+		time.Sleep(2 * sweepGap)
+		author.expectUnshared(0)
+	})
+}
+
 func TestAValueIsUnsharedOnceItsKeeperIsRevoked(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		author, hub, _ := n.share()
@@ -95,7 +111,10 @@ func TestAHubThatGetsACacheKeepsWhatItHadTakenAndSaysThatItMayNot(t *testing.T) 
 		if must(hub.Get(t.Context(), author.addPhoto())); !hub.vault.Has(h) {
 			t.Error("the hub has evicted what it had said that it keeps")
 		}
-		if time.Sleep(2 * hub.EraseAfter); hub.vault.Has(h) {
+		if time.Sleep(2 * hub.EraseAfter); !hub.vault.Has(h) {
+			t.Error("the hub has deleted a lasting copy by itself")
+		}
+		if hub.releaseTo(author); hub.vault.Has(h) {
 			t.Error("the hub never gets its room back")
 		}
 	})
@@ -104,21 +123,21 @@ func TestAHubThatGetsACacheKeepsWhatItHadTakenAndSaysThatItMayNot(t *testing.T) 
 func TestOneMembersWordDoesNotDeleteALeaversCopy(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *network) {
 		author, leaver, h := n.share()
-		leaver = n.restart(leaver, leaver.disk, author)
+		n.restart(author, disktest.New(), leaver).stop()
+		leaver = n.restart(leaver, leaver.disk)
 		leaver.hasLeft.Store(true)
-		liar := n.add()
-		toLiar := n.connect(leaver, liar, func(m *message) bool { return m.kind == kindOpen })
-		time.Sleep(5 * time.Second)
-		leaver.Receive(toLiar, message{kind: kindSpare, handle: h}.encode())
-		time.Sleep(leaver.EraseAfter / 2)
-		n.restart(liar, liar.disk, leaver)
-		time.Sleep(2 * leaver.EraseAfter)
-		hub := n.add()
-		n.connect(leaver, hub, nil)
-		hub.expectWithin(3*time.Minute, h, photo)
-		if time.Sleep(2 * time.Minute); leaver.vault.Has(h) {
-			t.Error("the leaver keeps its copy for good")
+		liar, hub := n.add(), n.add()
+		liar.hasLeft.Store(true)
+		n.connect(liar, leaver, lieAboutKeeping(keeps))
+		time.Sleep(3 * leaver.EraseAfter)
+		if done := leaver.releaseTo(hub); done.Kept != 1 || !leaver.vault.Has(h) {
+			t.Fatalf("the last copy has gone on a liar's word: %+v", done)
 		}
+		n.connect(leaver, hub, nil)
+		if done := leaver.releaseTo(hub); done.Released != 1 || leaver.vault.Has(h) {
+			t.Errorf("the leaver keeps its copy for good: %+v", done)
+		}
+		hub.expectWithin(0, h, photo)
 	})
 }
 
