@@ -74,7 +74,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [opening-released-data.md](opening-released-data.md): keeping released data readable
 - [encrypted-folder.md](encrypted-folder.md): XTS with no header, and what a bad bit then costs
 - [checking-values.md](checking-values.md): a check from outside lost values that a sync had called safe
-- [custody-of-values.md](custody-of-values.md): the one rule by which a copy of a value may go, and how an author knows who keeps its values
+- [the-holder-decides.md](the-holder-decides.md): the two ways in which a copy of a value may go, and why a revoker checks nothing
+- [custody-of-values.md](custody-of-values.md): an earlier rule for that, what an import takes, and how an author knows who keeps its values
 - [last-copies-of-values.md](last-copies-of-values.md): why no peer's word erases an author's value; wrong clocks; whether values delay writes
 - [index-of-handles.md](index-of-handles.md): values are found by the changes that mention them, and not by scans
 - [erasable-values.md](erasable-values.md): the rows decide which values are held, and running time decides when they are erased

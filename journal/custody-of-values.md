@@ -1,5 +1,7 @@
 # One rule for a value's last copy
 
+[A later rule](the-holder-decides.md) has replaced the hand-over that is described here.
+
 ## The problem
 
 Independent checks found some twenty ways to lose a photo. Sync, the sweep, import, export and revocation each decided for themselves whether a value was wanted or safe.

@@ -9,10 +9,8 @@ A † marks a fix that has had no independent check yet.
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
-- [broken-backlog-erases-live-photo](broken-backlog-erases-live-photo.md): a device erases a live row's photo when a link breaks in the middle of a backlog
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
-- [dropper-keeps-own-values](dropper-keeps-own-values.md): an author that has dropped a group, or lost its grant there, keeps its values once their rows are deleted
 - [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
 - [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
 - [gorm-cannot-drop-column](gorm-cannot-drop-column.md): GORM's `DropColumn` is refused, and its `TranslateError` translates nothing
@@ -24,15 +22,12 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
 - [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
 - [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
-- [offline-keeper-takes-last-copy](offline-keeper-takes-last-copy.md): a keeper that is switched off leaves with the last copy of a current member's photo
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
-- [overlapping-leavers-take-last-copies](overlapping-leavers-take-last-copies.md): two keepers whose revocations overlap each leave on the other's word
 - [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
 - [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
 - [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
-- [revoker-skips-members-damaged-copy](revoker-skips-members-damaged-copy.md): a revoker counts on its damaged copy of a current member's photo
 - [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
 - [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
 - [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
@@ -1161,12 +1156,13 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 ## Fixed since caf34bae
 
-- [second-settler-undoes-correction](second-settler-undoes-correction.md): two devices that each applied an insert and its correction ended with the uncorrected value †
+- [broken-backlog-erases-live-photo](broken-backlog-erases-live-photo.md): a device erases a live row's photo when a link breaks in the middle of a backlog †
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member
 - [concurrent-unique-hides-reserved-row](concurrent-unique-hides-reserved-row.md): a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 - [driver-error-for-saved-write](driver-error-for-saved-write.md): `Scan` can give the context's error for a write with `RETURNING` that is saved †
 - [dropped-key-keeps-thiefs-cascade](dropped-key-keeps-thiefs-cascade.md): a foreign key that is dropped between a theft and its revocation keeps what the thief's cascade did †
+- [dropper-keeps-own-values](dropper-keeps-own-values.md): an author that has dropped a group, or lost its grant there, keeps its values once their rows are deleted †
 - [failed-dump-leaves-tables](failed-dump-leaves-tables.md): a large dump that failed part of the way left its tables behind †
 - [first-count-still-wipes-note](first-count-still-wipes-note.md): a first count clears a first note that it has not seen
 - [founders-drop-rejoins-old-life](founders-drop-rejoins-old-life.md): a constraint that several founders drop brings an old row's counts back into a new one
@@ -1174,11 +1170,15 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [held-back-proposal](held-back-proposal.md): a thief who signs a new policy last can hold it back, and cancel the writes made meanwhile †
 - [hidden-entry-unlisted](hidden-entry-unlisted.md): a saved insert was in no row, no hidden row and no conflict †
 - [home-names-group-that-was-left](home-names-group-that-was-left.md): the status's `home` named a group that the device had left †
+- [idle-leaver-never-revisits](idle-leaver-never-revisits.md): on an idle link, a device that had left a group never fetched the deletion of its value's row †
 - [incomplete-hub-says-synced](incomplete-hub-says-synced.md): a hub that had lost a group's write said that it was synced
 - [killed-old-peer-ends-wait](killed-old-peer-ends-wait.md): beside an earlier build that was killed, an emptied device answers without its own write
 - [large-writes-backlog-says-synced](large-writes-backlog-says-synced.md): a backlog of large writes on a slow line is called synced most of the time
 - [late-key-revives-erased-value](late-key-revives-erased-value.md): an old backup brings an erased value back, if the key was put in after the restore †
+- [liar-frees-leavers-last-copy](liar-frees-leavers-last-copy.md): one liar's word had a device that had left a group delete another author's last copy †
 - [lost-source-leaves-members-waiting](lost-source-leaves-members-waiting.md): if the last whole copy of a group is lost during a download, its members never answer
+- [offline-keeper-takes-last-copy](offline-keeper-takes-last-copy.md): a keeper that is switched off leaves with the last copy of a current member's photo †
+- [overlapping-leavers-take-last-copies](overlapping-leavers-take-last-copies.md): two keepers whose revocations overlap each leave on the other's word †
 - [past-view-spent](past-view-spent.md): a past view's `spent` counted later operations †
 - [phone-localtime-is-utc](phone-localtime-is-utc.md): on phones, SQL's `'localtime'` was UTC †
 - [rekeyed-plain-value-passes-verify](rekeyed-plain-value-passes-verify.md): `verify` and `export` miss a lost value of a plain column, once its row has changed its key †
@@ -1189,6 +1189,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [revived-row-stays-with-lost-key](revived-row-stays-with-lost-key.md): a row that the thief had deleted comes back under the revoked key †
 - [revocation-undoes-applied-count](revocation-undoes-applied-count.md): revoking a thief takes out an amount that was applied over a recount †
 - [revoke-hides-grant-in-other-group](revoke-hides-grant-in-other-group.md): `revoke` said nothing of a stolen key's role in another group †
+- [revoker-skips-members-damaged-copy](revoker-skips-members-damaged-copy.md): a revoker counts on its damaged copy of a current member's photo †
 - [rollback-unnoticed](rollback-unnoticed.md): a disk's snapshot, or a browser's restored profile, answers from its old rows
 - [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
@@ -1196,9 +1197,11 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it
+- [second-settler-undoes-correction](second-settler-undoes-correction.md): two devices that each applied an insert and its correction ended with the uncorrected value †
 - [short-census-hides-orphan](short-census-hides-orphan.md): the fold and the list of conflicts disagreed on whether an edit was in its row †
 - [stale-insert-adds-up](stale-insert-adds-up.md): an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 - [stale-insert-merges-by-column](stale-insert-merges-by-column.md): an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 - [twice-copied-row-misses-wider-cut](twice-copied-row-misses-wider-cut.md): a row that was handed over twice, and corrected, is not listed when the cut widens †
+- [unlinked-device-erases-live-photo](unlinked-device-erases-live-photo.md): a device with no link erased the only copy of a photo whose thief had been revoked in time †
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 - [waiting-peer-prolongs-restore](waiting-peer-prolongs-restore.md): while a member is away, a peer's bare word that it waits prolongs a restore

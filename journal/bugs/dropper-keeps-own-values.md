@@ -1,6 +1,6 @@
 # dropper-keeps-own-values: an author that has dropped a group, or lost its grant there, keeps its values once their rows are deleted
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** the fix of [leaver-keeps-own-values](leaver-keeps-own-values.md), of which it is the rest.
 
@@ -12,6 +12,9 @@ A device that has only left the group keeps a value that no row ever named, and 
 **What was tried.** Erasing on a hub's word, which [lost a live photo](../last-copies-of-values.md). A device without the log hears the same from a liar as from an honest follower, so no rule that goes by a peer's word can be safe.
 With no grant, that leaves no automatic fix. After a drop the device could fetch the group again, but any member's word would then undo the drop, and put all the group's rows back on the disk in order to remove one value.
 
-**Left to try.** Fetching a dropped group into a temporary log that is deleted afterwards. A command by which the owner erases the device's values in a group.
+**Fix.** A drop [releases](../the-holder-decides.md) the group's values to a trusted keeper, the device's own too. A device that has only left a group now also erases a value that no row ever named.
 
-**Test.** `TestBugAnAuthorThatHasDroppedTheGroupErasesItsValueOnceTheRowIsDeleted`, in internal/testing/acceptance/values.
+**What it does not cover.** After a lost grant, or a drop with no trusted keeper in reach, the values stay until the owner runs `drop` or `value release`. The alert `unerasable_values` says so.
+A device that is linked to a sole founder could release them unasked. It does not, so that only its own log or its owner ever deletes a copy.
+
+**Test.** `TestADropReleasesTheDevicesOwnValuesAndOthers`, `TestADropKeepsWhatNoTrustedKeeperHasUntilItIsRunAgain` and `TestADeviceThatHasLostAGrantIsToldOfItsValuesAndReleasesThem`, in internal/testing/acceptance/values.

@@ -1,6 +1,6 @@
 # offline-keeper-takes-last-copy: a keeper that is switched off leaves with the last copy of a current member's photo
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent try at a gap that [retired-keeper-takes-last-copies](retired-keeper-takes-last-copies.md) admits, on the real program.
 
@@ -9,8 +9,8 @@ If the keeper is linked, the revocation is refused. If the author has met the ke
 
 **Cause.** `strikeUnheld` takes a silent leaver to have no value of a current member's, though nobody has said that the author still has it.
 
-**Tried.** No fix yet. Taking a silent leaver to have every value was rejected, since it would refuse whenever anybody's photo is on its way.
+**Fix.** The revoker checks nothing, and [the holder decides](../the-holder-decides.md). `revoke` exits with 3 for a device that does not answer, and `wipe` there is refused until a trusted keeper has the photo.
 
-**Left to try.** Having `sync` tell a peer with a cache which values the device keeps, for use when it is silent.
+**What it does not cover.** An owner who deletes the folder by other means, after `revoke` has said not to.
 
-**Test.** `TestBugAnOfflineKeeperLeavesWithTheLastCopyOfAMembersPhoto`, in internal/testing/acceptance/values.
+**Test.** `TestAKeeperThatWasRevokedWhileOffIsWipedOnlyOnceItHasHandedOver`, in internal/testing/acceptance/values.

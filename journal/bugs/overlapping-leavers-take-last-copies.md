@@ -1,6 +1,6 @@
 # overlapping-leavers-take-last-copies: two keepers whose revocations overlap each leave on the other's word
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent try at breaking [leavers-vouch-for-each-other](leavers-vouch-for-each-other.md), of which it is the rest, on the real program.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A keeper's word binds it to nothing, and the lock from vetting to saving is one device's. A revocation by `tips` is not vetted at all.
 
-**Tried.** No fix yet.
+**Fix.** The revoker checks nothing, and [the holder decides](../the-holder-decides.md). A device that is revoked or is being wiped vouches for nothing, so the later of two leavers finds no keeper, and its `wipe` is refused.
 
-**Left to try.** Letting `tips` say that the device is leaving, so that it is vetted again. Having a keeper remember for whom it has vouched, and raise an alert if it is then revoked too.
+**What it does not cover.** An owner who deletes the folder by other means, after `revoke` has said not to.
 
-**Test.** `TestBugTwoKeepersLeaveOnDryRunsThatCountOnEachOther`, in internal/testing/acceptance/values. Two revokers have no test.
+**Test.** `TestTwoKeepersThatAreRevokedTogetherCannotBothBeWiped` and `TestTwoMembersThatAreWipedAtOnceDoNotCountOnEachOther`, in internal/testing/acceptance/values.

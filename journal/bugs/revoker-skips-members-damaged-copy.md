@@ -1,6 +1,6 @@
 # revoker-skips-members-damaged-copy: a revoker counts on its damaged copy of a current member's photo
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent try at breaking [revoker-trusts-unread-copy](revoker-trusts-unread-copy.md), of which it is the rest, on the real program.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `readOrphans` reads only the leaver's values and former members'. `LastCopiesOf` takes every other copy for sound, and does not ask the leaver about it.
 
-**Tried.** No fix yet.
+**Fix.** The revoker checks nothing, and [the holder decides](../the-holder-decides.md). The leaver offers every copy that it has, and the keeper reads its own afresh for each, so it finds the damage and fetches the photo again.
 
-**Left to try.** Reading the other copies in the time that is left, those that the leaver says it has first.
+**What it does not cover.** An owner who deletes the folder by other means, after `revoke` has said not to.
 
-**Test.** `TestBugARevokerCountsOnItsDamagedCopyOfAMembersPhoto`, in internal/testing/acceptance/values.
+**Test.** `TestALeaverMendsTheRevokersDamagedCopyBeforeItMayBeWiped`, in internal/testing/acceptance/values.
