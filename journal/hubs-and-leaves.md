@@ -64,7 +64,9 @@ Now only a link that is of use counts. Why the hub fell so far behind was not fo
 Claims on a ticket share their writes, and a caller that has made its request waits outside the lobby for up to two minutes. Each grant still takes a save of its own.
 
 **A restored device must hear from each of its old peers.** With three links, discovery would never have led there, so such a device now dials those peers whatever their kind.
-It cannot reach a fellow behind NAT that it once met on a local network, since that fellow reserves no relay. That wait ends when they meet again, or with `--accept-old-disk`.
+A restored hub, one of six, still waited without end for four phones that had moved to other hubs, since it cannot call them. So its card now summons them. A hub that has had more peers than it can list waits for every member, as before.
+Any other restored device cannot reach a fellow behind NAT, which reserves no relay. That wait ends when the fellow next calls, or with `--accept-old-disk`.
+An ordinary restart took the whole 4.5 s, waiting for a hub that the phone had left minutes before. A start now dials the peers that it waits for.
 
 ## Afterwards
 

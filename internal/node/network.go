@@ -70,8 +70,10 @@ func (n *Node) Resume() error {
 func (n *Node) interest() peering.Interest {
 	in := n.following.Load().Interest
 	in.Hubs, in.HubLinks = n.members.hubCount(), n.config.HubLinks
-	if needed := n.neededPeers.Load(); needed != nil {
-		in.Needed = *needed
+	sought := cmp.Or(n.sought.Load(), new(soughtPeers))
+	in.Needed = sought.needed
+	if in.HasPlacesForHubs() { // Its places may not lead back to all the hubs that it has lately had.
+		in.Awaited = sought.expected
 	}
 	return in
 }

@@ -176,7 +176,7 @@ type Node struct {
 	ticketScope string
 	olderPeer   olderPeer
 	crowding    transport.Crowding
-	neededPeers atomic.Pointer[[]op.Key] // that an old folder has yet to ask, as of the last review
+	sought      atomic.Pointer[soughtPeers] // as of the last review
 
 	inbox       *inbox
 	projector   *projector

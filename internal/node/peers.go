@@ -178,7 +178,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	w.unanswered.noteAnswers(peers, w.probeBase)
 
 	next, again := n.catchUp.review(now, peers, was)
-	n.neededPeers.Store(new(n.catchUp.roll.sought()))
+	n.sought.Store(new(n.catchUp.roll.sought()))
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
 	shown := n.shown.position()
 	again = earlier(again, n.groups.lacks.review(now, n, n.catchUp.lacks(), shown))

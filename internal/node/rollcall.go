@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -219,10 +220,15 @@ func (r *rollCall) knowsOwnChain(peers []engine.PeerStatus, unreached int) bool 
 // isLevel reports whether the replica has had all that a peer had, whether or not the peer had itself caught up.
 func isLevel(p engine.PeerStatus) bool { return p.CaughtUp && p.Refusal == "" }
 
-// sought is the peers that an old folder must ask before it answers, and that discovery should therefore dial.
-func (r *rollCall) sought() []op.Key {
-	if !r.isOld || r.isOver() {
-		return nil
+// sought is the peers that discovery should dial: those that an old folder must ask before it answers, and those for which the start waits.
+func (r *rollCall) sought() (s soughtPeers) {
+	if r.isOld && !r.isOver() {
+		s.needed = slices.Clone(r.needed)
 	}
-	return slices.Clone(r.needed)
+	if r.isStarting() {
+		s.expected = slices.Collect(maps.Keys(r.expected))
+	}
+	return s
 }
+
+type soughtPeers struct{ needed, expected []op.Key }

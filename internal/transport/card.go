@@ -15,24 +15,36 @@ import (
 // A card is a hub's signed word of where it can be called. Other addresses are never passed on as
 // hearsay. A card is, since a liar can neither forge one nor change one.
 type card struct {
-	key     op.Key
-	serial  uint64 // A hub's later card has a greater serial.
-	addrs   contact
-	encoded []byte
+	key    op.Key
+	serial uint64 // A hub's later card has a greater serial.
+	addrs  contact
+	// summoned is the members that a restored hub must hear from. It cannot call those behind NAT, so they call it.
+	summoned []keyPrefix
+	encoded  []byte
 }
 
-// cardBytes is the most that an encoded card has.
-const cardBytes = 512
+// A keyPrefix names a member in a card.
+type keyPrefix [4]byte
+
+func prefixOf(k op.Key) keyPrefix { return keyPrefix(k[:]) }
+
+const (
+	summonedInCard = 256
+	cardBytes      = 1536 // the most that an encoded card has
+)
 
 func signedPart(db op.ID, body []byte) []byte {
 	return slices.Concat([]byte("tidewatch hub card\x00"), db[:], body)
 }
 
-func signCard(s *op.Signer, db op.ID, serial uint64, addrs contact) card {
+func signCard(s *op.Signer, db op.ID, serial uint64, addrs contact, summoned ...keyPrefix) card {
 	key, seed := s.Key(), s.Seed()
-	body := appendAddrs(codec.AppendInt(key[:], serial), addrs)
+	body := codec.AppendInt(appendAddrs(codec.AppendInt(key[:], serial), addrs), len(summoned))
+	for _, prefix := range summoned {
+		body = append(body, prefix[:]...)
+	}
 	signature := ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), signedPart(db, body))
-	return card{key, serial, addrs, append(body, signature...)}
+	return card{key, serial, addrs, summoned, append(body, signature...)}
 }
 
 // decodeCard reports false of a card that is malformed, or names no address that this build knows. It does not check the signature.
@@ -43,6 +55,10 @@ func decodeCard(encoded []byte) (c card, ok bool) {
 	r.Fill(c.key[:])
 	c.serial = r.AtMost(lastSerial, "a card's serial")
 	c.addrs = readAddrs(&r, c.key)
+	c.summoned = make([]keyPrefix, r.Count(summonedInCard, len(keyPrefix{}), "the number of members summoned"))
+	for i := range c.summoned {
+		r.Fill(c.summoned[i][:])
+	}
 	r.Fill(make([]byte, ed25519.SignatureSize))
 	return c, r.Finish() == nil && len(c.addrs) > 0 && c.key.Usable()
 }

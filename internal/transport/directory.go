@@ -126,14 +126,33 @@ func (d *directory) takeChange() (cards []card, changed bool) {
 	return d.all(), changed
 }
 
-// signOwn renews this hub's card, if its addresses have changed. After a restore, or if the clock has been set
-// back, peers may hold a card with a greater serial. They then pass that card to the hub, which outbids it.
-func (d *directory) signOwn(now time.Time) {
+// signOwn renews this hub's card, if its addresses have changed or it needs other members. After a restore, or if the clock
+// has been set back, peers may hold a card with a greater serial. They then pass that card to the hub, which outbids it.
+func (d *directory) signOwn(now time.Time, needed []op.Key) {
 	m := d.mesh
 	last := d.cardOf(m.key)
-	if addrs := m.cardAddrs(last.addrs); len(addrs) > 0 && !slices.Equal(addrs, last.addrs) {
-		d.add(signCard(m.config.Signer, m.config.DB, max(uint64(max(now.UnixMilli(), 0)), last.serial+1), addrs))
+	var summoned []keyPrefix
+	for _, k := range slices.SortedFunc(slices.Values(needed), op.Key.Compare)[:min(len(needed), summonedInCard)] {
+		summoned = append(summoned, prefixOf(k))
 	}
+	// Every device fetches each new card, so one is not signed for every member that has come.
+	isSummoned := func(p keyPrefix) bool { return slices.Contains(last.summoned, p) }
+	isCovered := len(slices.DeleteFunc(slices.Clone(summoned), isSummoned)) == 0
+	isSummonsCurrent := isCovered && 2*len(summoned) >= len(last.summoned)
+	if addrs := m.cardAddrs(last.addrs); len(addrs) > 0 && (!slices.Equal(addrs, last.addrs) || !isSummonsCurrent) {
+		d.add(signCard(m.config.Signer, m.config.DB, max(uint64(max(now.UnixMilli(), 0)), last.serial+1), addrs, summoned...))
+	}
+}
+
+// summoners is a few of the hubs whose cards summon this device, of different families if there are any.
+func (d *directory) summoners(cards []card) (hubs []op.Key) {
+	const most = 2
+	own := prefixOf(d.mesh.key)
+	cards = slices.DeleteFunc(slices.Clone(cards), func(c card) bool { return !slices.Contains(c.summoned, own) })
+	for _, c := range d.inTurns(shuffled(cards))[:min(len(cards), most)] {
+		hubs = append(hubs, c.key)
+	}
+	return hubs
 }
 
 // appendHeld appends what an Ask says of the cards that the device has.

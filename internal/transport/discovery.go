@@ -58,8 +58,9 @@ type discovery struct {
 	isStarting bool // during the first step
 	isLeaf     bool // as of the last step
 	// shyUntil is when a device that is no leaf stops expecting to be one: see isShy.
-	shyUntil time.Time
-	signedAt time.Time // when a hub last reviewed its own card
+	shyUntil  time.Time
+	summoners []op.Key  // as of the last change of the cards
+	signedAt  time.Time // when a hub last reviewed its own card
 }
 
 // A reservation is our attempt to be reachable through a link's peer.
@@ -166,6 +167,7 @@ func (d *discovery) step() time.Duration {
 	awaitsStranger := d.reviewStrangers(now)
 	links := d.mesh.Links()
 	d.reviewCards(now, interest)
+	interest.Awaited = slices.Concat(interest.Awaited, d.summoners)
 	if interest.HasPlacesForHubs() {
 		interest.Reach = d.reviewHubLinks(now, links)
 	}
@@ -218,7 +220,7 @@ func (d *discovery) step() time.Duration {
 func (d *discovery) reviewCards(now time.Time, interest peering.Interest) {
 	if interest.All && now.Sub(d.signedAt) >= firstAsk {
 		d.signedAt = now
-		d.hubs.signOwn(now)
+		d.hubs.signOwn(now, interest.Needed)
 	}
 	cards, changed := d.hubs.takeChange()
 	if !changed {
@@ -229,6 +231,7 @@ func (d *discovery) reviewCards(now time.Time, interest peering.Interest) {
 		signed[i] = peering.Candidate[Addr]{Key: c.key, Addrs: c.addrs}
 	}
 	d.book.SetSigned(signed)
+	d.summoners = d.hubs.summoners(cards)
 }
 
 // reviewHubLinks tells each hub how many others the device has, and finds out whether the hubs can call the device.

@@ -195,3 +195,19 @@ func TestADeviceWhoseLinksAreUselessCallsAFullPeerAgain(t *testing.T) {
 	holder.Close()
 	inviter.await(newcomer.key)
 }
+
+// The phone's three places are taken by the hubs that it was given, which have discovery off. It then gets the restored hub's card.
+func TestARestoredHubSummonsAPhoneThatItCannotCall(t *testing.T) {
+	c := &county{t: t}
+	var given []string
+	for range peering.HubPlaces {
+		given = append(given, start(t, Config{Signer: c.enrol(schema.EveryScope)}).Addrs()...)
+	}
+	phone := c.phone(Config{Peers: given})
+	eventually(t, "three links", func() bool { return len(phone.Links()) == peering.HubPlaces })
+	restored := c.start(Config{Signer: c.enrol(schema.EveryScope)}, peering.Interest{All: true, Needed: []op.Key{phone.key}})
+	if err := phone.discovery.hubs.told(codec.AppendBytes(nil, restored.Hubs()[0]), netip.MustParseAddr("127.0.0.1")); err != nil {
+		t.Fatal(err)
+	}
+	restored.await(phone.key)
+}

@@ -28,6 +28,8 @@ type Interest struct {
 	Reach       Reach
 	// Needed is the peers that a restored replica must hear from. They are dialled whatever their kind.
 	Needed []op.Key
+	// Awaited is further peers that are dialled so, though a leaf stays a leaf: those for which a start waits, or that wait for this replica.
+	Awaited []op.Key
 	// HubLinks, if not zero, lowers how many members of groups a hub has room for.
 	HubLinks int
 }
@@ -156,6 +158,11 @@ func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, e
 
 // RoomAtHub is how many members of groups a hub has room for.
 func (in Interest) RoomAtHub() int { return cmp.Or(in.HubLinks, limit.HubLinks) }
+
+// seeks reports whether a peer is wanted for its own sake. Its link is not dropped.
+func (in Interest) seeks(k op.Key) bool {
+	return slices.Contains(in.Needed, k) || slices.Contains(in.Awaited, k)
+}
 
 // Stranded reports whether a replica has no good link to a hub. Its peers may then be an island.
 func (in Interest) Stranded(links []Peer) bool {

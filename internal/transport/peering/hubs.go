@@ -67,15 +67,18 @@ func (h *hubOption[A]) isAvailable() bool { return h.isHeld || h.entry != nil }
 
 // fillHubs is fill for the hubs of a device that follows some groups. Links is all the device's links.
 func (c *chooser[A]) fillHubs(plan *Plan[A], links []Peer) {
-	callers := slices.DeleteFunc(slices.Clone(links), func(p Peer) bool { return p.Outbound || p.Given || !c.interest.is(hub)(p) })
+	// A hub that has called, or is sought for its own sake, takes no slot, and has a place only if it is chosen for one.
+	isExtra := func(p Peer) bool { return !p.Given && (!p.Outbound || c.interest.seeks(p.Key)) }
+	extras := slices.DeleteFunc(slices.Clone(links), func(p Peer) bool { return !isExtra(p) || !c.interest.is(hub)(p) })
+	c.own = slices.DeleteFunc(c.own, isExtra)
 	linked := count(links, Peer.IsGoodHub)
-	chosen := c.chooseHubs(c.hubOptions(slices.Concat(c.own, callers)), linked < c.wanted)
+	chosen := c.chooseHubs(c.hubOptions(slices.Concat(c.own, extras)), linked < c.wanted)
 	isChosen := func(p Peer) bool {
 		return slices.ContainsFunc(chosen, func(h *hubOption[A]) bool { return h.key == p.Key })
 	}
 	undialled := slices.DeleteFunc(slices.Clone(chosen), func(h *hubOption[A]) bool { return h.isHeld })
 	isProved := func(p Peer) bool { return good(p) && c.now.Sub(p.Since) >= settleTime }
-	proved := count(c.own, isProved) + count(callers, func(p Peer) bool { return isProved(p) && isChosen(p) })
+	proved := count(c.own, isProved) + count(extras, func(p Peer) bool { return isProved(p) && isChosen(p) })
 
 	// A link goes once enough others have proved themselves, or if its slot is needed.
 	isInTheWay := len(undialled) > 0 && len(c.own) >= c.wanted+c.spare

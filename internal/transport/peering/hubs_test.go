@@ -308,3 +308,19 @@ func TestACallThatAHubMayYetTurnAwayMakesNoLeaf(t *testing.T) {
 		t.Error("only a hub that has accepted its link must make a device a leaf")
 	}
 }
+
+func TestHubsThatAreAwaitedTakeNoneOfALeafsPlaces(t *testing.T) {
+	all := independentHubs(20)
+	alone, l := newLeaf("secret", all...), newLeaf("secret", all...)
+	alone.run(time.Minute)
+	others := slices.DeleteFunc(slices.Clone(all), func(k op.Key) bool { return slices.Contains(alone.peers(), k) })
+	l.interest.Awaited = others[:HubPlaces+spareHubs]
+	l.hear(l.interest.Awaited...)
+	l.run(10 * time.Second)
+	l.hear(all...)
+	l.run(50 * time.Second)
+	want := slices.SortedFunc(slices.Values(slices.Concat(alone.peers(), l.interest.Awaited)), op.Key.Compare)
+	if !slices.Equal(l.peers(), want) || !l.interest.IsLeaf(l.links) {
+		t.Errorf("it has %d links, of %d", len(l.links), len(want))
+	}
+}

@@ -87,22 +87,22 @@ func (b *Book[A]) Plan(now time.Time, in Interest, links []Peer) (plan Plan[A]) 
 		c.fillHubs(&plan, links)
 	}
 	base.own = own
-	base.seekNeeded(&plan)
+	base.seek(&plan)
 	return plan
 }
 
 func (q quota) covers(source string) bool { return q.from == nil || q.from(source) }
 
-// seekNeeded dials the peers that a restored replica must hear from, a few at a time, and keeps their links.
-func (c *chooser[A]) seekNeeded(plan *Plan[A]) {
-	isNeeded := func(k op.Key) bool { return slices.Contains(c.interest.Needed, k) }
-	if len(c.interest.Needed) == 0 {
+// seek dials the peers that are wanted for their own sake, a few at a time, and keeps their links.
+func (c *chooser[A]) seek(plan *Plan[A]) {
+	seeks := c.interest.seeks
+	if len(c.interest.Needed)+len(c.interest.Awaited) == 0 {
 		return
 	}
 	plan.Wanting = true
-	plan.Drop = slices.DeleteFunc(plan.Drop, isNeeded)
+	plan.Drop = slices.DeleteFunc(plan.Drop, seeks)
 	for e := range c.entries {
-		if isNeeded(e.Key) && c.due(e) && count(c.own, func(p Peer) bool { return isNeeded(p.Key) }) < Own {
+		if seeks(e.Key) && c.due(e) && count(c.own, func(p Peer) bool { return seeks(p.Key) }) < Own {
 			c.addDial(plan, e.Candidate)
 		}
 	}
