@@ -123,7 +123,7 @@ func (n *Node) leaveNetwork() error {
 	n.noteAnswers()
 	n.mesh = nil
 	if m != nil {
-		n.peers.addrs, n.peers.lost, n.peers.hubs = m.Known(), m.Lost(), m.Hubs()
+		n.peers.noteDiscovered(m)
 	}
 	now := time.Now()
 	for id := range n.links {

@@ -153,6 +153,13 @@ func (n *Node) noteAdded() {
 	w.noteAnswered()
 }
 
+// noteDiscovered takes in the addresses that a mesh has for the next run.
+func (w *peerWatch) noteDiscovered(m *transport.Mesh) {
+	addrs, lost, hubs := m.Known(), m.Lost(), m.Hubs()
+	w.unsaid = w.unsaid || !slices.Equal(addrs, w.addrs) || !reflect.DeepEqual(lost, w.lost) || !reflect.DeepEqual(hubs, w.hubs)
+	w.addrs, w.lost, w.hubs = addrs, lost, hubs
+}
+
 func (w *peerWatch) toSave() savedPeers {
 	saved := savedPeers{
 		Keys: slices.SortedFunc(maps.Keys(w.seen), op.Key.Compare), Addrs: w.addrs, Added: w.addedToSave(), Lost: w.lost, Hubs: w.hubs,
@@ -361,9 +368,7 @@ func (n *Node) savePeers(again bool) error {
 	n.mu.Lock()
 	w := &n.peers
 	if n.mesh != nil {
-		addrs, lost, hubs := n.mesh.Known(), n.mesh.Lost(), n.mesh.Hubs()
-		w.unsaid = w.unsaid || !slices.Equal(addrs, w.addrs) || !reflect.DeepEqual(lost, w.lost) || !reflect.DeepEqual(hubs, w.hubs)
-		w.addrs, w.lost, w.hubs = addrs, lost, hubs
+		w.noteDiscovered(n.mesh)
 	}
 	n.noteAdded()
 	now := time.Now()
