@@ -87,7 +87,7 @@ type Allowance struct {
 // An Alert is something that a person should look at.
 type Alert struct {
 	// Kind is cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier,
-	// older_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text or dropped_unique.
+	// older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text or dropped_unique.
 	Kind string `json:"kind"`
 	// Key is the device that it is about, which may be this one.
 	Key            op.Key `json:"key"`

@@ -64,7 +64,7 @@ const (
 // Listen links to a replica as an ordinary reader of everything, shows its credentials, and reads to the end of the list.
 // If it returns a tap, the caller closes that, also after an error.
 func (e *Eavesdropper) Listen(ctx context.Context, target Target) (*Tap, error) {
-	t, err := e.tap(ctx, target, hello(app.LatestRules, wire.ID{}), followEverything, listenToEverything)
+	t, err := e.tap(ctx, target, hello(app.LatestRules, wire.ID{}), followEverything, restate)
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +86,8 @@ func (t *Tap) Probe(ctx context.Context) ([]Transcript, error) {
 	}
 	openings := [][]wire.Buffer{
 		// A reader that sends no Follow is taken to want everything.
-		{hello(app.LatestRules, wire.ID{}), listenToEverything, e.credentials()},
-		{hello(math.MaxUint32, wire.ID{}), e.followGroup(), wire.Buffer{tagListen, 1, 2}.Text(e.Group), e.credentials()},
+		{hello(app.LatestRules, wire.ID{}), restate, e.credentials()},
+		{hello(math.MaxUint32, wire.ID{}), e.followGroup(), restate, e.credentials()},
 	}
 	for i, opening := range openings {
 		next, err := e.tap(ctx, t.target, opening...)

@@ -93,7 +93,7 @@ func dial(ctx context.Context, self wire.Key, world *app.World, to Target, b beh
 	}
 	var salt wire.ID
 	rand.Read(salt[:])
-	l.send(hello(app.LatestRules, salt), followEverything, listenToEverything, noTips)
+	l.send(hello(app.LatestRules, salt), followEverything, restate, noTips)
 	go l.listen()
 	select {
 	case <-l.requested:

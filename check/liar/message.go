@@ -56,15 +56,16 @@ const (
 	tagNarrowed
 	tagOffer
 	tagLacking
-	tagListen
+	tagRestate
 	tagStatement
 	tagProgress
+	tagStalled
+	tagHint
+	tagKeepers
+	tagInquiry
+	tagUnwanted
+	tagLastWrites
 )
-
-// These are added messages, so their fields come as bytes.
-const tagStalled, tagHint, tagKeepers = 128, 129, 130
-
-const tagLastWrites = 133
 
 // The protocol's limits.
 const (
@@ -123,16 +124,18 @@ var layouts = map[byte]string{
 	tagStanding:      "uuuuuss",
 	tagSigned:        "1ibiuiuiiii",
 	tagDropped:       "b",
-	tagLastWrites:    "b",
+	tagLastWrites:    "b[1ibiuiuiiii]",
 	tagNarrowed:      "s",
 	tagOffer:         "[i]",
 	tagProgress:      "uuuii",
-	tagListen:        "us",
+	tagRestate:       "",
 	tagStatement:     "[b1[i][i]]",
 	tagLacking:       "[i]",
-	tagStalled:       "b",
-	tagHint:          "b",
-	tagKeepers:       "b",
+	tagStalled:       "u",
+	tagHint:          "i",
+	tagKeepers:       "1[i]ii",
+	tagInquiry:       "s",
+	tagUnwanted:      "u",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.
@@ -199,9 +202,9 @@ func hello(rules uint64, salt wire.ID) wire.Buffer {
 
 // These messages never vary.
 var (
-	followEverything   = wire.Buffer{tagFollow, 0}
-	listenToEverything = wire.Buffer{tagListen, 1, 0}
-	noTips             = wire.Buffer{tagTips, 1, 0}
+	followEverything = wire.Buffer{tagFollow, 0}
+	restate          = wire.Buffer{tagRestate}
+	noTips           = wire.Buffer{tagTips, 1, 0}
 )
 
 const withIDFlag = 128

@@ -104,7 +104,7 @@ func Trade(ctx context.Context, self wire.Key, db wire.ID, target Target) (t *Tr
 	if t.link, err = connect(ctx, self, &app.World{DB: db}, target, t); err != nil {
 		return nil, err
 	}
-	t.link.keepOpen(hello(app.LatestRules, wire.ID{}), followEverything, listenToEverything, noTips)
+	t.link.keepOpen(hello(app.LatestRules, wire.ID{}), followEverything, restate, noTips)
 	select {
 	case <-t.link.requested:
 	case <-t.link.ended:

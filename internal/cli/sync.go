@@ -215,7 +215,7 @@ func awaitSync(ctx context.Context, c *client.Client, patience time.Duration, do
 // hintForSilence gives the likeliest cause when no peer answers.
 func hintForSilence(s tidewatch.Status) string {
 	for _, a := range s.Alerts {
-		if a.Kind == "older_peer" || a.Kind == "no_room" {
+		if a.Kind == "older_peer" || a.Kind == "newer_peer" || a.Kind == "no_room" {
 			return a.Key.Short() + " " + a.Message
 		}
 	}

@@ -56,7 +56,7 @@ func (s Statement) IsNewsAfter(told Statement, readerWaits bool, has func(op.ID)
 	})
 }
 
-// WithoutWasFilled is the statement for a file, or for a link that lacks that flag's feature.
+// WithoutWasFilled is the statement for a file, whose format lacks that flag.
 func (s Statement) WithoutWasFilled() Statement {
 	parts := slices.Clone(s.Parts)
 	for i := range parts {

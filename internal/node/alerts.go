@@ -37,12 +37,12 @@ type reporter struct {
 	fail    func(error) // stops the node for a repair
 
 	// These have the alerts that do not follow from the log.
-	engine    *engine.Engine
-	readiness *readiness
-	trouble   *saveTrouble
-	olderPeer *olderPeer
-	crowding  *transport.Crowding
-	values    *valueHost
+	engine     *engine.Engine
+	readiness  *readiness
+	trouble    *saveTrouble
+	otherBuild *otherBuild
+	crowding   *transport.Crowding
+	values     *valueHost
 
 	// Only the goroutine that makes a report uses these.
 	watch       alert.Watch
@@ -77,7 +77,7 @@ func (r *reporter) recent() alert.Report {
 	ofValues := r.values.alerts()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	report := withDisowning(r.olderPeer.addTo(r.report, time.Now()), r.engine, r.key)
+	report := withDisowning(r.otherBuild.addTo(r.report, time.Now()), r.engine, r.key)
 	for _, full := range r.crowding.Full(time.Now()) {
 		report.Alerts = append(slices.Clip(report.Alerts), alert.Full(full, r.key))
 	}

@@ -45,7 +45,7 @@ type catchUp struct {
 	carriersBy time.Time
 
 	// These are as of the last review.
-	// listening has the partitions in which a statement could make the replica wait, ascending. It is nil before the first review.
+	// listening has the partitions in which a statement could make the replica wait, ascending.
 	listening []string
 	wasOpen   bool
 	fence     replica.Fence
@@ -463,7 +463,7 @@ func (c *catchUp) listen() (hasAsked bool) {
 		_, found := slices.BinarySearch(was, partition)
 		return !found
 	}
-	hasAsked = was == nil || c.wasOpen && !k.IsOpen() || slices.ContainsFunc(c.listening, isNew)
+	hasAsked = c.wasOpen && !k.IsOpen() || slices.ContainsFunc(c.listening, isNew)
 	if c.wasOpen = k.IsOpen(); hasAsked {
 		c.node.engine.AskForStatements()
 	}

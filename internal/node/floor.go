@@ -128,7 +128,7 @@ func (k *floorKeeper) Has(id op.ID) bool {
 		return false
 	}
 	if k.node.replica.WasExpelled(id) {
-		return true // A peer on an earlier build may still tell of it.
+		return true // A peer's floor, or an export of an earlier build, may still name it.
 	}
 	p := k.node.replica.Log.Find(id)
 	return p != 0 && p <= k.node.history.Logged()

@@ -174,7 +174,7 @@ type Node struct {
 	groups    groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
-	olderPeer   olderPeer
+	otherBuild  otherBuild
 	crowding    transport.Crowding
 	sought      atomic.Pointer[soughtPeers] // as of the last review
 
@@ -286,7 +286,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.voucher = voucher{life: n.life, stepLock: &n.mu, engine: n.engine, history: n.history}
 	n.alerts = reporter{
 		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names, fail: n.fail,
-		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, olderPeer: &n.olderPeer, crowding: &n.crowding, values: &n.values,
+		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, otherBuild: &n.otherBuild, crowding: &n.crowding, values: &n.values,
 	}
 	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}
 	n.values.isThrifty.Store(c.leaf)

@@ -77,7 +77,6 @@ func (b *notary) checkEarly() {
 
 // Keep does not check the signature. Only the member can have sent the note, and only the member is ever shown it.
 func (b *notary) Keep(member op.Key, note wire.Note) {
-	b.node.registrar.Meet(member) // An earlier build leaves no list.
 	last, isKept := b.Kept(member)
 	if note.Generation > last.Generation { // The member's disk was restored, or its log has got shorter.
 		b.node.peers.acks.forget(member)

@@ -213,12 +213,14 @@ func (n *Node) send(now time.Time) {
 			frames = append(frames, outgoing{link, out.Frame})
 			continue
 		}
-		link.Close(out.Drop)
+		if engine.IsOtherBuild(out.Drop) {
+			n.otherBuild.meet(now, link.Peer(), out.Drop, n.logger)
+			time.AfterFunc(greetingTime, func() { link.Close(out.Drop) })
+		} else {
+			link.Close(out.Drop)
+		}
 		if errors.Is(out.Drop, engine.ErrMisbehaved) && n.mesh != nil {
 			n.mesh.Ban(link.Peer(), limit.BanTime)
-		}
-		if errors.Is(out.Drop, engine.ErrOlderPeer) {
-			n.olderPeer.meet(now, link.Peer(), out.Drop, n.logger)
 		}
 		n.forget(now, out.Link)
 	}

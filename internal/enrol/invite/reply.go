@@ -65,6 +65,8 @@ func (t Ticket) ReadReply(now time.Time, text []byte) (Enrolment, error) {
 	switch err := refusals[r.Refusal]; {
 	case r.Enrolment != nil && r.Wire < wire.Version:
 		return Enrolment{}, fmt.Errorf("%w, since it is older; upgrade the inviter, and join again from this same folder", ErrOtherBuild)
+	case r.Enrolment != nil && r.Wire > wire.Version:
+		return Enrolment{}, fmt.Errorf("%w, since it is newer; upgrade this device, and join again from this same folder", ErrOtherBuild)
 	case r.Enrolment != nil:
 		return *r.Enrolment, nil
 	case err == ErrExpired, err == ErrWrong && now.After(t.Expires): // it may have been forgotten

@@ -37,6 +37,7 @@ const (
 	HeavyWriter     = "heavy_writer"
 	Carrier         = "carrier"
 	OlderPeer       = "older_peer"
+	NewerPeer       = "newer_peer"
 	NoRoom          = "no_room"
 	FailingText     = "failing_text"
 	DroppedUnique   = "dropped_unique"
@@ -47,7 +48,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NoRoom, OverdueErasure, UnerasableValues, DisarmedPolicy, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NewerPeer, NoRoom, OverdueErasure, UnerasableValues, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {

@@ -3,51 +3,57 @@ package engine_test
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
-func TestALaterBuildSyncsWithThisOne(t *testing.T) {
-	net := syncnet.New(t, syncnet.Lossless)
-	present, later := net.Add(), net.Add()
-	later.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-		if hello, ok := m.(*wire.Hello); ok {
-			hello.Features = ^wire.Features(0)
-		}
-		return []wire.Message{m, &wire.Extension{Number: 9, Fields: []byte("later fields")}}
-	}
-	line(net, present, later)
-	net.Spread(time.Second, later.Write(), present)
-	net.Spread(time.Second, present.Write(), later)
-	if len(present.Dropped)+len(later.Dropped) > 0 {
-		t.Errorf("links were closed: %v, %v", present.Dropped, later.Dropped)
+func TestALinkToAnotherBuildIsClosedWithoutBlame(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*wire.Hello)
+		want   error
+	}{
+		"an older wire": {func(hello *wire.Hello) { hello.Version-- }, engine.ErrOlderPeer},
+		"a newer wire":  {func(hello *wire.Hello) { hello.Version++ }, engine.ErrNewerPeer},
+		"older rules":   {func(hello *wire.Hello) { hello.Rules-- }, engine.ErrOlderPeer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			net := syncnet.New(t, syncnet.Lossless)
+			present, other := net.Add(), net.Add()
+			other.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+				if hello, ok := m.(*wire.Hello); ok {
+					test.change(hello)
+					return []wire.Message{m, &wire.Answer{}} // The rest of another build's frame may break this build's rules.
+				}
+				return []wire.Message{m}
+			}
+			unsent, unread := other.Write(), present.Write()
+			line(net, present, other)
+			if len(present.Dropped) == 0 || !errors.Is(present.Dropped[0], test.want) || blamed(present) {
+				t.Errorf("the link ended with %v", present.Dropped)
+			}
+			if present.History.Has(unsent) || other.History.Has(unread) {
+				t.Error("an operation crossed the link")
+			}
+		})
 	}
 }
 
-func TestALinkToAnOlderBuildIsClosedWithoutBlame(t *testing.T) {
-	t.Run("the wire version", func(t *testing.T) { meetOlderBuild(t, func(hello *wire.Hello) { hello.Version-- }) })
-	t.Run("the rules", func(t *testing.T) { meetOlderBuild(t, func(hello *wire.Hello) { hello.Rules-- }) })
-}
-
-func meetOlderBuild(t *testing.T, makeOlder func(*wire.Hello)) {
+// The peer's greeting comes before this replica has sent anything.
+func TestAnotherBuildIsGreetedBeforeItsLinkIsClosed(t *testing.T) {
 	net := syncnet.New(t, syncnet.Lossless)
-	present, older := net.Add(), net.Add()
-	older.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-		if hello, ok := m.(*wire.Hello); ok {
-			makeOlder(hello)
-			return []wire.Message{m, &wire.Answer{}} // The rest of an older build's frame may break this build's rules.
+	e, now := net.Add().Engine, net.Now()
+	e.Connect(now, 1, engine.Peer{})
+	e.Receive(now, 1, wire.Frame(&wire.Hello{Version: wire.Version + 1}))
+	outputs := e.Flush(now, func(engine.LinkID) int { return 0 })
+	if len(outputs) != 2 || !engine.IsOtherBuild(outputs[1].Drop) {
+		t.Fatalf("the outputs are %+v", outputs)
+	}
+	for m := range new(wire.Decoder).Messages(outputs[0].Frame) {
+		if hello, ok := m.(*wire.Hello); ok && hello.Version == wire.Version {
+			return
 		}
-		return []wire.Message{m}
 	}
-	unsent, unread := older.Write(), present.Write()
-	line(net, present, older)
-	if len(present.Dropped) == 0 || !errors.Is(present.Dropped[0], engine.ErrOlderPeer) || blamed(present) {
-		t.Errorf("the link ended with %v", present.Dropped)
-	}
-	if present.History.Has(unsent) || older.History.Has(unread) {
-		t.Error("an operation crossed the link")
-	}
+	t.Error("no greeting was sent")
 }

@@ -78,7 +78,7 @@ func (l *link) tellDropped() {
 		l.droppedTold = append(l.droppedTold, d.Group)
 		l.out.add(&wire.Dropped{Group: d.Group})
 		if d.LastWrites != nil {
-			l.out.add(wire.LastWrites{Group: d.Group, Headers: d.LastWrites[l.peer.Key]}.Extension())
+			l.out.add(&wire.LastWrites{Group: d.Group, Headers: d.LastWrites[l.peer.Key]})
 		}
 	}
 }

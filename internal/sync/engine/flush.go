@@ -172,6 +172,11 @@ func (l *link) ping(now time.Time) {
 }
 
 func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
+	if IsOtherBuild(l.closing) {
+		for _, frame := range l.out.take(now) {
+			outputs = append(outputs, Output{Link: l.id, Frame: frame})
+		}
+	}
 	if l.closing != nil {
 		return append(outputs, Output{Link: l.id, Drop: l.closing})
 	}

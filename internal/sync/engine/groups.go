@@ -224,7 +224,7 @@ func (l *link) endInquiry() {
 	}
 }
 
-// beginInquiry asks for the groups that the peer withholds, and reports whether it has. An earlier build is asked for one at a time.
+// beginInquiry asks for the groups that the peer withholds, and reports whether it has.
 //
 // The first counts as inquired about whatever the answer, so inquiries come to an end. The others do if the answer covers them.
 func (l *link) beginInquiry() bool {
@@ -247,14 +247,14 @@ func (l *link) beginInquiry() bool {
 	return false
 }
 
-// inquireTogether sends an Inquiry if there are several groups, the peer knows that message, and it would start a new list.
+// inquireTogether sends an Inquiry if there are several groups, and it would start a new list.
 func (l *link) inquireTogether(groups []string) bool {
 	scope := wire.Scope{Groups: groups}
 	isRepeat := l.askedByInquiry && scope.Equal(l.asked)
-	if len(groups) == 1 || l.hello.Features&wire.AnswersInquiries == 0 || isRepeat {
+	if len(groups) == 1 || isRepeat {
 		return false
 	}
 	l.asked, l.askedByInquiry = scope, true
-	l.out.add(wire.Inquiry{Scope: scope}.Extension())
+	l.out.add(&wire.Inquiry{Scope: scope})
 	return true
 }

@@ -68,7 +68,7 @@ func TestAnInquiryOpensEachLostGroupOnlyUpToItsRevocation(t *testing.T) {
 		g.phone.Spy(g.hub, m)
 		return nil
 	}
-	inquiry := wire.Inquiry{Scope: wire.Scope{Groups: []string{"east", "north", "south"}}}.Extension()
+	inquiry := &wire.Inquiry{Scope: wire.Scope{Groups: []string{"east", "north", "south"}}}
 	requests := []wire.Message{
 		&wire.Locate{}, &wire.Open{}, &wire.Tips{Last: true}, &wire.WantAncestors{IDs: ids}, &wire.WantLost{IDs: ids}, &wire.Offer{IDs: ids},
 	}
@@ -85,8 +85,8 @@ func TestAnInquiryBringsEveryRevocationThoughItsListStartsTooLate(t *testing.T) 
 	g := newLostGroups(t)
 	hasInquired, hasGuessed := false, false
 	g.phone.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-		if extension, ok := m.(*wire.Extension); ok && !hasInquired {
-			_, hasInquired = extension.Inquiry()
+		if _, ok := m.(*wire.Inquiry); ok {
+			hasInquired = true
 		}
 		if _, ok := m.(*wire.Tips); ok && hasInquired && !hasGuessed {
 			hasGuessed, m = true, &wire.Open{Position: uint64(g.hub.Len())}
@@ -98,22 +98,4 @@ func TestAnInquiryBringsEveryRevocationThoughItsListStartsTooLate(t *testing.T) 
 	if !hasGuessed {
 		t.Error("no inquiry was made")
 	}
-}
-
-func TestAnEarlierBuildIsAskedForOneLostGroupAtATime(t *testing.T) {
-	g := newLostGroups(t)
-	g.hub.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-		if hello, ok := m.(*wire.Hello); ok {
-			hello.Features = 0
-		}
-		return []wire.Message{m}
-	}
-	g.hub.Spy = func(_ *replica, m wire.Message) {
-		if extension, ok := m.(*wire.Extension); ok {
-			if _, is := extension.Inquiry(); is {
-				t.Error("it was sent an inquiry")
-			}
-		}
-	}
-	g.awaitRevocations()
 }

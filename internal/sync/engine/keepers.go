@@ -42,9 +42,9 @@ func (e *Engine) TakeKeepers() (lists []wire.KeeperList) {
 // An empty list goes with that, to say that this device keeps a log.
 func (l *link) returnKeepers() {
 	if registrar := l.engine.config.Registrar; registrar != nil {
-		l.out.add(wire.Keepers{}.Extension())
+		l.out.add(&wire.Keepers{})
 		if list, isKept := registrar.Kept(l.peer.Key); isKept {
-			l.out.add(wire.Keepers{IsYours: true, List: list}.Extension())
+			l.out.add(&wire.Keepers{IsYours: true, List: list})
 		}
 	}
 }
@@ -65,7 +65,7 @@ func (l *link) tradeKeepers() {
 	l.peersKeepers = nil
 	if list, isSigned := registrar.Own(); isSigned && list.Sig != l.keepersLeft {
 		l.keepersLeft = list.Sig
-		l.out.add(wire.Keepers{List: list}.Extension())
+		l.out.add(&wire.Keepers{List: list})
 	}
 }
 

@@ -19,7 +19,7 @@ type link struct {
 	id     LinkID
 	number missing.Link
 	peer   Peer
-	// hello is the peer's, and is zero until it has come. Its Features are cut down to those that both ends have.
+	// hello is the peer's, and is zero until it has come.
 	hello   wire.Hello
 	account *score.Account
 	permit  permit
@@ -56,7 +56,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.source.Key = peer.Key
 	l.source.OnLie = func() { e.distrust(l.account) }
 	l.judge()
-	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt, Features: wire.OwnFeatures})
+	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
 	if !e.kept.All {
 		l.out.add(&wire.Narrowed{Scope: e.kept})
 	}
@@ -75,11 +75,18 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.onHello(hello)
 	}
 	switch m := m.(type) {
-	case *wire.Extension:
-		if writes, is := m.LastWrites(); is {
-			return l.onLastWrites(writes)
-		}
-		l.onExtension(m)
+	case *wire.Hint:
+		l.source.OnHint(&m.Hint)
+	case *wire.Stalled:
+		l.list.OnStalled(*m)
+	case *wire.Unwanted:
+		l.feed.OnUnwanted(*m)
+	case *wire.Inquiry:
+		l.onFollow(m.Scope, true)
+	case *wire.Keepers:
+		l.onKeepers(*m)
+	case *wire.LastWrites:
+		return l.onLastWrites(*m)
 	case *wire.Ping:
 		l.pong = &wire.Pong{Nonce: m.Nonce}
 	case *wire.Pong:
@@ -91,8 +98,8 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 		return l.onQuestion(m)
 	case *wire.Progress:
 		l.onProgress(m)
-	case *wire.Listen:
-		l.onListen(m)
+	case *wire.Restate:
+		l.isAsked = true
 	case *wire.Statement:
 		l.onStatement(m)
 	case *wire.Dropped:
@@ -114,16 +121,27 @@ func (l *link) onHello(m *wire.Hello) error {
 		return errors.New("a link must start with one greeting")
 	}
 	l.hello = *m
-	l.hello.Features &= wire.OwnFeatures
 	l.feed = feed.New(&l.engine.feeds, l.number, m.Salt)
-	if m.Version < wire.Version {
-		l.close(fmt.Errorf("%w: it speaks wire version %d, and this build needs %d", ErrOlderPeer, m.Version, wire.Version))
-	} else if m.Rules < limit.Rules { // The peer would take this build's standard raise for a lie.
-		l.close(fmt.Errorf("%w: it has rules %d, and this build needs %d", ErrOlderPeer, m.Rules, limit.Rules))
+	if err := checkBuild(m); err != nil {
+		l.close(err)
+		return nil
 	}
 	l.returnNote()
 	l.returnKeepers()
 	l.judge()
+	return nil
+}
+
+// checkBuild says why this build cannot sync with the one that has sent a greeting, or returns nil.
+func checkBuild(m *wire.Hello) error {
+	switch {
+	case m.Version < wire.Version:
+		return fmt.Errorf("%w: it speaks wire version %d, and this build speaks %d", ErrOlderPeer, m.Version, wire.Version)
+	case m.Version > wire.Version:
+		return fmt.Errorf("%w: it speaks wire version %d, and this build speaks %d", ErrNewerPeer, m.Version, wire.Version)
+	case m.Rules < limit.Rules: // The peer would take this build's standard raise for a lie.
+		return fmt.Errorf("%w: it has rules %d, and this build needs %d", ErrOlderPeer, m.Rules, limit.Rules)
+	}
 	return nil
 }
 

@@ -294,9 +294,9 @@ func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 	out := &l.out
 	l.showCredentials(now, queued)
 	l.sendProbe()
-	l.sendListen()
+	l.sendRestate()
 	for _, m := range l.source.TakeUnwanted() {
-		out.add(m.Extension())
+		out.add(&m)
 	}
 	out.set(l.list.AppendPulls(out.bytes))
 	if inDebt || !l.engine.history.Accepting() {

@@ -9,8 +9,8 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
-// The grants for hundreds of groups may all rest on one large operation, which every Credentials would repeat. So on a link with
-// wire.RecallsCredentials both ends number the first large operations that are shown, and later messages have only the numbers.
+// The grants for hundreds of groups may all rest on one large operation, which every Credentials would repeat. So
+// both ends number the first large operations that are shown, and later messages have only the numbers.
 
 // A numbering decides which of the operations that one end shows get numbers. Both ends must decide alike.
 type numbering struct{ ops, bytes int }
@@ -33,13 +33,8 @@ type recalling struct {
 	received     []op.Verified
 }
 
-func (l *link) recalls() bool { return l.hello.Features&wire.RecallsCredentials != 0 }
-
 // abridge gives the operations of a Credentials that is about to be sent, with numbers for those that have one.
 func (l *link) abridge(fullForms [][]byte) [][]byte {
-	if !l.recalls() {
-		return fullForms
-	}
 	r, abridged := &l.recalling, slices.Clone(fullForms)
 	for i, fullForm := range fullForms {
 		if number := slices.IndexFunc(r.sent, func(sent []byte) bool { return bytes.Equal(sent, fullForm) }); number >= 0 {
@@ -55,7 +50,7 @@ func (l *link) abridge(fullForms [][]byte) [][]byte {
 func (l *link) numberCredentials(m *wire.Credentials) error {
 	r := &l.recalling
 	for _, shown := range m.Ops {
-		if !l.recalls() || !r.theirs.takes(shown) {
+		if !r.theirs.takes(shown) {
 			continue
 		}
 		verified, err := l.engine.verifyCredentials([][]byte{shown})
@@ -69,7 +64,7 @@ func (l *link) numberCredentials(m *wire.Credentials) error {
 
 // readCredentials verifies the operations of a Credentials, and recalls those that it has by number.
 func (l *link) readCredentials(m *wire.Credentials) ([]op.Verified, error) {
-	isNumber := func(shown []byte) bool { return len(shown) == 1 && l.recalls() }
+	isNumber := func(shown []byte) bool { return len(shown) == 1 }
 	verified, err := l.engine.verifyCredentials(slices.DeleteFunc(slices.Clone(m.Ops), isNumber))
 	if err != nil {
 		return nil, err

@@ -16,36 +16,28 @@ func largeCredential() []byte {
 	return lead.Next().Op().Encode()
 }
 
-func TestALargeCredentialIsShownAgainOnlyToAnEarlierBuild(t *testing.T) {
-	for features, wantCopies := range map[wire.Features]int{wire.OwnFeatures: 1, 0: 2} {
-		net, large := syncnet.New(t, syncnet.Lossless), largeCredential()
-		sender, reader := net.Add(), net.Add()
-		sender.Allow(reader.Author.Key(), history.Access{Reason: "unknown"})
-		sender.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-			if hello, ok := m.(*wire.Hello); ok {
-				hello.Features = features
-			}
+func TestALargeCredentialIsShownOnlyOnce(t *testing.T) {
+	net, large := syncnet.New(t, syncnet.Lossless), largeCredential()
+	sender, reader := net.Add(), net.Add()
+	sender.Allow(reader.Author.Key(), history.Access{Reason: "unknown"})
+	var messages, copies int
+	reader.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		shown, ok := m.(*wire.Credentials)
+		if !ok {
 			return []wire.Message{m}
 		}
-		var messages, copies int
-		reader.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-			shown, ok := m.(*wire.Credentials)
-			if !ok {
-				return []wire.Message{m}
-			}
-			if messages++; slices.Equal(shown.Ops[0], large) {
-				copies++
-			}
-			return nil // so that the sender goes on refusing
+		if messages++; slices.Equal(shown.Ops[0], large) {
+			copies++
 		}
-		reader.Shown = [][]byte{large, reader.Author.Next().Op().Encode()}
-		line(net, sender, reader)
-		reader.Shown = [][]byte{large, reader.Author.Next().Op().Encode()}
-		reader.Allow(sender.Author.Key(), history.Access{Member: true, All: true}) // Its grants have changed.
-		net.Run(time.Minute)
-		if messages != 2 || copies != wantCopies {
-			t.Errorf("with the features %b, %d messages had %d copies, want 2 with %d", features, messages, copies, wantCopies)
-		}
+		return nil // so that the sender goes on refusing
+	}
+	reader.Shown = [][]byte{large, reader.Author.Next().Op().Encode()}
+	line(net, sender, reader)
+	reader.Shown = [][]byte{large, reader.Author.Next().Op().Encode()}
+	reader.Allow(sender.Author.Key(), history.Access{Member: true, All: true}) // Its grants have changed.
+	net.Run(time.Minute)
+	if messages != 2 || copies != 1 {
+		t.Errorf("%d messages had %d copies, want 2 with 1", messages, copies)
 	}
 }
 

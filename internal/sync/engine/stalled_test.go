@@ -22,7 +22,7 @@ func TestAReaderThatGivesNoCreditLearnsHowFarBehindItIs(t *testing.T) {
 	}
 	told := 0
 	reader.Spy = func(_ *replica, m wire.Message) {
-		if _, isExtension := m.(*wire.Extension); isExtension {
+		if _, isStalled := m.(*wire.Stalled); isStalled {
 			told++
 		}
 	}

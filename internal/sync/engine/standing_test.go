@@ -72,7 +72,6 @@ func TestAPeerSpeaksOnlyOfItsOwnGroups(t *testing.T) {
 			sender, reader := net.Add(ops...), net.Add(weave("member", 1, 1)...)
 			reader.Allow(sender.Author.Key(), test.access)
 			sender.Statement = coverage.Statement{Parts: []coverage.Part{{}, {Partition: "north", Lacks: []op.ID{{1}}}}}
-			reader.Engine.AskForStatements()
 			net.Link(sender, reader)
 			net.Until(time.Minute, "the reader has all", func() bool { return reader.Has(last(ops)) && reader.Peer(sender).StatedUpTo != 0 })
 			isOfNorth := func(h engine.Heard) bool { return len(coverage.Statement{Parts: h.Parts}.Part("north").Lacks) > 0 }
@@ -88,7 +87,6 @@ func TestAStatementIsHeardBeforeAnyOperationAndOutlastsItsLink(t *testing.T) {
 	ops := weave("member", 3, 10_000)
 	sender, reader := net.Add(ops...), net.Add(ops[:1]...)
 	sender.Statement = coverage.Statement{Parts: []coverage.Part{{Heads: []op.ID{{1}}}}}
-	reader.Engine.AskForStatements()
 	net.Link(sender, reader)
 	net.Until(time.Minute, "the first operation has come", func() bool { return reader.Has(ops[1]) })
 	p := reader.Peer(sender)

@@ -22,7 +22,6 @@ const restateGap = 200 * time.Millisecond
 
 // telling is a sender's part.
 type telling struct {
-	isListening    bool // The reader has asked for statements.
 	isAsked        bool // The reader has asked anew since the last statement.
 	statementsSent uint64
 	told           coverage.Statement // the last that was sent
@@ -32,7 +31,7 @@ type telling struct {
 
 // listening is a reader's part.
 type listening struct {
-	hasAsked       bool // We have asked for the latest statement that we want.
+	mustAsk        bool // We want a new statement, and have yet to say so.
 	statementsSeen uint64
 	statement      coverage.Statement // the latest, unless we have since asked every peer for another
 	unheeded       []coverage.Part    // those of its parts that TakeHeard has yet to give
@@ -45,19 +44,17 @@ type Heard struct {
 	Parts  []coverage.Part
 }
 
-// AskForStatements forgets the peers' statements, and has the next Flush ask for new ones, as every later link will.
-// An Engine asks for none until the first call.
+// AskForStatements forgets the peers' statements, and has the next Flush ask for new ones.
 func (e *Engine) AskForStatements() {
-	e.isListening = true
 	for _, l := range e.links {
-		l.statement, l.statedUpTo, l.hasAsked = coverage.Statement{}, 0, false
+		l.statement, l.statedUpTo, l.mustAsk = coverage.Statement{}, 0, true
 	}
 }
 
 // AskForStatement has the next Flush ask one peer for a new statement.
 func (e *Engine) AskForStatement(id LinkID) {
 	if l := e.byID[id]; l != nil {
-		l.hasAsked = false
+		l.mustAsk = true
 	}
 }
 
@@ -106,18 +103,15 @@ func (l *link) maySpeakOf(partition string) bool {
 	return l.source.Fetched > 0
 }
 
-func (l *link) sendListen() {
-	if l.engine.isListening && !l.hasAsked {
-		l.hasAsked = true
-		l.out.add(&wire.Listen{IsOn: true, Scope: wire.Everything})
+func (l *link) sendRestate() {
+	if l.mustAsk && l.greeted() {
+		l.mustAsk = false
+		l.out.add(&wire.Restate{})
 	}
 }
 
 func (l *link) onStatement(m *wire.Statement) {
 	l.statementsSeen++
-	if !l.engine.isListening {
-		return
-	}
 	ids := len(m.Parts)
 	for _, p := range m.Parts {
 		ids += len(p.Heads) + len(p.Lacks)
@@ -138,12 +132,10 @@ func (l *link) reviewStatement() {
 	}
 }
 
-func (l *link) onListen(m *wire.Listen) { l.isListening, l.isAsked = m.IsOn, true }
-
 // restate sends another statement if the reader has asked anew, or this replica's floor has news for the reader.
 func (l *link) restate(now time.Time, queued int) {
 	e := l.engine
-	if !l.isAsked && l.statedRevision == e.revision || !l.isListenedTo() {
+	if !l.isAsked && l.statedRevision == e.revision || !l.getsStatements() {
 		return
 	}
 	switch due := l.statedAt.Add(restateGap); {
@@ -163,22 +155,18 @@ func (l *link) hasNewsToState() bool {
 	return l.state().IsNewsAfter(l.told, readerWaits, func(id op.ID) bool { return l.engine.history.Find(id) != 0 })
 }
 
-// isListenedTo reports whether the peer is to be sent statements. A former member is not, since heads may be later than its revocation.
-func (l *link) isListenedTo() bool {
-	return l.isListening && l.permit.member && l.permit.until == 0 && l.engine.config.State != nil
+// getsStatements reports whether the peer is to be sent statements. A former member is not, since heads may be later than its revocation.
+func (l *link) getsStatements() bool {
+	return l.permit.member && l.permit.until == 0 && l.engine.config.State != nil
 }
 
 // state is this replica's statement for the peer, as of now.
 func (l *link) state() coverage.Statement {
-	stated := l.engine.config.State(l.view().Scope()).Bounded()
-	if l.hello.Features&wire.StatesWasFilled == 0 {
-		stated = stated.WithoutWasFilled()
-	}
-	return stated
+	return l.engine.config.State(l.view().Scope()).Bounded()
 }
 
 func (l *link) sendStatement(now time.Time) {
-	if !l.isListenedTo() {
+	if !l.getsStatements() {
 		return
 	}
 	l.spendReads(now, openingReads/4)

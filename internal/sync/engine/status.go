@@ -59,7 +59,7 @@ type PeerStatus struct {
 	Waits   bool
 	WaitsIn wire.Scope
 
-	// Statement is the peer's latest, if we listen. The caller must not modify it.
+	// Statement is the peer's latest. The caller must not modify it.
 	Statement coverage.Statement
 	// Statements counts the peer's statements on this link.
 	Statements uint64

@@ -99,8 +99,8 @@ func TestABusyReaderGetsTrueHintsThoughItsRelayGotFalseOnes(t *testing.T) {
 	net := syncnet.New(t, syncnet.Lossless)
 	author, relay, reader := net.Add(), net.Add(), net.Add()
 	author.Tamper = func(_ *replica, m wire.Message) []wire.Message {
-		if extension, is := m.(*wire.Extension); is && extension.Hint() != nil {
-			extension.Hint()[0]++
+		if given, is := m.(*wire.Hint); is {
+			given.Hint[0]++
 		}
 		return []wire.Message{m}
 	}
@@ -108,8 +108,8 @@ func TestABusyReaderGetsTrueHintsThoughItsRelayGotFalseOnes(t *testing.T) {
 	hinted := 0
 	relay.Tamper = func(_ *replica, m wire.Message) []wire.Message {
 		switch m := m.(type) {
-		case *wire.Extension:
-			hint = *m.Hint()
+		case *wire.Hint:
+			hint = m.Hint
 		case *wire.Push:
 			if hint.Fits(op.LastSignature(m.Record)) {
 				hinted++

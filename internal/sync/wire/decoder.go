@@ -8,9 +8,8 @@ import (
 
 // A Decoder reads frames. The zero Decoder is ready.
 type Decoder struct {
-	reader    codec.Reader
-	messages  [tagLimit]Message // one of each kind that has been read, to be used again
-	extension Extension
+	reader   codec.Reader
+	messages [tagLimit]Message // one of each kind that has been read, to be used again
 }
 
 // Messages yields the messages of a frame, or an error after which it stops. Each message is
@@ -33,11 +32,6 @@ func (d *Decoder) Messages(frame []byte) iter.Seq2[Message, error] {
 
 func (d *Decoder) next() Message {
 	tag := d.reader.Byte()
-	if tag >= firstExtension {
-		d.extension.Number = tag - firstExtension
-		d.extension.read(&d.reader)
-		return &d.extension
-	}
 	if int(tag) >= len(makers) || makers[tag] == nil {
 		d.reader.Failf("no message has the tag %d", tag)
 		return nil
@@ -93,7 +87,7 @@ var makers = [tagLimit]func() Message{
 	tagGranted:       fresh[Granted],
 	tagProbe:         fresh[Probe],
 	tagStanding:      fresh[Standing],
-	tagListen:        fresh[Listen],
+	tagRestate:       fresh[Restate],
 	tagStatement:     fresh[Statement],
 	tagProgress:      fresh[Progress],
 	tagSigned:        fresh[Signed],
@@ -101,6 +95,12 @@ var makers = [tagLimit]func() Message{
 	tagNarrowed:      fresh[Narrowed],
 	tagOffer:         fresh[Offer],
 	tagLacking:       fresh[Lacking],
+	tagStalled:       fresh[Stalled],
+	tagHint:          fresh[Hint],
+	tagKeepers:       fresh[Keepers],
+	tagInquiry:       fresh[Inquiry],
+	tagUnwanted:      fresh[Unwanted],
+	tagLastWrites:    fresh[LastWrites],
 }
 
 func fresh[T any, M interface {

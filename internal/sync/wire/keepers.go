@@ -40,18 +40,11 @@ type Keepers struct {
 	List    KeeperList
 }
 
-// Extension is the message as it is sent.
-func (m Keepers) Extension() *Extension {
-	return &Extension{keepersExtension, m.List.Append(appendFlag(nil, m.IsYours))}
+func (m *Keepers) Append(b []byte) []byte {
+	return m.List.Append(appendFlag(append(b, tagKeepers), m.IsYours))
 }
 
-// Keepers reports whether the extension is such a message.
-func (m *Extension) Keepers() (Keepers, bool) {
-	if m.Number != keepersExtension {
-		return Keepers{}, false
-	}
-	r := codec.NewReader(m.Fields)
-	read := Keepers{IsYours: r.AtMost(1, "the mark of a list that is handed back") == 1}
-	read.List = ReadKeeperList(&r)
-	return read, r.Err() == nil
+func (m *Keepers) read(r *codec.Reader) {
+	m.IsYours = r.AtMost(1, "the mark of a list that is handed back") == 1
+	m.List = ReadKeeperList(r)
 }

@@ -40,23 +40,11 @@ func (m *Standing) read(r *codec.Reader) {
 	m.Handed = readScope(r)
 }
 
-// Listen asks for a Statement of a scope now, ahead of each list, and whenever the sender's floor changes. A link begins with none asked for.
-type Listen struct {
-	IsOn  bool
-	Scope Scope
-}
+// Restate asks for a new Statement.
+type Restate struct{}
 
-// Equal reports whether the two ask for the same.
-func (m Listen) Equal(other Listen) bool { return m.IsOn == other.IsOn && m.Scope.Equal(other.Scope) }
-
-func (m *Listen) Append(b []byte) []byte {
-	return m.Scope.append(appendFlag(append(b, tagListen), m.IsOn))
-}
-
-func (m *Listen) read(r *codec.Reader) {
-	m.IsOn = r.AtMost(1, "the mark of a reader that listens") == 1
-	m.Scope = readScope(r)
-}
+func (*Restate) Append(b []byte) []byte { return append(b, tagRestate) }
+func (*Restate) read(*codec.Reader)     {}
 
 // Statement has the sender's saved heads and missing operations.
 type Statement struct{ coverage.Statement }

@@ -21,7 +21,7 @@ var (
 
 func everyMessage() []Message {
 	return []Message{
-		&Hello{Version, 1, Salt{1, 2, 3, 4}, 5}, &Ping{9}, &Pong{1 << 31},
+		&Hello{Version, 1, Salt{1, 2, 3, 4}}, &Ping{9}, &Pong{1 << 31},
 		&Follow{Everything}, &Follow{}, &Follow{Scope{Groups: []string{"a", "b"}}},
 		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}}, &Granted{[][]byte{{4}}},
 		&Credit{Done: 500, Saved: 400, Window: MaxWindow, Allowance: 1 << 40},
@@ -35,7 +35,9 @@ func everyMessage() []Message {
 		&Narrowed{Scope{Groups: []string{"a"}}}, &Offer{[]op.ID{{1}}}, &Lacking{[]op.ID{{1}}},
 		&Dropped{"a"}, &Probe{3}, &Standing{3, 2, true, MaxAbsence, true, Scope{Groups: []string{"a", "b"}}, Scope{Groups: []string{"b"}}},
 		&Progress{true, Note{coverage.Progress{Generation: 1, Saved: 2}, op.Signature{3}}},
-		&Listen{true, Everything}, &Statement{coverage.Statement{Parts: []coverage.Part{{Follows: true, Heads: []op.ID{{1}}}, {Partition: "a", IsWhole: true, Lacks: []op.ID{{2}}}}}},
+		&Stalled{5}, &Hint{op.Hint{1}}, &Keepers{true, KeeperList{[]op.Key{{1}}, op.Signature{2}}}, &Inquiry{Everything}, &Unwanted{7},
+		&LastWrites{"a", []op.SignedHeader{{Header: op.Header{Seq: 1, Depth: 2}}}},
+		&Restate{}, &Statement{coverage.Statement{Parts: []coverage.Part{{Follows: true, Heads: []op.ID{{1}}}, {Partition: "a", IsWhole: true, Lacks: []op.ID{{2}}}}}},
 		&Signed{op.SignedHeader{Header: op.Header{Partition: "a", Seq: 1, Depth: 2}, Sig: op.Signature{2}}},
 	}
 }
@@ -74,7 +76,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	for name, frame := range map[string][]byte{
 		"an unknown tag":       {14},
 		"a tag beyond all":     {127},
-		"a cut extension":      {200, 2, 1},
+		"a tag of version 8":   {128, 1, 0},
 		"a short greeting":     {tagHello, 2, 2, 1},
 		"no entries":           Frame(&Entries{}),
 		"a seq of zero":        Frame(&Entries{Entries: []Entry{{Name: Name{Length: 3}}}}),

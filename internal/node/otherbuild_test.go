@@ -10,8 +10,8 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-func TestOnlyTheLastOlderPeerIsReportedAndOnlyForAWhile(t *testing.T) {
-	var older olderPeer
+func TestOnlyTheLastPeerOfAnotherBuildIsReportedAndOnlyForAWhile(t *testing.T) {
+	var older otherBuild
 	now := time.Now()
 	if got := older.addTo(alert.Report{}, now).Alerts; len(got) != 0 {
 		t.Errorf("before any meeting, the alerts are %v", got)
@@ -22,7 +22,11 @@ func TestOnlyTheLastOlderPeerIsReportedAndOnlyForAWhile(t *testing.T) {
 	if got := older.addTo(alert.Report{}, now).Alerts; len(got) != 1 || got[0].Kind != alert.OlderPeer || got[0].Key != (op.Key{2}) {
 		t.Errorf("the alerts are %v", got)
 	}
-	if got := older.addTo(alert.Report{}, now.Add(olderPeerMemory)).Alerts; len(got) != 0 {
+	older.meet(now, op.Key{3}, engine.ErrNewerPeer, slog.New(slog.DiscardHandler))
+	if got := older.addTo(alert.Report{}, now).Alerts; len(got) != 1 || got[0].Kind != alert.NewerPeer || got[0].Key != (op.Key{3}) {
+		t.Errorf("after a newer peer, the alerts are %v", got)
+	}
+	if got := older.addTo(alert.Report{}, now.Add(otherBuildMemory)).Alerts; len(got) != 0 {
 		t.Errorf("long after, the alerts are %v", got)
 	}
 }
