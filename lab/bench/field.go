@@ -375,6 +375,9 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 	defer stopRecording()
 	r.limitProcessors(recording, &recorders)
 	recorders.Go(func() { r.keepTimelines(recording) })
+	if r.CountSynced {
+		recorders.Go(func() { r.countSynced(recording) })
+	}
 	recorders.Go(func() { r.problem(r.probeFsyncs(recording)) })
 
 	r.at(ctx, r.Warmup)

@@ -69,6 +69,7 @@ type ReplicaRecord struct {
 	Starved     bool
 	Costs       Costs
 	Timeline    ReplicaTimeline
+	Synced      SyncedCount
 	State       check.State
 	DiskUsed    int64 // by its folder, at the end
 	// Lags has, for each of the Tags, the lagUnits after First at which it

@@ -19,15 +19,16 @@ import (
 // the history, it decides every node and every write. Its periods count from the
 // start of the warm-up.
 type Scenario struct {
-	Nodes     int
-	Liars     int     // how many of the nodes
-	Feign     bool    // they attack stripes and hop counts
-	Phones    float64 // percent of the nodes, on phone links
-	Discovery bool    // each replica is given one address, and chooses its own peers
-	Rate      float64
-	Warmup    time.Duration // under load, and left out of the figures
-	Length    time.Duration // after that
-	Settle    time.Duration // after that, the most that answers and convergence may take
+	Nodes       int
+	Liars       int     // how many of the nodes
+	Feign       bool    // they attack stripes and hop counts
+	Phones      float64 // percent of the nodes, on phone links
+	Discovery   bool    // each replica is given one address, and chooses its own peers
+	CountSynced bool    // each replica is asked once a second whether it is synced
+	Rate        float64
+	Warmup      time.Duration // under load, and left out of the figures
+	Length      time.Duration // after that
+	Settle      time.Duration // after that, the most that answers and convergence may take
 
 	// FavourHubs raises the hubs' priority. In the field a hub has a processor of its own. A fair
 	// scheduler on a crowded machine gives the whole shortfall to those that need most.

@@ -208,6 +208,7 @@ func (s *Summary) Result() *Result {
 	s.reportCosts(r, s.reportWrites(r))
 	s.reportNetwork(r)
 	s.reportMachines(r)
+	s.reportSynced(r)
 	if s.Rate > 0 {
 		s.reportCourse(r)
 		s.reportPromises(r)

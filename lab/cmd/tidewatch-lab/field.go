@@ -116,6 +116,9 @@ func (f *fieldFlags) register() {
 	flags.Var((*seconds)(&s.Settle), "settle", "the most time for converging afterwards")
 	flags.StringVar(&f.field.Out, "out", "", "folder for the run's record, which the report command reads, and its charts")
 
+	// This shows whether the flag tells anything. It is off because the calls take the replicas' processor time. Set it
+	// after a change to catching up. It has no gain to measure. See journal/one-meaning-of-synced.md.
+	flags.BoolVar(&s.CountSynced, "count-synced", false, "ask each replica once a second whether it is synced")
 	flags.Float64Var(&s.Churn, "churn", 0, "percent of replicas killed and restarted")
 	flags.Var((*seconds)(&f.partition.length), "partition", "how long to split the network")
 	flags.Var((*seconds)(&f.partition.at), "partition-at", "when to, from the warm-up's end")
