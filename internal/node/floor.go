@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +37,7 @@ type floorKeeper struct {
 	readers map[string][]op.Key
 	// unopened is the groups to which the device is narrowed, and that nobody had opened by then.
 	unopened []string
+	heads    savedHeads
 	// dropping is what the log has of a group that is to be dropped once the node has closed, if isDropping is set.
 	dropping   []coverage.Had
 	isDropping bool
@@ -261,24 +261,6 @@ func (k *floorKeeper) noteLackedGroups() {
 // mayHaveLostGroup reports whether the device may once have had a group of which this folder has not heard.
 func (k *floorKeeper) mayHaveLostGroup() bool {
 	return k.IsOldElsewhere() && k.node.following.Load().mayLackGroups
-}
-
-// state is the replica's statement of the partitions that it follows or holds, and that meet a condition.
-// A hub follows the asked groups too, even if it knows nothing of them.
-func (k *floorKeeper) state(isWanted func(partition string) bool, asked ...string) (s coverage.Statement) {
-	heads := k.node.history.SavedHeads()
-	partitions := slices.AppendSeq(k.following.Partitions(), maps.Keys(heads))
-	if k.following.IsHub {
-		partitions = append(partitions, asked...)
-	}
-	slices.Sort(partitions)
-	canSave := k.node.catchUp.canSave()
-	for _, partition := range slices.Compact(partitions) {
-		if isWanted(partition) {
-			s.Parts = append(s.Parts, k.State(partition, heads[partition], canSave))
-		}
-	}
-	return s
 }
 
 func (k *floorKeeper) isSaved() bool { return k.savedRevision == k.Revision() }

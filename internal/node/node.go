@@ -274,7 +274,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 		shown: &n.shown, projector: n.projector, forecaster: &n.forecaster, appender: n, wakeStep: n.inbox.wake,
 		turn: make(chan struct{}, 1), due: make(chan struct{}, 1),
 	}
-	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.state(s.Has, s.Groups...) }}
+	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.stateFor(s) }}
 	n.notary, n.registrar = newNotary(n), newRegistrar(n)
 	n.receipts.node, n.receipts.issuer = n, receipt.NewIssuer(n.replica.Signer)
 	syncing.Notary, syncing.Registrar = n.notary, n.registrar

@@ -15,7 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/transfer"
 )
 
-func foundWith(t *testing.T, schema string) *host {
+func foundWith(t testing.TB, schema string) *host {
 	fs, signer := disktest.New(), op.GenerateSigner()
 	must(replica.Found(fs, signer, op.Genesis{Founders: []op.Key{signer.Key()}, Threshold: 1, Schema: schema}, time.Now()))
 	return startHost(t, fs, Config{Signer: signer})
