@@ -144,6 +144,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
 - [one-meaning-of-synced.md](one-meaning-of-synced.md): one set of what is missing, and when a replica says that it is synced
 - [the-session-token.md](the-session-token.md): how a client's memory finds out a disk that has gone back
+- [one-wire-version.md](one-wire-version.md): why builds no longer agree on features
 - [the-floor.md](the-floor.md): the floor: a replica records what it lacks
 - [one-rule-for-old-disks.md](one-rule-for-old-disks.md): only arrival or the owner ends a wait for what a folder had
 - [keepers-at-the-peers.md](keepers-at-the-peers.md): how a restored device learns whom to ask

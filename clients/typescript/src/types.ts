@@ -339,7 +339,7 @@ export interface Peer {
 
 /** Something that a person should look at, about one device, which may be this one. */
 export interface Alert {
-  kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier" | "older_peer"
+  kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier" | "older_peer" | "newer_peer"
     | "no_room" | "overdue_erasure" | "unerasable_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
   key: Key;
   name?: string;
