@@ -25,6 +25,8 @@ type arrears struct {
 	// unstated has those with a backlog that no statement covers, and toAsk the links on which to ask for one now.
 	unstated []engine.PeerStatus
 	toAsk    []engine.LinkID
+	// mute is a member that has left such a backlog without a statement for limit.CatchUpOvertime, or zero.
+	mute op.Key
 	// delivering has the members with a backlog that has begun or moved within limit.CatchUpOvertime, ascending.
 	delivering []op.Key
 }
@@ -42,6 +44,9 @@ type arrear struct {
 	// heard is the number of the last statement that the floor has heard, and askedAt is when another was last asked for.
 	heard   uint64
 	askedAt time.Time
+	// unansweredSince is when a statement was first asked for after the one with the number askedAfter.
+	unansweredSince time.Time
+	askedAfter      uint64
 }
 
 const arrearsAfter = 2 * limit.BehindAfter
@@ -93,6 +98,11 @@ func (a *arrears) noteBacklog(now time.Time, p engine.PeerStatus, r *arrear, sav
 		// The floor can settle with the last statement only once all that came with it is saved, so that statement is kept until then.
 		if p.StatedUpTo <= saved && now.Sub(r.askedAt) > arrearsAfter {
 			r.askedAt, a.toAsk = now, append(a.toAsk, p.Link)
+		}
+		if r.unansweredSince.IsZero() || r.askedAfter != p.Statements {
+			r.unansweredSince, r.askedAfter = now, p.Statements
+		} else if now.Sub(r.unansweredSince) > limit.CatchUpOvertime {
+			a.mute = p.Key
 		}
 	}
 }

@@ -390,7 +390,9 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 		if o := k.SureLack(); o.Cause != coverage.None {
 			s.sureLack = describe(o)
 		}
-		s.doubt = c.stuckDoubt()
+		if s.doubt = c.stuckDoubt(); s.doubt.Cause == coverage.None && c.arrears.mute != (op.Key{}) {
+			s.doubt = coverage.Obstacle{Cause: coverage.Doubted, Source: c.arrears.mute}
+		}
 		return s
 	}
 	s.refusal, s.awaited = errBehind, c.whyWaiting(peers)+c.whyWordIsStale()

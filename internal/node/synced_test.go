@@ -99,3 +99,15 @@ func TestABacklogThatBeginsOnALevelLinkOutlastsThatLink(t *testing.T) {
 		t.Errorf("once the member is back without that head, %q are unsynced", s.unsynced())
 	}
 }
+
+func TestAMemberThatNeverNamesItsBacklogIsNamedInAnAlert(t *testing.T) {
+	s, member, _ := playHubOfTwoGroups(t)
+	level, boaster := s.whole(1, "north", "south"), s.whole(2, "south")
+	boaster.Key, boaster.Behind = member, 1e6
+	for second := 10; second < 80; second++ {
+		boaster.Fetched++
+		if s.review(second, level, boaster); (s.state.doubt.Source == member) != (second > 73) {
+			t.Fatalf("after %d s the alert is for %+v", second, s.state.doubt)
+		}
+	}
+}
