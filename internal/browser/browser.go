@@ -9,6 +9,7 @@ import (
 	"syscall/js"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/api"
 	"tidewatch.example/tidewatch/internal/browser/jsval"
 	"tidewatch.example/tidewatch/internal/core/turn"
 )
