@@ -329,7 +329,11 @@ func printEffect(ctx context.Context, w io.Writer, c *client.Client, e tidewatch
 	section("Revocations that would change. One that is no longer live lets its key back in:", len(e.Revocations), revocations)
 	grants := terminal.NewTable("key", "role", "scope", "becomes")
 	for _, g := range e.Grants {
-		grants.Add(who(g.Key, g.Name), g.Role, g.Scope, g.Status)
+		holder := who(g.Key, g.Name)
+		if g.Replaces != (tidewatch.Key{}) {
+			holder += " in place of " + g.Replaces.Short()
+		}
+		grants.Add(holder, g.Role, g.Scope, g.Status)
 	}
 	section("Grants that would change:", len(e.Grants), grants)
 	steps := terminal.NewTable()

@@ -285,6 +285,9 @@ func printContent(w io.Writer, c tidewatch.Content) {
 		} else {
 			line("grant %s in %q to %s (%s)", grant.Role, grant.Scope, grant.Key, grant.Name)
 		}
+		if grant.Replaces != (tidewatch.Key{}) {
+			line("  in place of %s, whose rows it then owns", grant.Replaces)
+		}
 	}
 	for _, id := range c.Revokes {
 		line("revoke the grant %s", id)

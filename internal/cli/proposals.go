@@ -56,7 +56,9 @@ needs only their keys. Then any member gives the file to submit.`,
 // namelessGrantAction is grant without --name. A name takes an operation of its own, and a proposal is one operation.
 func namelessGrantAction() action {
 	a := grantAction()
+	replaces := a.cmd.Flags().Lookup("replaces")
 	a.cmd.ResetFlags()
+	a.cmd.Flags().AddFlag(replaces)
 	return a
 }
 

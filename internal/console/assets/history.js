@@ -55,7 +55,7 @@ function some(items, draw) {
   return [items.slice(0, shownItems).map(draw), items.length > shownItems && h("li.muted", `and ${items.length - shownItems} more`)];
 }
 
-export const drawGrant = (g) => [h("strong", g.role), " in ", h("bdi", g.scope === "*" ? "every scope" : g.scope)];
+export const drawGrant = (g) => [h("strong", g.role), " in ", h("bdi", g.scope === "*" ? "every scope" : g.scope), g.replaces && [", in place of ", tag(g.replaces)]];
 
 function drawChange(c) {
   return h("li.card",

@@ -88,6 +88,7 @@ type Grant struct {
 	Ref       op.GrantRef
 	Local     authority.GrantID // its name in this log
 	Key       op.Key
+	As        op.Key // the identity that it hands on, or zero
 	Role      string // as the view's catalog names it
 	Scope     string
 	Partition string // in which it was made
@@ -152,7 +153,7 @@ func (v *View) grantAt(id authority.GrantID, acts *actCache) Grant {
 func (v *View) describeGrant(g authority.Grant, maker *act) Grant {
 	return Grant{
 		Ref: op.GrantRef{Op: maker.ID, Index: uint32(g.ID.Index())}, Local: g.ID,
-		Key: g.Key, Role: v.Catalog.RoleName(g.Role), Scope: g.Scope, Partition: g.Partition,
+		Key: g.Key, As: g.As, Role: v.Catalog.RoleName(g.Role), Scope: g.Scope, Partition: g.Partition,
 		Allowance: v.source.allowance(v.Catalog, g.ID, g.Role, schema.AnyGroup, maker.isPaid(v)),
 		Granter:   maker.author, Time: maker.time, Status: v.grantStatus(g.ID),
 	}

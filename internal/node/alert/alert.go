@@ -368,9 +368,13 @@ func (s *survey) authority() func(schema.Held) bool {
 // checkUnaccepted tells of the grants that this device will not use until its owner says so.
 func (s *survey) checkUnaccepted() {
 	for _, g := range s.unaccepted[:min(len(s.unaccepted), limit.Alerts)] {
+		inPlace := ""
+		if g.As != (op.Key{}) {
+			inPlace = ", in place of key " + g.As.Short() + ","
+		}
 		s.add(UnacceptedGrant, s.self, "tidewatch accept "+g.Ref.Op.Short(),
-			"has been given the role %s in %q by key %s, and will not use it until it is accepted. Accept it only if you expected it: "+
-				"if that key is stolen, work under its grant falls with it", g.Role, g.Scope, g.Granter.Short())
+			"has been given the role %s in %q%s by key %s, and will not use it until it is accepted. Accept it only if you expected it: "+
+				"if that key is stolen, work under its grant falls with it", g.Role, g.Scope, inPlace, g.Granter.Short())
 		last := &s.Alerts[len(s.Alerts)-1]
 		last.Op, last.EnrolledBy = g.Ref.Op, g.Granter
 	}

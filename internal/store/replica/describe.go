@@ -27,7 +27,9 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c apitype.Content) {
 	}
 	switch body := body.(type) {
 	case op.Grants:
-		c.Grants = mapped(body, func(g op.Grant) apitype.Grant { return apitype.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} })
+		c.Grants = mapped(body, func(g op.Grant) apitype.Grant {
+			return apitype.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope, Replaces: g.As}
+		})
 	case op.Revocation:
 		c.Revokes, c.Cut = mapped(body.Grants, op.GrantRef.ID), body.Cut
 	case op.Withdrawal:
@@ -57,7 +59,11 @@ func summary(c apitype.Content, grant apitype.Grant) string {
 		}
 		return fmt.Sprintf("%s %s (%.160s)%s", first.Verb, first.Table, key, andMore(len(c.Changes)))
 	case len(c.Grants) > 0:
-		return fmt.Sprintf("grant %q in %q to %s%s", grant.Role, grant.Scope, grant.Key.Short(), andMore(len(c.Grants)))
+		holder := grant.Key.Short()
+		if grant.Replaces != (op.Key{}) {
+			holder += " in place of " + grant.Replaces.Short()
+		}
+		return fmt.Sprintf("grant %q in %q to %s%s", grant.Role, grant.Scope, holder, andMore(len(c.Grants)))
 	case len(c.Revokes) > 0:
 		return fmt.Sprintf("revoke grant of %q in %q to %s%s", grant.Role, grant.Scope, grant.Key.Short(), andMore(len(c.Revokes)))
 	case c.Withdraws != nil:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -43,7 +44,7 @@ func (r *Replica) planGroupRenewal(group string) (plan, error) {
 		return plan{}, err
 	}
 	for batch := range slices.Chunk(renewed, size) {
-		p.bodies = append(p.bodies, op.Grants(mapped(batch, grantAgain)))
+		p.bodies = append(p.bodies, op.Grants(mapped(batch, r.renewalOf)))
 	}
 	p.renewed = mapped(listed(renewed), grantState)
 	for i := range p.renewed {
@@ -68,7 +69,7 @@ func (r *Replica) renewalsAtOnce(grants []ledger.Grant) (int, error) {
 		return limit.Grants, nil
 	}
 	batches := (len(grants) + limit.Grants - 1) / limit.Grants
-	times, err := r.Author.TimesAffordable(self, mapped(grants[:min(len(grants), limit.Grants)], grantAgain))
+	times, err := r.Author.TimesAffordable(self, mapped(grants[:min(len(grants), limit.Grants)], r.renewalOf))
 	if times < batches {
 		return 1, err
 	}
@@ -76,6 +77,14 @@ func (r *Replica) renewalsAtOnce(grants []ledger.Grant) (int, error) {
 }
 
 func grantAgain(g ledger.Grant) op.Grant { return op.Grant{Key: g.Key, Role: g.Role, Scope: g.Scope} }
+
+// renewalOf is grantAgain, with the identity that a top-up would repeat.
+func (r *Replica) renewalOf(g ledger.Grant) op.Grant {
+	again := grantAgain(g)
+	role, _ := r.Ledger.Catalog().Role(g.Role)
+	again.As, _, _ = r.identityFor(apitype.Grant{Key: g.Key}, schema.Held{Role: role, Scope: g.Scope}, byThisDevice) // Only Replaces can be refused.
+	return again
+}
 
 // grantsOnlyIn lists the live grants that were made in a group, and whose holders have no live grant of that role
 // for it in the root. It has the earliest of those for each key and role.

@@ -112,6 +112,7 @@ function Offer() {
     <div className="banner wide warn">
       <p>
         {nameOf({ key: granter, name: alert.enrolled_by_name })} ({granter.slice(0, 8)}) has given this phone a role or a top-up, as {grant.role} in {grant.scope}.
+        {grant.acts_as !== status.acts_as && grant.acts_as !== me.key && ` This phone would then take over the tasks of the phone ${grant.acts_as.slice(0, 8)}.`}{" "}
         Use it only if you expected that: if their phone was stolen, what you do under it will be undone.
       </p>
       {problem}

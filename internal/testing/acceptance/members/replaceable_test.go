@@ -102,6 +102,9 @@ func TestADeviceTakesANewIdentityOnlyOnceItsOwnerAccepts(t *testing.T) {
 	other := o.enrol(o.clerk, tidewatch.Grant{Role: "member", Scope: "north"})
 	planted := o.grant(o.clerk, other, o.asLost("north"))
 	Play(t, other, ownHours+` => []`)
+	Eventually(t, "the alert names the identity", func() bool {
+		return strings.Contains(fmt.Sprint(must(other.Status()).Alerts), "in place of key "+o.lost.Key().Short())
+	})
 	WantCode(t, tidewatch.ErrForbidden, o.addToLost(other))
 
 	Carry(t, o.clerk, o.Hub)
