@@ -29,4 +29,6 @@
 - *A delete ends every earlier life of its key,* so it is in vain only if each of those would show, or has been parted from. The trial asked for any one life, and would have merged an honestly removed life into the row that returns.
 - *The history passes over a change in vain,* in the two places that read entries. The trial put a new test at each of twenty uses of a verdict.
 
+**What I missed.** A founder whose clock read 1970 signed its own deletes with the time 0, and with anchors. Those were taken for purges, and were in vain at once. `TestRandomHistories` writes with such a clock, and caught it. A request now has a time of at least 1.
+
 **Evidence.** `TestCrowdedHistoriesWithPurges` compares the fold with the slow model, while verdicts change and constraints and tables are dropped around purges that are right or wrong. About half of its histories have a delete in vain, and one in forty an update.
