@@ -47,3 +47,8 @@ In a trial, a thief closed a shelter, and someone entered its water again. After
 
 **Nothing is left to try.** The submitter could refuse every drop that needs an adjustment, but the only way out is to delete each such row with its children, which is worse again.
 A [parting by itself](dropped-key-keeps-thiefs-cascade.md) would be harmless in a draft, but needs rules 3, and failed its own trial. And no operation in the root can descend from a group's, so no order of writing helps a partitioned table.
+
+**A device that lacked the old row.** Its insert may be a delivery or a total, as in [retyped-total-adds-up](retyped-total-adds-up.md). The submitter used to end the old life if it held that insert, so the count depended on who was online, and showed the sum until the adjustment came.
+It now leaves such a life: the two add up everywhere and at once, and are listed as `entered_again`. The cost is that a drop can change a row that shows.
+`TestARowThatReturnsIsListedWithOneWhoseDeviceLackedIt` tests that, and the search now compares the submitter with a replica that has the drop alone.
+That search then found one more such adjustment: the delete of a key whose old and new rows had both been removed. A parting already keeps the old row out, so the new row now returns, and only a key with an insert of rules 2 is deleted.

@@ -47,8 +47,8 @@ func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.Tab
 }
 
 // Rejoining rehearses a schema change on a copy of the tables, to find where it would make one row of several.
-// It visits each hidden life that would join a row which shows, and each hidden row that would return with lives
-// of several eras. S must come from Flush. It is safe on any goroutine.
+// It visits each hidden life that would join a row which shows and was entered in its place, and each hidden row that
+// would return with such a life. S must come from Flush. It is safe on any goroutine.
 func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Catalog, visit func(*schema.Table, merge.Conflict)) error {
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		var suspects []lsm.Entry
@@ -63,13 +63,13 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 			return
 		}
 		slices.SortFunc(suspects, func(a, b lsm.Entry) int { return bytes.Compare(a.Key, b.Key) })
-		former := maps.Clone(f.numbered)
+		former, source := maps.Clone(f.numbered), newConflictSource(f)
 		f.db.begin()
 		f.adopt(next, forwards)
 		f.parted.review(f)
 		for _, suspect := range suspects {
 			t := former[tableNumber(suspect.Key)]
-			for _, c := range f.rejoined(suspect) {
+			for _, c := range f.rejoined(suspect, source) {
 				visit(t.Table, c)
 			}
 		}
@@ -81,27 +81,49 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 }
 
 // rejoined compares a row with the state that it had before the change. See Rejoining.
-func (f *fold) rejoined(was lsm.Entry) (found []merge.Conflict) {
+func (f *fold) rejoined(was lsm.Entry, source *conflictSource) (found []merge.Conflict) {
 	t, key := f.splitKey(string(was.Key))
 	row := f.own.decode(f.rows.peek(string(was.Key)))
 	var before merge.Row
 	if t == nil || !row.Shown || f.hides(t, key) || !f.db.ok(asDamage(before.Decode(was.Value))) {
 		return nil
 	}
-	eras := map[int]bool{}
-	family := f.fetchedFamilyOf(t, key, row)
-	for _, life := range family.lives {
-		if row.IsMember(life.Name) || row.Parted.Has(life.Name) && !before.Parted.Has(life.Name) {
-			eras[life.Era] = true
+	members := slices.DeleteFunc(f.fetchedFamilyOf(t, key, row).lives, func(life judgedLife) bool { return !row.IsMember(life.Name) })
+	const mostCompared = 64 // so that a crowded key costs in proportion to its lives
+	latest := slices.DeleteFunc(slices.Clone(members), func(life judgedLife) bool { return before.Shown && !before.IsMember(life.Name) })
+	slices.SortStableFunc(latest, func(a, b judgedLife) int { return b.Era - a.Era })
+	latest = latest[:min(len(latest), mostCompared)]
+	for _, life := range members {
+		if before.Shown && before.IsMember(life.Name) {
+			continue
 		}
-		if before.Shown && row.IsMember(life.Name) && !before.IsMember(life.Name) {
+		var entries []merge.Stamp // of the row that the life would join
+		for _, other := range latest {
+			if before.Shown || other.Era > life.Era {
+				entries = append(entries, other.PresentInserts()...)
+			}
+		}
+		switch {
+		case !source.mayHaveReplaced(entries, life.Life):
+		case before.Shown:
 			found = append(found, merge.Conflict{Key: key, Life: op.MakeLives(life.Name), Hidden: true})
+		default:
+			return []merge.Conflict{{Key: key, Hidden: true}}
 		}
-	}
-	if !before.Shown && len(eras) > 1 {
-		return []merge.Conflict{{Key: key, Hidden: true}}
 	}
 	return found
+}
+
+// mayHaveReplaced reports whether one of some inserts was made in the place of a hidden life: its writer held the life, or could not part from it.
+// Otherwise they are concurrent inserts of one key. Those add up and are listed, as they would be had the inserts come after the schema change.
+func (s *conflictSource) mayHaveReplaced(inserts []merge.Stamp, hidden *merge.Life) bool {
+	return slices.ContainsFunc(inserts, func(insert merge.Stamp) bool {
+		isHeld := func(old merge.Stamp) bool {
+			return old.Pos == insert.Pos || old.Pos < insert.Pos && s.HasSeen(insert.Pos, old.Pos)
+		}
+		catalog := s.CatalogOf(insert.Pos)
+		return catalog == nil || !catalog.HasBonds() || slices.ContainsFunc(hidden.PresentInserts(), isHeld)
+	})
 }
 
 // visitRows visits the wanted ones among a table's rows that exist, in an order that is the same on every replica.

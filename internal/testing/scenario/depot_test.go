@@ -226,6 +226,15 @@ func (d *depot) execute(name, sql string, e depotStep) (isSaved bool) {
 	shown := d.rowsOn(p)
 	if strings.Contains(sql, "DROP CHECK") { // Hidden rows return, and so do the references to them.
 		maps.DeleteFunc(shown, func(r rowName, _ depotRow) bool { return e.after[r] == depotRow{} })
+		p.device.replace(must(p.device.Flush(p.device.shown)))
+		const selectSums = "SELECT table_name, key ->> 1 FROM tidewatch_conflicts WHERE kind = 'entered_again'"
+		for _, listed := range p.device.query(p.device.shown, selectSums).Rows {
+			// A row that was entered unaware of one that returns gains its amounts, and may get its values.
+			r := rowName{listed[0].Text(), listed[1].Text()}
+			if was, showed := e.after[r]; showed && shown[r].count != was.count && shown[r].count&was.count == was.count {
+				shown[r] = was
+			}
+		}
 		for r, row := range shown {
 			if e.after[r].cells[0] == "NULL" {
 				row.cells[0] = "NULL"

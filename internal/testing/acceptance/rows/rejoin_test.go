@@ -66,10 +66,14 @@ const waterAtTheGym = `INSERT INTO towns VALUES ('east')
 func TestAConstraintThatSeveralFoundersDropBringsNoOldRowIntoANewOne(t *testing.T) {
 	const enterAgain = "\nINSERT INTO stock VALUES ('water', 'hall', 'middle', 5)\nINSERT INTO orders VALUES ('monday', 'water', 1)"
 	const returned = `[["cots" 30] ["water" 5]]`
+	newStock, newOrders := returned, `[["monday" 1]]` // once both rows have been removed
+	if isUpgradeAsked(t) {                            // No parting keeps the old row out, so the key is deleted.
+		newStock, newOrders = `[["cots" 30]]`, `[]`
+	}
 	for name, c := range map[string]struct{ removal, dropped, stock, orders string }{
 		"its own foreign key":    {`DELETE FROM shelters WHERE id = 'gym'` + enterAgain, atAShelter, returned, `[["monday" 1]]`},
 		"its parent's":           {`DELETE FROM towns` + enterAgain, inATown, returned, `[["monday" 1]]`},
-		"both rows were removed": {`DELETE FROM towns` + enterAgain + "\nDELETE FROM shelters", atAShelter, `[["cots" 30]]`, `[]`},
+		"both rows were removed": {`DELETE FROM towns` + enterAgain + "\nDELETE FROM shelters", atAShelter, newStock, newOrders},
 		"its grandparent's": {"DELETE FROM towns\nINSERT INTO orders VALUES ('monday', NULL, 1)", inATown,
 			`[["cots" 30] ["water" 400]]`, `[["monday" 1] ["tuesday" 80]]`},
 	} {
@@ -145,8 +149,32 @@ func isOfTheLatest(count int64, inserts []enteredAmount) bool {
 	return false
 }
 
+// The rival's 5 may be a delivery that adds to the 400, so it is for a person to say. It must not depend on who is online.
+func TestARowThatReturnsIsListedWithOneWhoseDeviceLackedIt(t *testing.T) {
+	for _, isOnline := range []bool{true, false} {
+		t.Run(fmt.Sprint("the rival is online: ", isOnline), func(t *testing.T) {
+			t.Parallel()
+			b := newBoard(t)
+			rival := b.rival()
+			Play(t, b.first, waterAtTheGym+`DELETE FROM shelters WHERE id = 'gym'`)
+			time.Sleep(5 * time.Millisecond) // so that the clocks tell the inserts apart
+			Play(t, rival, `INSERT INTO stock VALUES ('water', NULL, NULL, 5)`)
+			if isOnline {
+				Carry(t, rival, b.first)
+			}
+			must(b.first.Submit(t.Context(), b.signDrop(atAShelter)))
+			Carry(t, rival, b.first)
+			Play(t, b.first, `SELECT quantity FROM stock WHERE id = 'water' => [[405]]`)
+			must(0, settle(t, b.first, "entered_again", applyTo()))
+			Play(t, b.first, `SELECT quantity FROM stock WHERE id = 'water' => [[5]]`)
+		})
+	}
+}
+
+// A row that changes must be listed as entered again.
+// A replica that gets the drop before the submitter's other writes must show the same.
 // The drop may be refused only for a row that has a hidden insert which is no older than the row.
-func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.T) {
+func TestNoRowThatShowsIsSilentlyChangedByAConstraintThatSeveralFoundersDrop(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*dropHistories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -170,10 +198,14 @@ func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.
 			const everything = `SELECT 'shelter', id, town, NULL, guests FROM shelters UNION ALL SELECT 'stock', * FROM stock
 				UNION ALL SELECT 'order', id, stock, NULL, quantity FROM orders`
 			var before [][]tidewatch.Value
+			bystander := OpenOffline(t, b.second)
 			for tries := 0; ; tries++ {
 				before = must(b.first.Query(t.Context(), everything)).Rows
-				_, err := b.first.Submit(t.Context(), b.signDrop([]string{inATown, atAShelter, onOneShelf}[seed%3]))
+				proposal := b.signDrop([]string{inATown, atAShelter, onOneShelf}[seed%3])
+				Carry(t, b.first, bystander)
+				_, err := b.first.Submit(t.Context(), proposal)
 				if err == nil {
+					must(bystander.ForceSubmit(t.Context(), proposal)) // which gives it the drop alone, as a link may
 					break
 				}
 				named := mustBeEnteredAgain.FindStringSubmatch(err.Error())
@@ -187,10 +219,15 @@ func TestNoRowThatShowsIsChangedByAConstraintThatSeveralFoundersDrop(t *testing.
 				}
 				Play(t, b.first, fmt.Sprintf("DELETE FROM %s WHERE id = '%s'\nINSERT INTO %[1]s (id) VALUES ('%[2]s')", named[1], named[2]))
 			}
-			after := fmt.Sprint(must(b.first.Query(t.Context(), everything)).Rows)
 			for _, row := range before {
-				if !strings.Contains(after, fmt.Sprint(row)) {
-					t.Errorf("%v is not among %s", row, after)
+				table, key := map[string]string{"shelter": "shelters", "stock": "stock", "order": "orders"}[row[0].Text()], row[1]
+				rowOn := func(db *tidewatch.DB) string {
+					return fmt.Sprint(must(db.Query(t.Context(), `WITH e (kind, id, a, b, n) AS (`+everything+`) SELECT * FROM e WHERE kind = ? AND id = ?`, row[0], key)).Rows)
+				}
+				const selectSums = `SELECT op FROM tidewatch_conflicts WHERE kind = 'entered_again' AND table_name = ? AND key ->> 0 = ?`
+				isListed := len(must(b.first.Query(t.Context(), selectSums, table, key)).Rows) > 0
+				if after := rowOn(b.first); after != rowOn(bystander) || !strings.Contains(after, fmt.Sprint(row)) && !isListed {
+					t.Errorf("%v has become %s, and %s with the drop alone", row, after, rowOn(bystander))
 				}
 			}
 		})
