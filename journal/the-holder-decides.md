@@ -65,6 +65,8 @@ The revoker's poll and its lock, the two countdowns of the automatic hand-over, 
 - **Values were not all that a wipe could lose.** A device also has writes that no peer has, its own or carried, and may be the only founder. `wipe` has each partition confirmed as a drop does, and confirms nothing for others meanwhile.
 - **Deleting the automatic hand-over left a phone no way to free what it had carried by file.** Hence `value release`.
 - **A hub sweeps once a minute, and a phone links for seconds.** Once erasure needed a link, such a hub would hardly ever have erased. It now sweeps as soon as it is synced in a group where something is due.
+- **"The keeper has erased it" was at first not enough if the device's own rows named the value.** But a revoked device hears of no later deletion, and so could never have been wiped.
+- **A revoked device cannot hand over to a keeper that was enrolled after the revocation.** Going by the keeper's credentials was tried, but a member shows those to no revoked device. That takes an export.
 - **One late erasure in a test was the test's.** It took the removal of one file to mean that the sweep was over, and a sweep removes its files in any order.
 - **Another was [the product's](bugs/idle-leaver-never-revisits.md).** It showed in 9 of some 150 runs on a busy disk, and in every run once each fsync was delayed by 0.1 to 0.9 s.
 

@@ -218,6 +218,20 @@ func TestARunawayQueryIsStopped(t *testing.T) {
 	}
 }
 
+func TestABrowserIsWipedOnlyOnceAPeerHasItsWrites(t *testing.T) {
+	l := newLaptop(t)
+	p := l.enrol("websocket")
+	p.Eval(`db.setPaused(true).then(() => stock("kept"))`)
+	p.expect("constraint", `codeOf(db.wipe())`)
+	p.Eval(`db.setPaused(false)`)
+	l.agreeWith(p)
+	p.Eval(`db.wipe()`)
+	p.expect("false", `db.hasJoined()`)
+	p.Eval(`db.join(%s)`, l.ticket("north"))
+	l.agreeWith(p)
+	p.expect("kept", items)
+}
+
 func TestABrowserJoinsOnlyByAGoodTicketAndCanStartAfresh(t *testing.T) {
 	l := newLaptop(t)
 	dir := t.TempDir()

@@ -185,6 +185,7 @@ type handOver struct {
 // offerToAll asks each trusted keeper that is linked, once. It reports whether anything has moved, and whether a keeper is to fetch a value.
 func (o *handOver) offerToAll(ctx context.Context) (hasMoved, isAwaited bool) {
 	k, before := o.keeper, len(o.unconfirmed)
+	hearsOfDeletions := !k.host.IsRevoked(k.self)
 	maps.DeleteFunc(o.unconfirmed, func(h value.Handle, _ bool) bool {
 		e, _ := k.vault.Entry(h) // The copy may have been erased, or have turned out to be damaged.
 		return !isLasting(e)
@@ -196,7 +197,7 @@ func (o *handOver) offerToAll(ctx context.Context) (hasMoved, isAwaited bool) {
 		}
 		for h, w := range s.offerAll(ctx, peer, o.unconfirmed) {
 			_, isNamed := k.naming(h) // The keeper may have yet to hear that the row is back.
-			if w == keeps || w == hasErased && !isNamed {
+			if w == keeps || w == hasErased && !(isNamed && hearsOfDeletions) {
 				delete(o.unconfirmed, h)
 			}
 			isAwaited = isAwaited || w == awaits

@@ -331,3 +331,31 @@ func TestAFolderThatHasLostItsLogIsNotWipedWithItsValues(t *testing.T) {
 	must(0, os.Rename(values, filepath.Join(d.dir, "values")))
 	d.expectNoWipe("has values", tidewatch.Wipe{AbandonWrites: true})
 }
+
+// A member shows its grant to no revoked device, so that device cannot tell a later keeper from a stranger.
+func TestARevokedDeviceHandsOverByFileToAKeeperThatWasEnrolledLater(t *testing.T) {
+	c := newCamp(t, tidewatch.ValueOptions{CacheBytes: 1 << 20})
+	keeper := c.enrol("north", -1)
+	handle, photo := c.leavePhotoIn("north", keeper)
+	acceptance.Await(t, keeper.DB, c.revoke(keeper))
+	heir := c.enrol("north", -1)
+	acceptance.Link(keeper.DB, heir.DB)
+	keeper.expectLastCopy(heir)
+	must(heir.take(keeper.backUp()))
+	keeper.wipe(tidewatch.Wipe{HandOver: tidewatch.HandOver{AbandonValues: true}})
+	heir.expect(handle, photo)
+}
+
+// A revoked device hears of no deletion, so its own rows name the value for good.
+func TestARevokedDeviceIsWipedThoughItsRowsNameAValueThatHasSinceBeenErased(t *testing.T) {
+	c := newCampWith(t, tidewatch.ValueOptions{}, notices)
+	leaver, handle := c.enrol("north", 0), c.hub.put("", []byte("roof"))
+	c.hub.exec(`INSERT INTO notices VALUES ('roof', ?)`, handle)
+	leaver.awaitValue(handle)
+	acceptance.Await(t, leaver.DB, c.revoke(leaver))
+	c.hub.exec(`DELETE FROM notices`)
+	c.hub.hurry()
+	c.eventually("the hub has erased the value", func() bool { return !c.hub.has(handle) })
+	leaver.reopen(tidewatch.Options{})
+	leaver.wipeTo()
+}
