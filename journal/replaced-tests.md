@@ -510,3 +510,36 @@ These are weaker:
 | testing/stories, by `kept` | That a device answers in the first play, if every follower of one of its groups has had another disk. That covers old disks and lost journals, and not only the wiped device that is recorded |
 
 It also found that a stall of 3 s could fail `TestARunningCopyDoesNotDisplaceALinkThatWorks`. That test now counts its 15 s from before the link opens. The change has had no second reader.
+
+## A ninth independent check
+
+It read the diffs of the existing tests, judges and stories that changed after caf34bae, for [saved rows](saved-rows.md), heirs, purges, sessions, custody and the standard raise. What no table below names is as strict, or stricter.
+It did not read the new tests line by line, nor the slow model's changes against the protocol.
+
+**Made strict again, after this check objected:**
+
+| test | what it had lost |
+| --- | --- |
+| check's `writeStock`, the load of `TestLargeTables` | One kind of write had stopped setting a label along with its recount. It does both again, in two statements |
+| The generators of scenario's `cascades_test.go` and `busy_key_test.go` | They had stopped making a `REPLACE` that also recounts |
+
+**Weaker than at caf34bae:**
+
+| test | what it no longer asks |
+| --- | --- |
+| `TestOneDeviceBehavesAsSQLiteDoes` | That at most 5% of transactions are refused. Saved rows have a further 2% of their own |
+| processors' `clash`, differential's netting, and check's `keysTemplates` | That a `REPLACE` which recounts in the same operation merges rightly. Their `REPLACE` keeps the count |
+| testing/stories, by `giveUpWhereStuck` | That one word of the owner's frees a device. Where the status asks for two, it gets two, and a second wait. That is how seed 821 passes |
+| `TestAReplayTellsOfNoOverwriteInADroppedTable`, and the deleted `TestAReplayTellsOfAClashAfterItsTableIsDropped` | That a replay tells of an overwrite in a table that has since been dropped. The first now demands the opposite. P54 was narrowed to match |
+| `TestAReplayTellsOfAnOverwriteByWhereItsWinnerWasRevived` | That the line has the revival's position. Any earlier position passes |
+| check's `syncWithARestoredPeer` and `sharedValue`, and `TestAHubThatCannotSaveVouchesForNobody` | That a device with only its key answers once it has one complete peer. It is now given its past peers, or need not answer yet. The product waits longer, by design |
+| check's three stories `random handovers` | Anything about `copied`, since no new write can be listed so. Recorded histories of caf34bae cover that conflict, but not at random |
+| 95 tests of catchup, groups and members, now on a fake clock | That computing fits within their limits, and anything about sockets. Their limits and steps are the same, and under the race detector they run as before |
+
+**Fault tests whose world changed with the product,** with the same seeds, bounds and lengths:
+
+- peering's model passes on hubs' signed cards, and `TestLiarsCutOffFewDevicesOfSmallGroups` passes in that model. Its liars withhold honest cards, and forge none.
+- `TestFellowsBehindNATsFindAHubFromAnOutsider` awaits links to the hub, where it awaited a relayed link between the phones. A new test has the relay, in a world with no hub.
+- Five waits in catchup ask that a hub's root is synced, where they asked that of a hub with a known loss. Their assertions are the same.
+
+**Eight expected failures became tests of a remedy, or went,** on the strength of [the proofs](attacking-the-proofs.md). A ninth, that of `held-back-proposal`, now asks that the write is listed and can be applied.
