@@ -33,7 +33,7 @@ type Config struct {
 	Out        string // gets a folder for each replica's record
 	Seed       uint64
 	Rules      Rules
-	Released   string // the binary of the first release. If it is set, that build makes the folders, and they are upgraded under load
+	Released   string // the binary of a release. If it is set, that build makes the folders, and they are upgraded under load
 	Groups     bool   // whether the database is partitioned
 	Discovery  bool   // whether the replicas find each other, on a lossy lan
 	Replicas   int
@@ -68,8 +68,8 @@ func Run(ctx context.Context, c Config) (*judge.Report, error) {
 	if c.Replicas < 2 {
 		return nil, errors.New("a check needs at least 2 replicas")
 	}
-	if c.Released != "" && c.Rules.first() != 1 {
-		return nil, errors.New("the first release has only rules 1: choose those")
+	if c.Released != "" && c.Rules == Latest {
+		return nil, errors.New("a release lacks the latest rules: choose that release's own, or earlier ones")
 	}
 	if entries, _ := os.ReadDir(c.Out); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: give a new folder for the records", c.Out)

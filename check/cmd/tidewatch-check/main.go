@@ -109,7 +109,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&c.Duration, "duration", 90*time.Second, "how long faults go on")
 	flags.DurationVar(&c.Hold, "hold", time.Second, "how long a fault usually lasts")
 	flags.IntVar(&c.Deliveries, "deliveries", len(liar.Deliveries), "in how many ways each attack is made before the faults; 0 for no liars")
-	flags.StringVar(&c.Released, "released", "", "the binary of the first release, whose folders are then upgraded under load; needs -rules 1")
+	flags.StringVar(&c.Released, "released", "", "the binary of a release, whose folders are then upgraded under load; needs -rules that it has")
 	flags.StringVar(&c.Attacks, "attacks", "", "before the faults, make just the attacks whose names contain this")
 	// This also checks how replicas choose peers. It is off because it needs root. Set it after a change to peering.
 	// It has no gain to measure. See journal/checking-from-outside.md.
