@@ -53,6 +53,8 @@ type Model struct {
 	lost           losses                       // by all the versions
 	isFormer       bool                         // the model only judges a parting, and no life is parted in it
 	claims         map[app.UniqueValue][]*write // by depth, id and place
+	purges         []*entry                     // parents first
+	vain           map[wire.Life]bool           // the changes of those that are in vain, by their names
 	causes         map[wire.ID]*cause
 	causesAreStale bool
 	rejudged       map[*entry]bool // those whose verdict is not what it was when rows were last read
@@ -109,6 +111,7 @@ func New(world *app.World) *Model {
 		claims:      map[app.UniqueValue][]*write{},
 		rejudged:    map[*entry]bool{},
 		causes:      map[wire.ID]*cause{},
+		vain:        map[wire.Life]bool{},
 	}
 	m.authoritySum.add(wire.Ref{Op: world.DB}.ID(), 1)
 	return m
@@ -199,6 +202,9 @@ func (m *Model) addChanges(e *entry) {
 
 func (m *Model) addWrites(e *entry) {
 	m.addChanges(e)
+	if m.isPurge(e) {
+		m.purges = append(m.purges, e)
+	}
 	if m.isLoose(e) {
 		m.loose = append(m.loose, e)
 		m.exposed[e.Author] = append(m.exposed[e.Author], e)

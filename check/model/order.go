@@ -18,6 +18,7 @@ type write struct {
 	begins   bool
 	count    *wire.Set // its addition or recount, if it has one
 	extent   extent
+	isInVain bool   // It is a purge's change, and no write.
 	sortTime uint64 // scratch, for row.liveWrites
 }
 
@@ -27,6 +28,7 @@ func (m *Model) newWrite(e *entry, place int) *write {
 	if c.Place != nil {
 		w.lives = append(slices.Clone(c.Lives), wire.ChangeName(e.ID, int(*c.Place)))
 	}
+	w.isInVain = len(m.vain) > 0 && m.vain[wire.ChangeName(e.ID, place)]
 	w.begins = c.Verb == wire.Insert && len(w.lives) == 0
 	if e.rulesNumber == 1 {
 		w.lives = []wire.Life{{}}
@@ -78,7 +80,7 @@ func (r *row) time(w *write, isLive func(*entry) bool) uint64 {
 			if time > anchor.Time {
 				break // The anchor can give no more.
 			}
-			if other.Depth < w.Depth && isLive(other.entry) {
+			if other.Depth < w.Depth && isLive(other.entry) && !other.isInVain {
 				time = max(time, 1+min(r.baseTime(other, isLive), anchor.Time, math.MaxInt64-1))
 			}
 		}

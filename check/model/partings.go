@@ -63,7 +63,7 @@ func (m *Model) shows(c *wire.Change, name wire.Life) bool {
 // former makes the rows of the view that judges an insert's parting on the ground of one table.
 func (m *Model) former(insert *entry, table uint64) *Model {
 	view := New(m.world)
-	view.ops, view.isFormer = m.ops, true
+	view.ops, view.vain, view.isFormer = m.ops, m.vain, true
 	versions := slices.SortedFunc(slices.Values(m.versions), byDepthAndID)
 	first := slices.IndexFunc(versions, func(v *entry) bool { return v.lost.has(table) })
 	for _, v := range versions[:first] {

@@ -66,7 +66,7 @@ func (r *row) insert(w *write) {
 // liveWrites gives those in the order of writes.
 func (r *row) liveWrites() []*write {
 	isLive := func(e *entry) bool { return e.live }
-	writes := slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool { return !w.live || w.extent == idle })
+	writes := slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool { return !w.live || w.isInVain || w.extent == idle })
 	if len(r.anchored) > 0 {
 		for _, w := range writes {
 			w.sortTime = r.time(w, isLive)
@@ -79,6 +79,9 @@ func (r *row) liveWrites() []*write {
 // refresh is called before rows are read, since verdicts may have changed.
 func (m *Model) refresh() {
 	defer m.reviewSettlements()
+	if len(m.rejudged) > 0 {
+		m.reviewPurges()
+	}
 	for e := range m.rejudged {
 		for _, w := range e.writes {
 			m.touch(w.row)
