@@ -138,7 +138,7 @@ var codes = []struct {
 	{ledger.ErrAllowanceSpent, ErrAllowanceSpent},
 	{ledger.ErrCrossPartition, ErrCrossPartition},
 	{ledger.ErrUpgradeNeeded, ErrUpgradeNeeded},
-	{node.ErrOldBuild, ErrUpgradeNeeded},
+	{sandbox.ErrOldBuild, ErrUpgradeNeeded},
 	{schema.ErrForbidden, ErrForbidden},
 	{op.ErrTooLarge, ErrTooLarge},
 	{schema.ErrConstraint, ErrConstraint},

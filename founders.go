@@ -2,7 +2,7 @@ package tidewatch
 
 import "tidewatch.example/tidewatch/internal/store/replica"
 
-// A Succession retires some founders, and adds at least as many. It needs rules 2, and cancels nothing.
+// A Succession retires some founders, and adds at least as many. It cancels nothing.
 // A retired key reads nothing more from a replica that has heard, once its own grants are revoked.
 // A whole threshold of any earlier set of founders can still act.
 type Succession struct {

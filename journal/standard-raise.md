@@ -27,6 +27,15 @@ A raise can no longer bar the concurrent writes that use a hole. No number had u
 - **A founder's raise to an unknown number** made the catalog's number look high enough, though no write descends from that raise. What is due is now decided by the raises that are held.
 - **The raise changed the comment that `migrate` checks,** so a schema that was printed before an upgrade was refused after it. The comment now leaves standard raises out.
 - **The raise sorts before nearly all versions,** so a merge dropped a `UNIQUE` that a founder had dropped later anyway, and raised an alert for it. A drop by a founder now ends the alert.
+- **An inviter asked the present rules where a ticket's grant would be,** and so after an upgrade no longer waited for the group in which the first release may have spent that ticket. Two tests that had to be rewritten showed it.
+
+## Three finds about upgrades
+
+| find | cause | fix |
+| --- | --- | --- |
+| A raise changed which writes a deleted row's history marks as having won | The history chose its method by the present rules | The row's own inserts choose it. The recorded folders of 4376b9f1 fail without that |
+| A grant with a name, retried after an upgrade from d1b82ab3, gave the grant's id where the first answer had the name's | The id is worked out at each retry, and caf34bae changed how. Both releases store the same bytes | The migration from log 10 notes that version in the journal. A folder that caf34bae has opened has lost that knowledge, and answers as caf34bae did. The same retry also changed once the name's group was dropped |
+| Seed 91830065 of the random histories under rules 1 had a new row's counter 500 too high | The fold and the slow model agreed, and the writer of rules 1 was wrong. A liar's row at the greatest time was hidden by a `UNIQUE`, and the insert under its key got no cause, and so kept the hidden count | That writer is gone. `TestANewRowInheritsNoCountFromAHiddenRowOfRules1` keeps the seed |
 
 ## Tests
 

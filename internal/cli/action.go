@@ -289,10 +289,7 @@ func migrateAction() action {
 			Short: "Change the schema",
 			Long: `FILE is the whole new schema. Show how it differs from the present schema, and ask before
 changing the schema on every replica. Changes that are unsafe while devices are apart are
-refused. Only the founders may migrate.
-
-A file that says only "RULES 3" raises the database's rules number instead. That cuts off
-every device whose build lacks those rules, until the device is upgraded.`,
+refused. Only the founders may migrate.`,
 			Example: "  tidewatch migrate app.sql\n  tidewatch migrate app.sql --yes",
 			Args:    takes(1, 1),
 		},

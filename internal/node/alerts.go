@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -191,16 +190,4 @@ func alertMetrics(r alert.Report) (metrics []apitype.Metric) {
 		metrics = append(metrics, apitype.Metric{Name: "allowance_left_bytes", Value: float64(r.Own.Left), Help: "What this device may still write."})
 	}
 	return metrics
-}
-
-// raiseWarning says how many of the linked peers a raise of the rules would cut off.
-func raiseWarning(peers []engine.PeerStatus, rules uint32) string {
-	behind := 0
-	for _, p := range peers {
-		behind += oneIf(p.Rules < uint64(rules))
-	}
-	if behind == 0 {
-		return fmt.Sprintf("no peer that is linked now lacks rules %d, but any absent device that does is cut off until it is upgraded", rules)
-	}
-	return fmt.Sprintf("%d of the %d peers that are linked now lack rules %d. Every such device is cut off until it is upgraded", behind, len(peers), rules)
 }

@@ -68,8 +68,6 @@ var (
 	ErrStopped = errors.New("the replica is restarting")
 	// ErrCatchingUp means that an answer might lack what the peers have.
 	ErrCatchingUp = errors.New("catching up")
-	// ErrOldBuild means that an action needs rules that this build lacks.
-	ErrOldBuild = errors.New("this build is too old")
 	// ErrOverloaded means that a queue is full.
 	ErrOverloaded = errors.New("overloaded")
 )

@@ -37,7 +37,7 @@ func (c *Catalog) misfitRules(ch *op.Change) string {
 	case needsRules1 && c.HasLives():
 		return "only rules 1 have causes and sources"
 	case len(ch.References) > limit.TableParts && c.rules < 3:
-		return "a foreign key beyond a table's 64th can be given a value only under rules 3; have the founders raise the rules"
+		return "a foreign key beyond a table's 64th can be given a value only from rules 3 on"
 	}
 	return ""
 }

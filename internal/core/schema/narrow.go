@@ -60,9 +60,6 @@ func (r rule) appendMeaning(b []byte) []byte {
 // Narrows reports whether v may take away anything that the policies of some other
 // versions allow. Those must hold the past of each, and come before their ancestors.
 func (v *Version) Narrows(others iter.Seq[*Version]) bool {
-	if v.mendsHole() {
-		return true
-	}
 	for id, w := range v.wordings {
 		if !w.amends {
 			continue
@@ -98,9 +95,6 @@ func (c *Catalog) Warrant(ch *op.Change, author op.Key, held []Held) Warrant {
 
 // Affects reports whether v may take the warrant away.
 func (v *Version) Affects(w *Warrant) bool {
-	if v.mendsHole() {
-		return true
-	}
 	if w.policy == nil {
 		return false
 	}

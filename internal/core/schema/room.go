@@ -14,9 +14,8 @@ const mostTables = limit.Tables - 1
 
 // A room is the numbers for a catalog's tables, or for a table's columns.
 type room struct {
-	ever  int // how many have been added, dropped ones included
-	first int // those of the genesis, or of the version that made the table, which every founder has
-	kept  int // those of the first that were present when the last of them was added
+	ever int // how many have been added, dropped ones included
+	kept int // those of the genesis, or of the version that made the table, that were present when the last of them was added
 }
 
 // take claims a number, if a merge has one left. From rules 3 on, a drop frees its number.
@@ -26,24 +25,20 @@ func (r *room) take(c *Catalog, present, size int, isLate bool) bool {
 	}
 	r.ever++
 	if !isLate {
-		r.first, r.kept = r.first+1, present+1
+		r.kept = present + 1
 	}
 	return true
 }
 
-// noteShare records it in the version if one more would be beyond a founder's share of a room. Late counts the present ones that are not among the first.
+// noteShare records it in the version if one more would be beyond a founder's share of a room. Late counts the present ones that were added later than those.
 func (c *compiler) noteShare(name, kind string, r room, late, size int) {
 	founders := max(1, len(c.catalog.founders.Keys))
-	first, remedy := r.kept, "drop some of those first"
-	if c.catalog.rules < 3 {
-		first, late, remedy = r.first, r.ever-r.first, "dropped ones count until the database is raised to rules 3"
-	}
-	share := (size - first) / founders
+	share := (size - r.kept) / founders
 	if c.version.overShare != nil || late < share {
 		return
 	}
-	c.version.overShare = fmt.Errorf("%w: there is no room for %s: with %d founders, only %d %s may be added, so that all fit if each adds as many while apart; %s",
-		ErrConstraint, name, founders, share, kind, remedy)
+	c.version.overShare = fmt.Errorf("%w: there is no room for %s: with %d founders, only %d %s may be added, so that all fit if each adds as many while apart; drop some of those first",
+		ErrConstraint, name, founders, share, kind)
 }
 
 func countOf[T any](list []T, counts func(T) bool) (n int) {

@@ -1,12 +1,8 @@
 package schema
 
 import (
-	"slices"
 	"strconv"
 	"strings"
-
-	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // An amendment is what one rules number changes. It applies in the catalogs that have
@@ -14,13 +10,9 @@ import (
 type amendment struct {
 	rules     uint32
 	functions map[string]*function // that expressions may now call
-	// forbids mends a hole, and may be nil. The changes that it picks out are invalid, whoever
-	// makes them. A raise bars those that are concurrent with it, or a thief would go on making
-	// them under the old number.
-	forbids func(*Table, *op.Change) bool
 }
 
-// amendments lists the numbers, up to limit.Rules, that add a function or mend a hole.
+// amendments lists the numbers, up to limit.Rules, that add a function.
 var amendments []amendment
 
 // function finds a function that the catalog's rules have, or returns nil.
@@ -31,16 +23,6 @@ func (c *Catalog) function(name string) *function {
 		}
 	}
 	return functions[name]
-}
-
-// forbiddenSince is the rules number that forbids a change to the table, or 0 if none does.
-func (t *Table) forbiddenSince(ch *op.Change) uint32 {
-	for _, a := range amendments {
-		if a.forbids != nil && a.rules <= t.catalog.rules && a.forbids(t, ch) {
-			return a.rules
-		}
-	}
-	return 0
 }
 
 // RaiseText is the whole text of the schema change that raises a database's
@@ -61,16 +43,11 @@ func ParseRaise(text string) (rules uint32, ok bool) {
 // Rules is the highest rules number that the genesis or a raise states.
 func (c *Catalog) Rules() uint32 { return c.rules }
 
-// compileRaise makes the version of a raise, which changes nothing else.
+// compileRaise makes the version of a raise, which changes nothing else and bars nothing.
 func (c *compiler) compileRaise(rules uint32) {
 	c.version.Raise = rules
-	c.version.barrier = rules <= limit.Rules && slices.ContainsFunc(amendments, func(a amendment) bool {
-		return a.forbids != nil && c.catalog.rules < a.rules && a.rules <= rules
-	})
 	c.stateRules(rules)
 }
-
-func (v *Version) mendsHole() bool { return v.barrier && v.Raise != 0 }
 
 func (c *compiler) stateRules(rules uint32) {
 	c.edit(func(c *Catalog) { c.rules = max(c.rules, rules) })

@@ -127,7 +127,7 @@ func (c *Catalog) CheckSuccession(s Succession) error {
 		return fmt.Errorf("%w: %s", ErrConstraint, fmt.Sprintf(format, args...))
 	}
 	if c.rules < SuccessionRules {
-		return refuse("the founders are fixed under rules %d; first migrate to a file that says only %s", c.rules, RaiseText(SuccessionRules))
+		return refuse("the founders are fixed under rules %d", c.rules)
 	}
 	for _, k := range s.Retire {
 		if !f.Has(k) {

@@ -103,6 +103,9 @@ func (l *Log) levelJournal() error {
 		return l.uncut
 	}
 	if l.lacksHeader { // The journal must have all that the earlier version's files have before the header changes.
+		if err := l.rememberVersion(); err != nil {
+			return err
+		}
 		if err := l.journal.Flush(); err != nil {
 			return err
 		}

@@ -53,6 +53,7 @@ type Log struct {
 	answers     []local.Answer // staged
 	isLevel     bool           // the journal has all that the log has saved
 	lacksHeader bool           // the file's header is damaged, or is that of the earlier version
+	isVersion10 bool           // the header was of that version when the log was opened
 
 	undo      flat.Array[chainUndo]
 	refusal   error // why the next Sync must fail

@@ -332,6 +332,7 @@ func (r *recovery) checkHeader() error {
 	}
 	hasEarlier, err := local.HasEarlier(r.fs)
 	r.lacksHeader, r.hasEarlierHeader = r.sectors.size > 0 || hasEarlier, magicOf(got) == migratedMagic
+	r.isVersion10 = magicOf(got) == magic10
 	if r.lacksHeader || err != nil {
 		return err
 	}

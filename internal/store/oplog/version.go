@@ -21,7 +21,9 @@ const migratedMagic = "tidewatch log 9\n"
 
 // previousMagics began the logs that differ from ours only in their headers. The header changes at the first open, so that the build
 // which wrote it refuses the folder: that build would take the standard raise for damage, or misread the floor and erase values.
-var previousMagics = []string{"tidewatch log 11", "tidewatch log 10"}
+var previousMagics = []string{"tidewatch log 11", magic10}
+
+const magic10 = "tidewatch log 10"
 
 // readableMagics began the logs that this build opens.
 var readableMagics = slices.Concat([]string{logMagic}, previousMagics, []string{migratedMagic})
@@ -93,4 +95,18 @@ func refuseOtherVersion(got []byte) error {
 	return fmt.Errorf("%s is a %q, and this build reads only from %q to %q, so the folder was left as it is; "+
 		"use the older or newer build that made it, which can also give its rows with tidewatch export --sqlite",
 		logFile, strings.TrimSpace(magic), strings.TrimSpace(migratedMagic), logMagic)
+}
+
+// version10Fact is set in the journal of a log that this build has migrated from version 10.
+const version10Fact = "log: was of version 10"
+
+// WasOfVersion10 reports whether the last earlier build to use the folder was d1b82ab3. Nothing else in its journal says so.
+func (l *Log) WasOfVersion10() bool { return l.isVersion10 || l.journal.Get(version10Fact) != nil }
+
+// rememberVersion comes before the header changes.
+func (l *Log) rememberVersion() error {
+	if !l.isVersion10 {
+		return nil
+	}
+	return l.journal.Put(version10Fact, []byte{1})
 }

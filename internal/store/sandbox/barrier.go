@@ -9,7 +9,7 @@ import (
 )
 
 // An operation that drops or replaces a policy cancels the concurrent writes that the policies then forbid, and no
-// later policy revives them. So if a transaction goes on to give that table a policy, both must be in one operation.
+// later policy revives them. So if a transaction goes on to give that table a policy, both must be in one stage.
 
 // joinBarrier sets JoinsLast as the last of some steps needs. Base is the schema before the first.
 func joinBarrier(base *schema.Catalog, steps []Step) ([]Step, error) {
@@ -39,9 +39,8 @@ func joinBarrier(base *schema.Catalog, steps []Step) ([]Step, error) {
 		joined[i].JoinsLast = true
 	}
 	// The statements of one text are not checked strictly in order, so it may mean something else.
-	hasEdits := slices.ContainsFunc(joined[first:], func(s Step) bool { return s.Schema == "" })
-	outcome, err := Extend(before(first), Operations(joined[first:])[0].Schema)
-	if hasEdits || err != nil || !slices.Equal(statementsOf(outcome), statementsOf(last.Catalog)) {
+	outcome, err := Extend(before(first), joinStages(joined[first:])[0].Schema)
+	if err != nil || !slices.Equal(statementsOf(outcome), statementsOf(last.Catalog)) {
 		return nil, fmt.Errorf("%w: this transaction has dropped or replaced a policy of %s, which would cancel other devices' writes before this one took effect; "+
 			"change each policy once, in statements that follow one another", ErrSyntax, table.Name)
 	}
@@ -72,8 +71,8 @@ func statementsOf(c *schema.Catalog) []string {
 	return lines
 }
 
-// Operations joins the steps that share an operation.
-func Operations(steps []Step) (joined []Step) {
+// joinStages joins the steps that share a stage.
+func joinStages(steps []Step) (joined []Step) {
 	for _, step := range steps {
 		if last := len(joined) - 1; step.JoinsLast {
 			joined[last].Schema += "\n;\n" + step.Schema

@@ -10,13 +10,13 @@ import (
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
-// Under rules 2 a transaction is one operation, even if it changes the schema, and all its rows are numbered by the schema that it ends with.
+// A transaction is one operation, even if it changes the schema, and all its rows are numbered by the schema that it ends with.
 // So at each schema change, what it has written so far is carried over as if it had been written under the new schema.
 
 // Whole joins the steps of a transaction that has changed the schema. Only the last may have edits.
 func Whole(steps []Step) Step {
 	var stages []string
-	for _, step := range Operations(steps) {
+	for _, step := range joinStages(steps) {
 		if step.Schema != "" {
 			stages = append(stages, step.Schema)
 		}

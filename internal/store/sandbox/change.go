@@ -53,9 +53,9 @@ func (r *row) open() *change {
 	return r.last
 }
 
-// enter inserts a row where none shows. The columns and counters start afresh, so under rules 1 the earlier changes are void. Under
-// rules 2 they belong to another life, and decide whether a cascade hides that life and what it holds if it comes back.
-func (r *row) enter(values []op.Value, hasLives bool) {
+// enter inserts a row where none shows. The columns and counters start afresh.
+// The earlier changes belong to another life, and decide whether a cascade hides that life and what it holds if it comes back.
+func (r *row) enter(values []op.Value) {
 	c := r.newChange(op.Insert, nil, values)
 	switch {
 	case r.vacated:
@@ -63,7 +63,7 @@ func (r *row) enter(values []op.Value, hasLives bool) {
 	case r.isCascaded():
 		c.origin = afterCascade
 	}
-	if r.existed && hasLives {
+	if r.existed {
 		c.earlier = r.last
 		if r.last != nil && r.last.verb == op.Delete {
 			c.earlier = r.last.earlier // The insert's origin stands for the delete.
@@ -189,7 +189,7 @@ func (cs *changeSet) changes() []rowChange {
 		for c := r.last; c != nil; c = c.earlier {
 			if c == r.last && (r.isOpen || c.verb == op.Delete) {
 				final = append(final, rowChange{c, r, first.at})
-				if (c.origin == afterCascade || c.verb == op.Delete) && cs.catalog.HasLives() {
+				if c.origin == afterCascade || c.verb == op.Delete {
 					final[len(final)-1].at = c.madeAt
 				}
 			} else {
@@ -242,7 +242,7 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed, spa
 	if c.verb == op.Update {
 		edit.Unchanged = c.unchanged()
 	}
-	if cs.catalog.HasLives() && (c.verb == op.Update || c.origin == afterReplace) {
+	if c.verb == op.Update || c.origin == afterReplace {
 		edit.Saved = c.saved
 	}
 	for i := range c.references {

@@ -1,10 +1,12 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"unicode"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
@@ -23,6 +25,11 @@ func Proofread(current *schema.Catalog, text string) error {
 
 // Diff is schema.Diff for a text that someone has just written.
 func Diff(current *schema.Catalog, text string) (schema.Migration, error) {
+	if rules, raises := schema.ParseRaise(strings.TrimRight(strings.TrimSpace(text), ";")); raises && rules > limit.Rules {
+		return schema.Migration{}, fmt.Errorf("%w: it has rules %d, so it cannot raise them to %d; a newer build does that by itself", ErrOldBuild, limit.Rules, rules)
+	} else if raises { // Every database has been raised to this build's rules.
+		return schema.Migration{}, nil
+	}
 	if err := refusePasted(current, text); err != nil {
 		return schema.Migration{}, err
 	}
@@ -32,6 +39,9 @@ func Diff(current *schema.Catalog, text string) (schema.Migration, error) {
 	}
 	return m, current.CheckBase(text)
 }
+
+// ErrOldBuild refuses a raise to rules that this build lacks.
+var ErrOldBuild = errors.New("this build is too old")
 
 // refusePasted refuses the characters that word processors and web pages put in the place of SQL's own. Current may be nil.
 func refusePasted(current *schema.Catalog, text string) error {

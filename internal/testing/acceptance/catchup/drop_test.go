@@ -152,7 +152,7 @@ func TestARetryGetsItsWholeFirstAnswerAfterItsGroupIsDropped(t *testing.T) {
 	}
 	action := tidewatch.Action{RequestID: "both"}
 	for _, group := range []string{"north", "south"} {
-		action.Grants = append(action.Grants, tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: group})
+		action.Grants = append(action.Grants, tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "volunteer", Scope: group, Name: "Vera"})
 	}
 	answers := func() string {
 		must(0, laptop.Ready(t.Context()))

@@ -33,6 +33,10 @@ func (b board) upgradedIfAsked() board {
 	if !isUpgradeAsked(b.t) {
 		return b
 	}
+	return b.upgradedFromRules2()
+}
+
+func (b board) upgradedFromRules2() board {
 	old := Backdate(b.t, 2)
 	return board{b.t, old.Device(b.first), old.Dir(must(tidewatch.DeviceKey(b.second)))}
 }
@@ -60,6 +64,24 @@ func TestAfterAnUpgradeFromRules2(t *testing.T) {
 	t.Run("a UNIQUE", TestANewUniqueTakesNoAppliedAmountOut)
 	t.Run("a thief's value", TestARewordedCheckLosesNoAppliedValueThatAThiefHasCovered)
 	t.Run("a cycle", TestACascadeLeavesNoCycleOfLives)
+}
+
+// The insert of rules 2 has no parting from the old row, so only an adjustment can keep that row out.
+func TestADeviceThatMayNotKeepARowOfRules2OutRefusesToSubmitTheDrop(t *testing.T) {
+	t.Parallel()
+	b := newBoard(t)
+	Play(t, b.first, waterAtTheGym+"DELETE FROM towns\nINSERT INTO stock VALUES ('water', 'hall', 'middle', 5)")
+	b = b.upgradedFromRules2()
+	proposal := b.signDrop(atAShelter)
+	other := OpenOffline(t, b.second)
+	Carry(t, b.first, other)
+	if _, err := other.Submit(t.Context(), proposal); err == nil || !strings.Contains(err.Error(), `stock ["water"]`) {
+		t.Fatalf("got %v, want a refusal that names the row", err)
+	}
+	Play(t, other, `SELECT id, quantity FROM stock => [["water" 5]]`)
+	if result := must(other.ForceSubmit(t.Context(), proposal)); !strings.Contains(result.Warning, `stock ["water"]`) {
+		t.Errorf("the warning %q does not name the row", result.Warning)
+	}
 }
 
 func TestTheOneLifeOfRules1GoesOnAfterAnUpgrade(t *testing.T) {

@@ -116,5 +116,5 @@ func (d *device) retries() (calls []released.Call) {
 		retry := object{"statements": []object{{"sql": "DELETE FROM forgotten_request"}}, "request_id": id}
 		calls = append(calls, d.ask("POST", "/v1/execute", retry))
 	}
-	return calls
+	return append(calls, d.actions...)
 }

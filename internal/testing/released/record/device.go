@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"tidewatch.example/tidewatch/internal/testing/released"
 )
 
 const anyPort = "127.0.0.1:0"
@@ -26,7 +28,8 @@ type device struct {
 	addr           string // where peers reach the device
 	follow         []string
 	isIncomplete   bool
-	requestIDs     []string // of the device's writes
+	requestIDs     []string        // of the device's writes
+	actions        []released.Call // its requests for grants, with their first answers
 
 	serve      *exec.Cmd
 	api, token string

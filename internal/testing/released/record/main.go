@@ -26,6 +26,7 @@ func main() {
 	commit := flag.String("commit", "d1b82ab3", "the released commit, which names the fixtures")
 	program := flag.String("program", "", "a build of that commit")
 	out := flag.String("out", ".", "the folder for the fixtures")
+	only := flag.String("story", "", "the one story to record, for a release that has the others already")
 	flag.Parse()
 
 	scratch := must(os.MkdirTemp("", "tidewatch-record-"))
@@ -33,7 +34,11 @@ func main() {
 	if *program == "" {
 		*program = build(*commit, scratch)
 	}
-	for name, story := range map[string]func(*world){"plain": plainStory, "groups": groupsStory, "values": valuesStory, "encrypted": encryptedStory} {
+	stories := map[string]func(*world){"plain": plainStory, "groups": groupsStory, "values": valuesStory, "encrypted": encryptedStory, "requests": requestsStory}
+	for name, story := range stories {
+		if *only != "" && name != *only {
+			continue
+		}
 		w := &world{program: *program, dir: filepath.Join(scratch, name)}
 		check(os.Mkdir(w.dir, 0o700))
 		story(w)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"tidewatch.example/tidewatch/internal/testing/released"
@@ -202,6 +203,20 @@ func groupsStory(w *world) {
 	stop(hub, north, dropper, phone, damaged)
 	damaged.decay("this decays")
 	w.kept = append(all, late)
+}
+
+// requestsStory is a database with groups, in which grants have been asked for with request ids. A name in a group is an operation of its own.
+func requestsStory(w *world) {
+	hub := w.device("hub")
+	hub.found(groupsSchema)
+	for i, g := range [][2]string{{"coordinator", "north"}, {"volunteer", "north"}, {"volunteer", "south"}} {
+		id := fmt.Sprint("grant-", i)
+		request := object{"key": w.device(id).key, "role": g[0], "scope": g[1], "name": id, "request_id": id}
+		hub.actions = append(hub.actions, hub.ask("POST", "/v1/grants", request, "op", "ops"))
+	}
+	hub.run("export", filepath.Join(w.dir, released.BackupFile))
+	hub.stop()
+	w.kept = []*device{hub}
 }
 
 // note marks an operation as a moment for past views.
