@@ -5,17 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
 )
-
-func expectRefusal(t *testing.T, db *tidewatch.DB, sql, reason string) {
-	t.Helper()
-	if _, err := db.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), reason) {
-		t.Fatalf("%s gave %v, and should be refused with %q", sql, err, reason)
-	}
-}
 
 // The table has one column, and has had one fewer than a table may have.
 func TestAMergeKeepsATablesLastColumns(t *testing.T) {
