@@ -180,6 +180,8 @@ type Enrolment struct {
 	Scope string `json:"scope"`
 	Name  string `json:"name,omitempty"`
 	Op    ID     `json:"op"` // that made the grant
+	// Warning is set if the device replaces another, whose rows stay with the lost key.
+	Warning string `json:"warning,omitempty"`
 }
 
 // Join has the inviter grant this device's key what the ticket is good for, and

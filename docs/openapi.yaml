@@ -1259,6 +1259,7 @@ components:
           required: [db, op]
           properties:
             name: {type: string}
+            warning: {type: string}
             db: {$ref: "#/components/schemas/Hex"}
             op: {$ref: "#/components/schemas/Hex"}
 

@@ -26,6 +26,8 @@ Only the founders may state one, unless the role is `REPLACEABLE`. A device take
 | | `acts_as` | Chosen |
 | What becomes of the conflict `copied`? | Delete it, as the trial did: about 600 lines | Lost. caf34bae is released, and a thief's value in one of its copies would go unlisted |
 | | Keep it for writes under rules 1 to 3 | Chosen. Its tests now begin from 24 histories that caf34bae made |
+| Does a ticket for two roles hand on the identity if only one is `REPLACEABLE`? | With that role | Lost. An independent check found that the other role could then write no row by `author()`, not even a new one |
+| | No | Chosen. `replace` and `join` warn |
 | May a member spend a replacement's ticket? | Yes, as in the trial | Lost. Its own rows would no longer be those of its `author()` |
 
 ## What it costs

@@ -84,6 +84,7 @@ func (g *globals) join(ctx context.Context, t tidewatch.Ticket, name string, add
 	return g.show(e, func() {
 		g.printf("Joined the database %s as %s in %s, with the key %s. It holds %s.\n",
 			e.DB.Short(), terminal.Line(e.Role), terminal.Line(e.Scope), terminal.Line(who(e.Key, e.Name)), terminal.Count(s.Position, "operation"))
+		printWarning(g.out, terminal.Line(e.Warning))
 		if s.Values != nil && s.Values.Missing > 0 {
 			g.printf("It has yet to fetch %s that the rows name.\n", terminal.Count(s.Values.Missing, "value"))
 		}

@@ -512,4 +512,6 @@ export interface Enrolment extends Grant {
   db: Id;
   /** The operation that made the grant. Once it is visible, the device has all that its inviter had. */
   op: Id;
+  /** Set if the device replaces another, whose rows stay with the lost key. */
+  warning?: string;
 }

@@ -147,6 +147,8 @@ type Enrolment struct {
 	Scope string `json:"scope"`
 	Name  string `json:"name,omitempty"`
 	Op    op.ID  `json:"op"` // that made the grant
+	// Warning is set if the device replaces another, whose rows stay with the lost key.
+	Warning string `json:"warning,omitempty"`
 }
 
 // NewBook returns the book in a folder, which it reads at first use.

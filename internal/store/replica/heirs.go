@@ -40,7 +40,7 @@ func (r *Replica) identityFor(g apitype.Grant, right schema.Held, by actor) (as 
 	as = r.Author.IdentityToRepeat(self, g.Key, right)
 	switch {
 	case as != op.Key{} && refusal != nil:
-		return op.Key{}, fmt.Sprintf("the device %s has replaced %s, but %s is not REPLACEABLE, so that role does not reach the lost device's rows", g.Key.Short(), as.Short(), g.Role), nil
+		return op.Key{}, fmt.Sprintf("the device %s has replaced %s, but %s is not REPLACEABLE, so that role cannot write the rows that name the device by author(), old or new", g.Key.Short(), as.Short(), g.Role), nil
 	case as == op.Key{} && r.Author.IsHeir(g.Key):
 		return as, fmt.Sprintf("the device %s has a grant in another key's place, and this grant is for its own key alone. "+
 			"If it rightly replaces that key here too, grant the role again with --replaces", g.Key.Short()), nil

@@ -95,12 +95,11 @@ function Decision({ conflict, reload }: { conflict: Conflict; reload(): Promise<
     await db.settle({ conflict: conflict.id, decision, ...target });
     await reload();
   }
-  /** Before rules 3 a missing row is not made here, since its empty note would beat one that this phone has yet to receive. */
   const moveTo = (target: Target) => settle("apply", target).catch(async (error) => {
     const lacksRow = error instanceof TidewatchError && error.code === "not_found" && (await reload()).some(({ id }) => id === conflict.id);
     if (!lacksRow) throw error;
     const begin = beginnings[conflict.table_name];
-    if (begin && (await db.status()).rules >= 3) {
+    if (begin) {
       await write(begin, target.row);
       return settle("apply", target);
     }

@@ -158,3 +158,18 @@ func TestSeveralFoundersCanNameAnHeir(t *testing.T) {
 	Carry(t, c.hq, heir)
 	Play(t, heir, "UPDATE totals SET hours = hours + 1\n"+ownHours+` => [[5]]`)
 }
+
+func TestASuccessorWithOneRoleThatIsNotReplaceableStaysItselfAndIsTold(t *testing.T) {
+	o, ctx := newOffice(t, "REPLACEABLE"), t.Context()
+	Await(t, o.clerk, must(o.Hub.Exec(ctx, `CREATE ROLE driver GRANTED BY clerk`)))
+	o.grant(o.clerk, o.lost, tidewatch.Grant{Role: "driver", Scope: "north"})
+	_, ticket, err := o.clerk.Replace(ctx, tidewatch.Replacement{Revocation: tidewatch.Revocation{Key: o.lost.Key(), KeepAll: true}})
+	phone := o.Open(t.TempDir(), tidewatch.Options{})
+	if warning := must(phone.Join(ctx, must(ticket, err))).Warning; !strings.Contains(warning, "driver is not REPLACEABLE") {
+		t.Errorf("the join's warning is %q", warning)
+	}
+	must(0, phone.Ready(ctx))
+	if status := must(phone.Status()); status.ActsAs != status.Key {
+		t.Errorf("the phone acts as %s", status.ActsAs)
+	}
+}
