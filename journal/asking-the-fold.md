@@ -27,6 +27,7 @@ A short cut passed over an insert that the writer had seen, unless a verdict had
 
 **Wrong guesses.**
 
+- I had an open stream tell of each overwrite once. The volunteers' app takes its notice down while the winner is cancelled, and its test showed that the line must come again.
 - I first blamed that fault on the position of a life that returns, which was then the last operation that the answer had read. That position did drift with later writes, so it is now the first length of the log at which both lives show.
 - Under rules 1, an unseen addition is not left out because a retyped row *ends* it. It is left out because it precedes the row's new birth. The replacer is the birth.
 

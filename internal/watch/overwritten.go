@@ -3,7 +3,6 @@ package watch
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 
@@ -38,8 +37,6 @@ type overwriteWatch struct {
 	disturbances tables.Disturbances // as of the last scan
 	ancestry     oplog.Ancestry
 	pasts        tables.KnownPasts
-	// told has the overwrites of watched changes that examine has returned, so that an open stream tells of each once.
-	told map[oplog.Pos][]oplog.Pos
 }
 
 type ownChange struct {
@@ -52,6 +49,8 @@ type ownChange struct {
 	timeMs    int64 // the earliest time that the change can have in the order of writes
 	isSuspect bool
 	isSpent   bool // by the last answer, nothing of the change is left to beat
+	// overwrites is those of the last answer, of which the reader hears only once while they hold.
+	overwrites []tables.Overwrite
 }
 
 // An overwrite says that the operation by has beaten some of the operation own. Its line follows the operation at since.
@@ -61,7 +60,7 @@ type overwrite struct{ own, by, since oplog.Pos }
 const longestScan = 8 * limit.WatchedChanges
 
 func newOverwriteWatch(self op.Key) *overwriteWatch {
-	return &overwriteWatch{self: self, tips: map[oplog.Author]oplog.Pos{}, pasts: tables.KnownPasts{}, told: map[oplog.Pos][]oplog.Pos{}}
+	return &overwriteWatch{self: self, tips: map[oplog.Author]oplog.Pos{}, pasts: tables.KnownPasts{}}
 }
 
 // recall begins again with this device's latest changes in a snapshot, given the tips of its chains.
@@ -73,7 +72,6 @@ func (w *overwriteWatch) recall(s *replica.Snapshot, tips []oplog.Pos) error {
 			return err
 		}
 	}
-	maps.DeleteFunc(w.told, func(own oplog.Pos, _ []oplog.Pos) bool { return len(w.changes) == 0 || own < w.changes[0].Pos })
 	return nil
 }
 
@@ -199,9 +197,6 @@ func (w *overwriteWatch) remember(own *ownChange) {
 	for _, claim := range oldest.claims {
 		dropFirst(w.byClaim, claim)
 	}
-	if w.changes[0].Pos != oldest.Pos {
-		delete(w.told, oldest.Pos)
-	}
 }
 
 func dropFirst[K comparable](index map[K][]*ownChange, key K) {
@@ -215,7 +210,11 @@ func dropFirst[K comparable](index map[K][]*ownChange, key K) {
 func (w *overwriteWatch) examine(ctx context.Context, s *replica.Snapshot, told oplog.Pos, rejudged []oplog.Pos, newsAt oplog.Pos) ([]overwrite, error) {
 	var suspects []*ownChange
 	var spots []conflict.Spot
+	isHeard := map[overwrite]bool{}
 	for _, own := range w.changes {
+		for _, o := range own.overwrites {
+			isHeard[overwrite{own: own.Pos, by: o.By}] = true
+		}
 		if own.isSuspect {
 			suspects, spots = append(suspects, own), append(spots, own.Spot)
 		}
@@ -230,16 +229,16 @@ func (w *overwriteWatch) examine(ctx context.Context, s *replica.Snapshot, told 
 	}
 	var found []overwrite
 	for i, own := range suspects {
-		own.isSuspect, own.isSpent = false, losses[i].IsTotal
+		own.isSuspect, own.isSpent, own.overwrites = false, losses[i].IsTotal, losses[i].Overwrites
 		for _, o := range losses[i].Overwrites {
-			isOld := o.Since <= told
-			if isOld && !losses[i].RestsOnNews || slices.Contains(w.told[own.Pos], o.By) {
+			pair, isOld := overwrite{own: own.Pos, by: o.By}, o.Since <= told
+			if isOld && !losses[i].RestsOnNews || isHeard[pair] {
 				continue
 			}
 			if isOld {
 				o.Since = newsAt
 			}
-			found, w.told[own.Pos] = append(found, overwrite{own.Pos, o.By, o.Since}), append(w.told[own.Pos], o.By)
+			found, isHeard[pair] = append(found, overwrite{own.Pos, o.By, o.Since}), true
 		}
 	}
 	w.hasSuspects = false

@@ -96,3 +96,20 @@ func TestEveryReaderHearsAllThatAReplayTells(t *testing.T) {
 		})
 	}
 }
+
+// An app takes its notice down while the winner is cancelled.
+func TestAnOpenStreamTellsAgainOfAWinnerThatCountsAgain(t *testing.T) {
+	ctx := t.Context()
+	me, other := TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k')`)
+	stream := newOpenStream(t, me)
+	pair := [2]tidewatch.ID{*must(me.Exec(ctx, `UPDATE t SET a = 'x'`)).Op, *must(other.Exec(ctx, `DELETE FROM t`)).Op}
+	Carry(t, other, me)
+	stream.catchUp()
+	revocation := must(me.Revoke(ctx, tidewatch.Revocation{Key: other.Key(), KeepNone: true})).Op
+	stream.catchUp()
+	must(me.Do(ctx, tidewatch.Action{Withdraw: revocation}))
+	stream.catchUp()
+	if want := [][2]tidewatch.ID{pair, pair}; !slices.Equal(stream.heard, want) {
+		t.Errorf("heard of %v, want %v", stream.heard, want)
+	}
+}
