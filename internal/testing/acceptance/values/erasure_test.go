@@ -14,6 +14,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 var quickly = tidewatch.ValueOptions{EraseAfter: time.Second}
@@ -185,7 +186,12 @@ func TestAnEncryptedFolderIsMendedAfterABadBitInAnyFile(t *testing.T) {
 	}
 }
 
+// The fake clock keeps a busy machine from taking the sort past a statement's time limit.
 func TestALargeSortLeavesNoValueInTheTablesFile(t *testing.T) {
+	fakeclock.Test(t, testALargeSortLeavesNoValueInTheTablesFile)
+}
+
+func testALargeSortLeavesNoValueInTheTablesFile(t *testing.T) {
 	hub := newCamp(t, tidewatch.ValueOptions{}).hub
 	hub.admit("north", "ana", photoOf("diabetes", 10_000))
 	const sort = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?)

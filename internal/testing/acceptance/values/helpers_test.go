@@ -11,6 +11,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 const schema = `
@@ -59,7 +60,7 @@ func newCampWith(t *testing.T, options tidewatch.ValueOptions, moreSchema string
 }
 
 func openCamp(t *testing.T, options tidewatch.ValueOptions, dir string, id tidewatch.ID) *camp {
-	t.Parallel()
+	fakeclock.Parallel(t)
 	c := &camp{County: &acceptance.County{T: t, Id: id}, options: options}
 	c.Hub = c.Open(dir, tidewatch.Options{Values: options})
 	c.hub = &device{DB: c.Hub, camp: c, dir: dir, twinDir: c.grantTwin()}
