@@ -67,14 +67,27 @@ The revoker's poll and its lock, the two countdowns of the automatic hand-over, 
 - **A hub sweeps once a minute, and a phone links for seconds.** Once erasure needed a link, such a hub would hardly ever have erased. It now sweeps as soon as it is synced in a group where something is due.
 - **"The keeper has erased it" was at first not enough if the device's own rows named the value.** But a revoked device hears of no later deletion, and so could never have been wiped.
 - **A revoked device cannot hand over to a keeper that was enrolled after the revocation.** Going by the keeper's credentials was tried, but a member shows those to no revoked device. That takes an export.
-- **One late erasure in a test was the test's.** It took the removal of one file to mean that the sweep was over, and a sweep removes its files in any order.
+- **One late erasure in a test was the test's.** It took the removal of one file to mean that the sweep was over, and a sweep removes its files in any order. With 60 ms between removals it failed 5 runs of 12, and none once it waited for the sweep.
 - **Another was [the product's](bugs/idle-leaver-never-revisits.md).** It showed in 9 of some 150 runs on a busy disk, and in every run once each fsync was delayed by 0.1 to 0.9 s.
 
 ## The searches
 
 | search | steps | seeds that were not used while fixing |
 | --- | --- | --- |
-| `TestNoStoryOfWipesAndClaimsLosesALastCopy`: four real keepers, with modelled rows, disks, links and time | write, delete, revive, leave, cache, crash, rot, meet a liar, release, wipe alone or in pairs, ask to leave, wait with no sync or under a claim | none of 150 fails |
-| the two [earlier searches](custody-of-values.md#the-searches) of that package, in which a revoked device is now wiped only if it allows that | as before | none of 150 fails |
+| `TestNoStoryOfWipesAndClaimsLosesALastCopy`: four real keepers, with modelled rows, disks, links and time | write, delete, revive, leave, cache, crash, rot, meet a liar, release, wipe alone or in pairs, ask to leave, wait with no sync or under a claim | none of 60 fails, nor did 150 of an earlier form |
+| the two [earlier searches](custody-of-values.md#the-searches) of that package, in which a revoked device is now wiped only if it allows that | as before | none of 210 fails |
+| `TestNoStoryOfRealReplicasLosesAValueToAReleaseOrAWipe`: a real hub and phone | the steps of the earlier search of real replicas, and release and wipe | none of 16 fails |
 
 Of 40 seeds of the first, 10 fail if a leaver goes on vouching, 7 if any member is trusted, and 7 if a device erases while it is not synced.
+None failed when claims were ignored, since nothing was due when a claim came. The stories now wait first, and 5 of 20 fail if claims are ignored, as do 5 if claims have no bound.
+
+## What a wipe takes
+
+`go test . -run XXX -bench Wipe -benchtime 1x` at e6607a52, one run on an overloaded server, over loopback and with the folders in memory. The keeper has to fetch every value first.
+
+| values | seconds |
+| --- | --- |
+| none | 0.09 |
+| 10 of 300 bytes | 0.15 |
+| 10,000 of 300 bytes | 7.4 |
+| 100 of 3 MB | 14, of which a link's limit of 32 MB a second accounts for 9 |
