@@ -30,6 +30,20 @@ Only the founders may state one, unless the role is `REPLACEABLE`. A device take
 | | No | Chosen. `replace` and `join` warn |
 | May a member spend a replacement's ticket? | Yes, as in the trial | Lost. Its own rows would no longer be those of its `author()` |
 
+## What it gains
+
+A join no longer waits for a copy. Each figure is one run of `tidewatch join` on loopback, on a busy machine, after `replace` by the founder.
+
+| rows that the lost key owns | caf34bae | with heirs |
+| --- | --- | --- |
+| 10 | 0.47 s | 0.39 s |
+| 20,000 | 13.8 s | 1.1 s |
+
+## What the search found
+
+`TestRandomHistoriesWithHeirs` passed 29 of the fresh seeds 5000 to 5029. In seed 5013, two barred writes were foreseen as cancelled, and were live once the operation was staged.
+That operation makes grants with no identity, and opens a fifth branch. By reading, its grants are standbys, and `Foresee` leaves out what a grant excuses. A wrong forecast costs only a speculation. It is not fixed.
+
 ## What it costs
 
 A role that is not `REPLACEABLE` hands nothing on unless a founder invites, where the handover moved whatever its inviter could write. That goes for an unspent ticket of caf34bae's too.
