@@ -103,7 +103,7 @@ func (rs *receipts) honour(ctx context.Context, may func() error) error {
 	case len(found.lost) > 0:
 		return rs.forget(token, found.lost, "this device has lost it with its disk, and goes on without it by its owner's word")
 	case len(found.owed) > 0:
-		return errAwaited(found.owed[0])
+		return fmt.Errorf("%w; if it is gone for good, give --accept-old-disk once", errAwaited(found.owed[0]))
 	}
 	return rs.await(ctx, token, found)
 }

@@ -85,11 +85,23 @@ func (w *world) judgeCall(c *client, d *device, err error) {
 	}
 }
 
-// checkClientsGoOn holds that a device which has recovered keeps its own client waiting no longer.
+// checkClientsGoOn holds that a device which has recovered keeps its own client waiting only for a write that no other member has, and only until its owner's word.
 func (w *world) checkClientsGoOn() {
 	for _, d := range w.members() {
 		c := &w.clients[d.id]
-		if w.hasClients && !w.isStuck(d) && !w.checkRead(c, d) && !w.checkRead(c, d) {
+		goesOn := func() bool { return w.checkRead(c, d) || w.checkRead(c, d) } // The first call may tell of a loss.
+		if !w.hasClients || w.isStuck(d) || w.await(convergence, goesOn) {
+			continue
+		}
+		var kept set
+		for _, other := range w.members() {
+			kept |= other.view.held
+		}
+		isLost := func(id op.ID) bool { return w.setOf(id)&kept == 0 }
+		if w.tally("needs its owner for a client", slices.ContainsFunc(c.writes, isLost)) {
+			w.accept(d, false)
+		}
+		if !w.await(convergence, goesOn) {
 			w.find(clientWaits, d, root)
 		}
 	}

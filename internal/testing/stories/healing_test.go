@@ -168,7 +168,8 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 // The story alone says who those peers are. The reason can only take the excuse away, as in doubtsLiar.
 func (w *world) awaitsAbsentPeer(d *device, members []*device) bool {
 	needed := w.met[d.id] | d.given
-	if d.facts.knowsNoPeer {
+	hasList := func(m *device) bool { return w.lists[d.id].has(m.id) && w.epochs[m.id] == 0 }
+	if d.facts.knowsNoPeer || d.truth.hasLostPeers && !slices.ContainsFunc(members, hasList) {
 		needed = 1<<devices - 1
 	}
 	return w.epochs[d.id] > 0 && !d.view.answers && slices.ContainsFunc(slices.Collect(needed.all()), func(peer int) bool {
@@ -186,9 +187,11 @@ func (w *world) giveUpWhereStuck() {
 	for _, d := range w.members() {
 		if w.tally("needs its owner", w.isStuck(d)) {
 			w.narrate("== %s gives up", deviceNames[d.id])
-			isAskedTwice := strings.Contains(d.view.reason, "--give-up-lost-work twice")
+			wasAskedOnce := strings.Contains(d.view.reason, "--give-up-lost-work once")
 			w.accept(d, true)
-			if w.awaitRecovery(convergence); w.tally("asks its owner for two words", isAskedTwice) {
+			w.awaitRecovery(convergence)
+			// A group may prove to have no whole follower only once the first word has ended another wait. The status then asks anew.
+			if w.tally("asks its owner for a second word", !wasAskedOnce && strings.Contains(d.view.reason, "--give-up-lost-work once")) {
 				w.accept(d, true)
 				w.awaitRecovery(convergence)
 			}

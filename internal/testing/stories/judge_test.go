@@ -49,6 +49,7 @@ func (f finding) String() string {
 type truth struct {
 	shown   set          // what the folder has shown, and its owner has not given up
 	sources [devices]set // what each honest source had when it took part in a download
+	offers  [devices]set // what each honest source has surely named on its latest link, in a first download or not
 	rumours set          // what those sources knew that they lacked
 	excused set          // what it has shown, and has rightly stopped waiting for
 	dropped set          // what it has dropped, and has not shown since
@@ -63,6 +64,7 @@ type truth struct {
 	isDamaged    bool // Its log has decayed, and has not had all that it had shown since.
 	wasHub       bool // It has answered as a hub, since it was last old or damaged.
 	wasAccepted  bool
+	hasGivenUp   bool // Its owner has given up work, which sources may go on naming.
 	hasLostPeers bool // It was emptied or has lost its journal, and has not answered since.
 	epoch        int  // how often its device had been given another disk when the folder was last in use
 }
@@ -156,6 +158,7 @@ type judge struct {
 	hasLostName bool // Some device has lost its journal.
 	epochs      [devices]int
 	met         [devices]set           // the devices that each has ever been linked to, on any disk
+	lists       [devices]set           // the devices with which each has surely left a list of its past peers
 	notes       [devices][devices]note // the latest that each device has surely left with each other
 }
 
@@ -261,6 +264,9 @@ func (w *world) observe() {
 	for _, c := range w.contacts {
 		d := c.reader
 		hasHeardAllButOps := c.line.starved.has(d.id) && c.ended.IsZero() && time.Since(c.opened) > time.Second
+		if hasHeardAllButOps && d.isUp() && d.run == c.run {
+			w.noteOffer(c)
+		}
 		if hasHeardAllButOps && d.isUp() && d.facts.met.count() == 1 && !d.facts.hasLoaded {
 			w.checkRollback(d, c.source)
 		}
@@ -314,6 +320,7 @@ func (w *world) noteContacts() {
 			}
 			f.met, f.told.has, f.told.lacks = f.met|1<<s.id, f.told.has&c.said.has, f.told.lacks&c.said.lacks
 			// What a source has lost since its last link may be lost for good.
+			t.offers[s.id] &= c.said.has
 			gone := t.sources[s.id] &^ c.said.has
 			t.sources[s.id], t.rumours = t.sources[s.id]&^gone, t.rumours|gone
 		}
@@ -324,6 +331,9 @@ func (w *world) noteContacts() {
 		}
 		if d, s := c.reader, c.source; c.hasLasted(noteTime) && c.said.has != 0 && d.view.held.has(grantOf[s.id]) && !d.facts.hasBeenFull {
 			w.notes[d.id][s.id] = note{s.run, d.truth.epoch, c.length}
+			if d.view.answers && s.isUp() && !s.facts.hasBeenFull && s.view.held.has(grantOf[d.id]) {
+				w.lists[d.id] |= 1 << s.id
+			}
 		}
 	}
 }
@@ -386,6 +396,29 @@ func (w *world) noteSource(d *device, source int, said testimony) {
 		t.sources[source] |= w.lacks(d, p, said.has)
 		t.rumours |= w.lacks(d, p, said.lacks)
 	}
+}
+
+// noteOffer takes in a link that has surely brought its source's heads. No timer, broken link or restart may make the reader forget those.
+func (w *world) noteOffer(c *contact) {
+	d, s := c.reader, c.source
+	if d.facts.hasBeenFull || d.facts.isDoomed || !d.view.held.has(grantOf[s.id]) || !d.view.held.has(grantOf[d.id]) || d.truth.hasGivenUp {
+		return
+	}
+	for p := range d.view.followed.all() {
+		offered := w.lacks(d, p, c.said.has)
+		w.tally("is offered what does not come", offered&^d.truth.offers[s.id] != 0)
+		d.truth.offers[s.id] |= offered
+	}
+}
+
+// lacksOffer reports whether a device lacks what a source has named that has never been revoked.
+func (w *world) lacksOffer(d *device, p int) bool {
+	for source, offered := range d.truth.offers {
+		if !w.wasEverRevoked(source) && w.lacks(d, p, offered) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // noteLevel has the one excuse that is allowed. A device cannot tell an absent equal from a liar.
@@ -473,6 +506,7 @@ func (w *world) noteDamage(d *device) { d.truth.isDamaged, d.truth.wasHub = true
 func (w *world) noteLostJournal(d *device) {
 	t := &d.truth
 	t.shown, t.sources, t.rumours = t.shown|t.heardOf(), [devices]set{}, 0
+	t.offers = [devices]set{}
 	t.nameless, t.hasLostPeers, w.hasLostName = everything, true, true
 	w.epochs[d.id]++
 	t.epoch = w.epochs[d.id]
@@ -492,7 +526,7 @@ func (w *world) noteOpened(d *device) {
 }
 
 func (w *world) noteGivenUp(d *device) {
-	d.truth = truth{nameless: d.truth.nameless, wasAccepted: d.truth.wasAccepted, epoch: d.truth.epoch}
+	d.truth = truth{nameless: d.truth.nameless, wasAccepted: d.truth.wasAccepted, hasGivenUp: true, epoch: d.truth.epoch}
 }
 
 // noteDrop judges a drop that the node has allowed.
@@ -545,7 +579,7 @@ func (w *world) checkSynced(d *device) {
 			follows := c.source.id == liar || c.said.followed.has(p)
 			return c.run == d.run && follows && c.mayVouch && w.lacks(d, p, c.said.has) == 0
 		})
-		if !isLevel || d.facts.isBehind || w.lacks(d, p, t.shown|t.heardOf()) != 0 {
+		if !isLevel || d.facts.isBehind || w.lacks(d, p, t.shown|t.heardOf()) != 0 || w.lacksOffer(d, p) {
 			w.find(falselySynced, d, p)
 		}
 	}
