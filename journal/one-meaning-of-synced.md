@@ -28,7 +28,42 @@ A claim in one group by that group's member shows only in `unsynced_groups`, as 
 
 **What is left.** A list names operations only in short. So a backlog that begins on a level link is forgotten if the link breaks before the asked heads come. The next link to that member begins with them.
 
+## How often the flag is true
+
+At bf77a8eb, with 40 replicas in groups, 3 hubs, half on phones' links, and a fifth killed and restarted. Each replica was asked once a second while it was up.
+
+    tidewatch-lab bench field --schema groups --nodes 40 --hubs 3 --history 5000 --rate 100 --seconds 60 --phones 50 --churn 20 --count-synced --liars L --seed S
+
+| liars | seed | p99 of a write | hubs said `synced` | members said `synced` | members that said so less than half the time |
+| --- | --- | --- | --- | --- | --- |
+| 0% | 1 | 0.5 s | 93% | 97% | 0 |
+| 5% | 1 | 0.5 s | 98% | 93% | 2 |
+| 20% | 1 | 0.5 s | 100% | 47% | 16 |
+| 0% | 2 | 9.4 s | 31% | 91% | 0 |
+| 5% | 2 | 7.7 s | 70% | 78% | 8 |
+| 20% | 2 | 11.2 s | 49% | 54% | 13 |
+
+The machine was shared, and at most 11% idle. During seed 2 it was overrun: the replicas really were seconds behind, and the flag said so. Each row is one run, and caf34bae was not run beside it.
+
+So liars in groups do not clear a hub's flag, and the flag does tell something. **But a liar clears the flag of each member that it is linked to.** The lab's liars claim backlogs and never name them, and after a minute the alert `incomplete` names such a member.
+None of them invents a head. By reasoning, one that invented a head in the root would clear the flag of every peer, hubs too, until it was revoked. A silent honest source looks the same, so only revoking ends that.
+
+## What the statements cost
+
+`go test ./internal/node -run '^$' -bench Statements`, on a hub with one head in each of 600 groups, on the same busy machine. All of it is under the step's lock.
+
+| | when | time | bytes |
+| --- | --- | --- | --- |
+| a statement for a phone | each list; and, unsent unless it is news, each change of the floor, at most five times a second | 1 µs | 81 |
+| a statement for another hub | the same | 630 µs | 26,438 |
+| the floor's encoding | each change, and then one fsync | 190 µs | 7,218 |
+| working out what is lacking | each review of the peers | 84 µs | |
+
+A phone's statement first took 445 µs, since each listed the heads of all groups. With 500 links, five changes a second would have taken a whole core. The heads are now kept from one save to the next.
+
 ## Story 821
 
 It failed at caf34bae. A hub had a stalled group, and its status said to give `--give-up-lost-work` once. But on a hub that word fills a stalled group only if nothing else is missing, and a liar's doubt, which the status did not mention, used the word up.
 To let one word do both was rejected: an owner who ends a departed phone's doubt would also allow cuts that cancel unseen work in a stalled group. Now the status asks for the word twice, and says why. A backlog that is arriving uses up no word.
+
+Story 51782 is akin: a group proved stalled only after the first word had ended another wait. So the stories' owner gives a second word if, and only if, the status newly asks for one.

@@ -29,6 +29,13 @@ These were reasoned, unless a figure is given.
 
 **A wrong guess.** The first judge of the stories took a cancelled write for a missing one, in 11 of 400 stories.
 
+## What it costs
+
+`go test ./internal/node -run '^$' -bench Token`, once, on a busy machine. A point query took 52 µs with no token, and the same with a token in the process.
+With the token read from text and written back, it took 65 µs for a client of one group (240 bytes), and 243 µs for one that had written in 600 (2,990 bytes).
+
+**A bug on the way.** The pulse was noted after a drop had begun the next generation, and before the log got shorter. So every drop passed for a rollback. The tests of drops showed it.
+
 ## Limits
 
 A client that is rolled back with the disk forgets its token. A token orders a client's own writes on other replicas, and not what it has only read. A live query's later answers do not advance it.
