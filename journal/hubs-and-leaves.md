@@ -78,7 +78,13 @@ The same runs, once each, on 32 cores that other work loaded five to ten times o
 | 200 phones, 2 hubs, 30 writes a second | p99 0.18 s, and 0.05 cores a hub |
 | 60 phones, 5 hubs, of which one loses power | the worst delay was 0.37 s, and the third links were back within 20 s |
 | 200 joins with one ticket | none failed; the median took 38 s, and the slowest 68 |
+| a hub of six is restored from a copy | it answers after 60 s |
 | 60 joins, with an fsync of 100 ms | none failed; the slowest took 15 s |
+| 3,080 bare sync engines in 20 groups call one hub, and fetch the root | the hub took 3,072, in 430 MB, and raised `no_room`. It got a third of a core, so that took two minutes, with many calls timed out, and not all had fetched when the run ended. Admitting a call looks at every link, which was a sixth of its profile |
+| `field --schema groups --nodes 40 --rate 100 --seconds 45 --unreachable 100 --hubs 5 --lying-hubs 1 --dying-hubs 1 --hub-links 24 --discovery --history 20000 --seed 1` | `ok`, with a p99 of 430 ms, a worst delay of 776 ms, and nobody without a hub |
+
+Whether one withholding hub of three delays anything is not settled. With 20 replicas at 200 writes a second, the p99 was 589, 870, 1,273 and 3,445 ms without the liar, and 580, 803, 1,660, 5,404 and 6,032 with it.
+All were `ok`, but the machine was never idle, and in the slow runs that recorded it a local commit alone took 0.6 to 2.7 s.
 
 ## Not built
 
