@@ -1,17 +1,11 @@
 package cli
 
 import (
-	"bytes"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
-	"tidewatch.example/tidewatch/internal/api"
-	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
@@ -38,21 +32,4 @@ func TestAnEncryptedFolderImportsItsOwnFileFromAnywhere(t *testing.T) {
 			t.Errorf("the import of %s says %q", name, out)
 		}
 	}
-}
-
-func TestExportWorksWithAServeThatHasYetToBeUpgraded(t *testing.T) {
-	s := foundWithAPhoto(t, t.TempDir())
-	db, err := tidewatch.Open(filepath.Join(s.dir, "hq"), tidewatch.Options{Offline: true})
-	s.check(err)
-	defer db.Close()
-	handler := api.New(db, api.Config{Token: "token"})
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("without_lost_values"), []byte("unknown_to_d1b82ab3"))))
-		handler.ServeHTTP(w, r)
-	}))
-	defer server.Close()
-	g := &globals{out: io.Discard, notes: io.Discard}
-	s.check(g.export(t.Context(), client.New(server.Listener.Addr().String(), "token"), filepath.Join(s.dir, "backup.ops"), tidewatch.Holdings{}))
-	s.expectPhotosOf(s.read("backup.ops"))
 }

@@ -13,3 +13,5 @@
 **Test.** `TestExportWorksWithAServeThatHasYetToBeUpgraded`, in internal/cli.
 
 **Cost.** None.
+
+**Later.** The fallback and its test went with [the code for older builds](../one-wire-version.md). Restart `serve` when the program is replaced.

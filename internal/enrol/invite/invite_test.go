@@ -304,13 +304,13 @@ func TestACutJoinGoesOnAfterItsTicketHasExpiredOnlyIfItWasGranted(t *testing.T) 
 	}
 }
 
-func TestOnlyAnEnrolmentByAnOlderBuildIsRefused(t *testing.T) {
+func TestAnEnrolmentByAnotherBuildIsRefusedAndSaysWhichToUpgrade(t *testing.T) {
 	for _, text := range []string{`{"enrolment": {}}`, `{"enrolment": {}, "wire": 7}`} {
 		if _, err := sample.ReadReply(noon, []byte(text)); err == nil || !strings.Contains(err.Error(), "upgrade the inviter") {
 			t.Errorf("%s gives the error %v", text, err)
 		}
 	}
-	if _, err := sample.ReadReply(noon, []byte(`{"enrolment": {"new": 1}, "wire": 1000, "new": 1}`)); err != nil {
+	if _, err := sample.ReadReply(noon, []byte(`{"enrolment": {"new": 1}, "wire": 1000, "new": 1}`)); err == nil || !strings.Contains(err.Error(), "upgrade this device") {
 		t.Errorf("a later build's reply gives the error %v", err)
 	}
 }
