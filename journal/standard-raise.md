@@ -16,6 +16,7 @@ So every build carried three writers. The oldest was 1,700 lines, and each later
 **What it costs.** Builds with different numbers no longer sync, since the earlier would take the raise for a lie. A link now closes if the peer's number is lower, so a later number needs no new wire version.
 Any build could have taken the standard raise to any number for valid, and reported `upgrade_needed`. But then any member could stop every device, by a raise to a number that no build has.
 A raise can no longer bar the concurrent writes that use a hole. No number had used that, and a raise that everything is concurrent with would cancel honest work.
+The raise itself costs nothing that shows. With 200,000 rows from caf34bae, the first start at bfa06186 took 2.8 s of processor time, nearly all of it to rebuild the tables in their new format. caf34bae takes 2.9 s to rebuild its own. Each is one run on a busy machine.
 
 ## What the trial had wrong
 

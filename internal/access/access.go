@@ -147,7 +147,7 @@ func (j *Judge) hear(k op.Key, credentials []op.Verified, lifted lifts) *hearing
 func (j *Judge) whyUnknown(k op.Key) string {
 	reason := fmt.Sprintf("no grant to key %s is known here", k.Short())
 	if j.roster.MayHaveGrantsInGroups() && j.roster.Saved().Following.Limited {
-		reason += " (one that was made in another group counts only there and at the hubs, until it is renewed under rules 2)"
+		reason += " (one that was made in another group counts only there and at the hubs, until it is renewed)"
 	}
 	return reason
 }

@@ -12,11 +12,10 @@ func renewAction() action {
 	return action{
 		cmd: &cobra.Command{
 			Use:   "renew GROUP",
-			Short: "Renew a group's grants after the upgrade to rules 2",
-			Long: `Under rules 1, a member's grant is kept in its group, where other groups' devices cannot
+			Short: "Renew a group's grants after an upgrade from the first release",
+			Long: `The first release kept a member's grant in its group, where other groups' devices cannot
 see it. This command grants each such member its role again in the root, which every
-device holds. Run it after the founders have raised the rules to 2, on a device that is
-serving and is synced in the group.
+device holds. Run it on a device that is serving and is synced in the group.
 
 Each renewal is a top-up, paid from this device's allowance. Read the list first: a key
 that a thief enrolled stays a member after the thief is revoked, if you renew it.`,

@@ -50,16 +50,12 @@ func newEventfulPast(t *testing.T) *eventfulPast {
 	grant := func(by *host, key op.Key, role, scope string) {
 		act(by, replica.Action{Grants: []apitype.Grant{{Key: key, Role: role, Scope: scope, Name: role + " of " + scope}}})
 	}
+	a.grantStranger("north") // A device is whole in a group that it opens itself.
 	opener := a.signBeforeUpgrade(schema.Root, op.Grants{{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "north"}})
 	var all []*host
 	enrol := func(by *host, role, scope string) *host {
 		h := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
-		if by == nil { // Under rules 1 a clerk's grant was made in its group.
-			by = a
-			a.signBeforeUpgrade(scope, op.Grants{{Key: h.key, Role: role, Scope: scope}}, opener)
-		} else {
-			grant(by, h.key, role, scope)
-		}
+		grant(by, h.key, role, scope)
 		must(0, carryAll(by, h))
 		all = append(all, h)
 		return h
@@ -75,7 +71,8 @@ func newEventfulPast(t *testing.T) *eventfulPast {
 	a.grantStranger("south")
 	write(a, `INSERT INTO sites VALUES ('a', 'A'), ('b', 'B')`)
 	w.lead, w.source = enrol(a, "lead", "*"), enrol(a, "lead", "*")
-	w.clerk, w.revoked = enrol(w.lead, "clerk", "north"), enrol(nil, "clerk", "north")
+	w.clerk, w.revoked = enrol(w.lead, "clerk", "north"), enrol(w.lead, "clerk", "north")
+	a.signBeforeUpgrade("north", op.Grants{{Key: w.revoked.key, Role: "clerk", Scope: "north"}}, opener) // Rules 1 made such a grant in its group.
 	forker := enrol(w.lead, "clerk", "north")
 	w.forker = forker.key
 	for i, h := range all {

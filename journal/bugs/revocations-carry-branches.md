@@ -27,4 +27,4 @@ with no revocation at all, 250 puppets of the second key carried the same 1,000 
 
 **Attempts to break it.** Before the fix, an independent check measured this in the root, with the flood schema for groups and two stolen coordinators of one group, of which one is revoked. The other's allowance paid for 4,000 branches under rules 1, and for 19,000 under rules 2, where each can also hold 5 MB in place of 1. That was on one ledger, and not over links. Nobody else has attacked the fix yet.
 
-**What is still open.** `TestBugUnderRulesOneARevocationCarriesInManyBranches` in internal/core/ledger/named_test.go is expected to fail. Left to try: a founders' barrier that cancels the operations of rules 1 which it has not seen. That needs a new rules number, and was weighed for rules 3. The branches are cancelled already, so it helps only by cancelling the write that carries them. It would do the same to every honest write of a device that was offline at the raise, and so trade a cost in space for a loss. It was not built.
+**What is still open.** `TestBugUnderRulesOneARevocationCarriesInManyBranches` in internal/core/ledger/named_test.go is expected to fail. Left to try: a founders' barrier that cancels the operations of rules 1 which it has not seen. That needs a new rules number, and was weighed for rules 3. The branches are cancelled already, so it helps only by cancelling the write that carries them. It would do the same to every honest write of a device that was offline at the raise, and so trade a cost in space for a loss. It was not built. [The standard raise](../standard-raise.md) bars nothing, for the same reason.

@@ -45,6 +45,7 @@ func contentOf(body op.Body, catalog *schema.Catalog) (c apitype.Content) {
 // summary is one short line, with control characters escaped. Of an operation that makes
 // or ends grants, it names the first, which the caller gives.
 func summary(c apitype.Content, grant apitype.Grant) string {
+	rules, isRaise := schema.ParseRaise(c.Schema)
 	switch {
 	case c.Schema != "" && len(c.Changes) > 0:
 		return "change the schema, and " + summary(apitype.Content{Changes: c.Changes}, grant)
@@ -72,6 +73,8 @@ func summary(c apitype.Content, grant apitype.Grant) string {
 		return "found the database"
 	case strings.HasPrefix(c.Schema, "FOUNDERS\n"):
 		return "change the founders"
+	case isRaise:
+		return fmt.Sprint("raise the rules to ", rules)
 	case c.Schema != "":
 		return "change the schema"
 	}

@@ -4,6 +4,7 @@ package released_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -31,7 +32,7 @@ func expectRaise(d *released.Device) (oldHash string) {
 	}
 	raise := must(schema.StandardRaise(db, limit.Rules)).Op().ID.String()
 	editAnswers(d.Alone, "/v1/log", func(page map[string]any) {
-		page["ops"] = slices.Insert(page["ops"].([]any), 0, any(map[string]any{"op": raise, "kind": "schema", "status": "live"}))
+		page["ops"] = slices.Insert(page["ops"].([]any), 0, any(map[string]any{"op": raise, "summary": fmt.Sprint("raise the rules to ", limit.Rules), "status": "live"}))
 	})
 	editAnswers(d.Alone, "/v1/status", func(status map[string]any) {
 		if position, isRecorded := status["position"].(json.Number); isRecorded {
