@@ -1,6 +1,11 @@
 // Package apitype declares the requests and answers of package tidewatch, and so the JSON of the HTTP API.
 // Programs need not import it: package tidewatch has each type under the same name.
+//
+// The schemas in docs/openapi.yaml and the TypeScript client's types are generated from these types, with their comments and tags.
 package apitype
+
+//go:generate go test ../e2e/openapi -run TestTheSchemasAreThoseOfApitype -update
+//go:generate npm --prefix ../clients/typescript run generate
 
 import "tidewatch.example/tidewatch/internal/core/op"
 
@@ -59,7 +64,7 @@ type Table struct {
 // A Column is one column of a table.
 type Column struct {
 	Name    string `json:"name"`
-	Type    string `json:"type"` // INTEGER, REAL, TEXT, BLOB, COUNTER or ANY
+	Type    string `json:"type" jsonschema:"enum=INTEGER,enum=REAL,enum=TEXT,enum=BLOB,enum=COUNTER,enum=ANY"`
 	NotNull bool   `json:"not_null"`
 }
 

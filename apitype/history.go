@@ -16,8 +16,8 @@ type Entry struct {
 	Op         op.ID    `json:"op"`
 	Author     op.Key   `json:"author"`
 	AuthorName string   `json:"author_name,omitempty"`
-	Seq        uint32   `json:"seq"`  // its place on its author's chain
-	Kind       string   `json:"kind"` // such as rows, grants or revocation
+	Seq        uint32   `json:"seq"` // its place on its author's chain
+	Kind       string   `json:"kind" jsonschema:"enum=rows,enum=grants,enum=revocation,enum=withdrawal,enum=schema,enum=merge,enum=genesis,enum=proof"`
 	Status     OpStatus `json:"status"`
 	Position   int64    `json:"position"`
 	// TimeMs is what the author claims, and may be anything. ReceivedMs is when
@@ -64,8 +64,8 @@ type Mark struct {
 // A RowChange is what an operation did to one row.
 type RowChange struct {
 	Table string     `json:"table"`
-	Verb  string     `json:"verb"` // insert, update or delete
-	Row   []op.Value `json:"row"`  // the primary key
+	Verb  string     `json:"verb" jsonschema:"enum=insert,enum=update,enum=delete"`
+	Row   []op.Value `json:"row"` // the primary key
 	Sets  []Set      `json:"sets"`
 	// Marker says that the change writes nothing: it is a copy of the one that its operation settles.
 	Marker bool `json:"marker,omitempty"`
@@ -113,7 +113,7 @@ type LogPage struct {
 // A RowWrite is one write to a row, and whether it still counts.
 type RowWrite struct {
 	Entry
-	Verb string   `json:"verb"`
+	Verb string   `json:"verb" jsonschema:"enum=insert,enum=update,enum=delete"`
 	Won  bool     `json:"won"` // it is the insert or delete that decides whether the row exists
 	Sets []RowSet `json:"sets"`
 }

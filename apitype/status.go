@@ -36,7 +36,7 @@ type Status struct {
 	SecondsLeft float64 `json:"seconds_left"`
 	// LimitedBy is processor, disk or link while the replica is not keeping up. LagMs is
 	// then about how long operations wait between being announced here and being taken in.
-	LimitedBy string `json:"limited_by,omitempty"`
+	LimitedBy string `json:"limited_by,omitempty" jsonschema:"enum=processor,enum=disk,enum=link"`
 	LagMs     int64  `json:"lag_ms"`
 
 	// Unacknowledged counts this device's operations that no peer has said that it saved.
@@ -44,7 +44,7 @@ type Status struct {
 	// Values is nil if the database has no erasable values.
 	Values *ValueStatus `json:"values,omitempty"`
 	// LastSyncMs is when Synced was last true, in Unix milliseconds, or nil if it never was.
-	LastSyncMs *int64 `json:"last_sync_ms"`
+	LastSyncMs *int64 `json:"last_sync_ms" jsonschema_extras:"nullable=true"`
 
 	// Rules is the database's rules number. UpgradeNeeded says that this build lacks
 	// those rules, and so takes nothing more from its peers.
@@ -53,7 +53,7 @@ type Status struct {
 
 	// Allowance is nil if this device has no limit. In a large database, it and the
 	// next two may be some seconds old.
-	Allowance *Allowance `json:"allowance"`
+	Allowance *Allowance `json:"allowance" jsonschema_extras:"nullable=true"`
 	Alerts    []Alert    `json:"alerts"`  // the gravest first
 	Writers   []Writer   `json:"writers"` // the few that write most
 
@@ -69,7 +69,7 @@ type Status struct {
 
 // A Partition is the root, or one group that the replica follows.
 type Partition struct {
-	Group     *string `json:"group"` // nil for the root
+	Group     *string `json:"group" jsonschema_extras:"nullable=true"` // nil for the root
 	StateHash op.ID   `json:"state_hash"`
 	Position  int64   `json:"position"` // its visible operations
 	Synced    bool    `json:"synced"`
@@ -86,9 +86,7 @@ type Allowance struct {
 
 // An Alert is something that a person should look at.
 type Alert struct {
-	// Kind is cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier,
-	// older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text or dropped_unique.
-	Kind string `json:"kind"`
+	Kind string `json:"kind" jsonschema:"enum=cannot_save,enum=incomplete,enum=upgrade_needed,enum=disowned,enum=still_member,enum=suspended,enum=forked,enum=cancelled_work,enum=expelled_work,enum=disputed_cut,enum=unaccepted_grant,enum=low_allowance,enum=heavy_writer,enum=carrier,enum=older_peer,enum=newer_peer,enum=no_room,enum=overdue_erasure,enum=unerasable_values,enum=disarmed_policy,enum=failing_text,enum=dropped_unique"`
 	// Key is the device that it is about, which may be this one.
 	Key            op.Key `json:"key"`
 	Name           string `json:"name,omitempty"`

@@ -464,15 +464,7 @@ paths:
           description: How far it has come.
           content:
             application/json:
-              schema:
-                type: object
-                required: [since, done, awaited, unreached]
-                properties:
-                  since: {type: integer}
-                  done: {type: boolean}
-                  awaited: {$ref: "#/components/schemas/Hexes"}
-                  unreached: {type: array, items: {type: string}}
-                  unshared: {type: integer}
+              schema: {$ref: "#/components/schemas/SyncState"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/accept-old-disk:
@@ -554,15 +546,7 @@ paths:
           description: How the value stands on this device.
           content:
             application/json:
-              schema:
-                type: object
-                required: [size, received, sent, here, shared]
-                properties:
-                  size: {type: integer, format: int64}
-                  received: {type: integer, format: int64}
-                  sent: {type: integer, format: int64}
-                  here: {type: boolean}
-                  shared: {type: boolean, description: "False for this device's own value, until a peer has it."}
+              schema: {$ref: "#/components/schemas/ValueInfo"}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/values/{handle}/evict:
@@ -807,7 +791,6 @@ components:
         - {$ref: "#/components/schemas/Row"}
         - {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
     OpStatus: {type: string, enum: [live, cancelled, waiting]}
-    Verb: {type: string, enum: [insert, update, delete]}
     Empty: {type: object}
     LiveEvent:
       oneOf:
@@ -920,20 +903,7 @@ components:
       type: object
       required: [devices]
       properties:
-        devices:
-          type: array
-          items:
-            type: object
-            required: [key, name]
-            properties:
-              key: {$ref: "#/components/schemas/Hex"}
-              name: {type: string}
-              role: {type: string}
-              scope: {type: string}
-              status: {type: string, enum: [live, revoked, cancelled]}
-              named_by: {$ref: "#/components/schemas/Hex"}
-              asked: {type: boolean, description: "The device chose the name itself, when it joined with a ticket, or replaces a device whose name was not the replacer's choice."}
-              partial: {type: boolean, description: "This replica lacks a group that it manages, where another device may bear the name."}
+        devices: {type: array, items: {allOf: [{$ref: "#/components/schemas/PartialNamesake"}, {required: [key, name]}]}}
     GrantRequest:
       description: One grant as key, role and scope, or several as grants.
       allOf:
@@ -1063,16 +1033,6 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         rows_affected: {type: integer, format: int64}
         last_insert_id: {type: integer, nullable: true, format: int64, description: "The INTEGER PRIMARY KEY of the last row that it inserted."}
-    Rows:
-      type: object
-      required: [columns, rows, position, synced]
-      properties:
-        columns: {type: array, items: {type: string}}
-        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
-        position: {type: integer, format: int64, description: "How many operations are visible here."}
-        synced: {type: boolean}
-        groups: {type: array, items: {type: string}, description: "With groups: those that the answer covers, or just * for all."}
-        unsynced_groups: {type: array, items: {type: string}, description: "The covered groups whose rows may be out of date or missing. A * stands for groups of which the replica may not have heard."}
     RowsChange:
       type: object
       required: [added, removed, order, position, synced]
@@ -1110,107 +1070,13 @@ components:
       description: All but op comes only from a dry run. Each list stops at 1,000 entries.
       allOf:
         - {$ref: "#/components/schemas/Written"}
-        - type: object
-          properties:
-            dry_run: {type: boolean}
-            revocations: {type: array, items: {$ref: "#/components/schemas/RevocationState"}}
-            grants: {type: array, items: {$ref: "#/components/schemas/GrantState"}}
-            cancelled: {type: integer, format: int64}
-            cancelled_ops: {$ref: "#/components/schemas/Hexes"}
-            revived: {type: integer, format: int64}
-            revived_ops: {$ref: "#/components/schemas/Hexes"}
-            steps: {type: array, items: {type: string}, description: "What a schema change does."}
-            cut: {$ref: "#/components/schemas/Cut"}
-    Cut:
-      description: What a revocation would keep.
-      type: object
-      required: [tips, disputed, last_sync_ms, linked]
-      properties:
-        tips: {$ref: "#/components/schemas/Hexes"}
-        disputed: {type: array, items: {$ref: "#/components/schemas/Entry"}, description: "For a cut by time, the operations that claim one side of it and were received on the other."}
-        last_sync_ms: {type: integer, format: int64, description: "The time of the key's latest operation here, or 0."}
-        linked: {type: boolean, description: "The device has answered during the dry run, and all its work is here."}
-        bystanders: {type: array, items: {$ref: "#/components/schemas/Hex"}, description: "Other members, present or former, that lose work under a further grant. If there are any, the revocation must give tips or cancel_bystanders."}
-    Grant:
-      type: object
-      required: [key, role, scope]
-      properties:
-        name: {type: string}
-        key: {$ref: "#/components/schemas/Hex"}
-        role: {type: string}
-        scope: {type: string}
-        replaces: {$ref: "#/components/schemas/Hex"}
-    GrantState:
-      allOf:
-        - {$ref: "#/components/schemas/Grant"}
-        - type: object
-          required: [id, op, granter, status]
-          properties:
-            id: {$ref: "#/components/schemas/Hex"}
-            op: {$ref: "#/components/schemas/Hex"}
-            granter: {$ref: "#/components/schemas/Hex"}
-            status: {type: string, enum: [live, revoked, cancelled, renewed]}
-    RevocationState:
-      type: object
-      required: [op, author, keys, status]
-      properties:
-        op: {$ref: "#/components/schemas/Hex"}
-        author: {$ref: "#/components/schemas/Hex"}
-        keys: {$ref: "#/components/schemas/Hexes"}
-        status: {type: string, enum: [live, withdrawn, cancelled]}
+        - {$ref: "#/components/schemas/PartialEffect"}
+        - {type: object, properties: {dry_run: {type: boolean}}}
     SchemaText:
       type: object
       required: [schema]
       properties:
         schema: {type: string}
-    Catalog:
-      type: object
-      required: [tables, roles, founders]
-      properties:
-        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
-        roles: {type: array, items: {$ref: "#/components/schemas/Role"}}
-        founders:
-          type: object
-          required: [keys, retired, threshold]
-          properties:
-            keys: {type: array, items: {$ref: "#/components/schemas/Hex"}}
-            retired: {type: array, items: {$ref: "#/components/schemas/Hex"}}
-            threshold: {type: integer}
-    Table:
-      type: object
-      required: [name, columns, key]
-      properties:
-        name: {type: string}
-        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
-        key: {type: array, items: {type: string}, description: "The primary key's columns."}
-    Column:
-      type: object
-      required: [name, type, not_null]
-      properties:
-        name: {type: string}
-        type: {type: string, enum: [INTEGER, REAL, TEXT, BLOB, COUNTER, ANY]}
-        not_null: {type: boolean}
-    Role:
-      type: object
-      required: [name, granted_by]
-      properties:
-        name: {type: string}
-        granted_by: {type: array, items: {type: string}}
-    Proposal:
-      allOf:
-        - {$ref: "#/components/schemas/Content"}
-        - type: object
-          required: [file, op, db, signers]
-          properties:
-            file: {type: string, format: byte}
-            op: {$ref: "#/components/schemas/Hex"}
-            db: {$ref: "#/components/schemas/Hex"}
-            signers: {$ref: "#/components/schemas/Hexes"}
-            need: {type: integer, format: int64}
-            warning: {type: string, description: "Present if it does less than was asked."}
-            parents: {$ref: "#/components/schemas/Hexes"}
-            depth: {type: integer, format: int64}
-            group: {type: string, description: "In which it acts, unless that is the root."}
     Invites:
       type: object
       required: [invites]
@@ -1264,266 +1130,33 @@ components:
             op: {$ref: "#/components/schemas/Hex"}
 
     # History
-    Entry:
-      type: object
-      required: [op, author, seq, kind, status, position, time_ms, received_ms, summary]
-      properties:
-        author_name: {type: string}
-        op: {$ref: "#/components/schemas/Hex"}
-        author: {$ref: "#/components/schemas/Hex"}
-        seq: {type: integer, format: int64}
-        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis, proof]}
-        status: {$ref: "#/components/schemas/OpStatus"}
-        position: {type: integer, format: int64}
-        time_ms: {type: integer, format: int64, description: "What the author claims, which may be anything."}
-        received_ms: {type: integer, format: int64}
-        summary: {type: string}
-    Op:
-      allOf:
-        - {$ref: "#/components/schemas/Entry"}
-        - type: object
-          required: [parents, reason, acked_by]
-          properties:
-            parents: {$ref: "#/components/schemas/Hexes"}
-            reason: {type: string}
-            acked_by: {$ref: "#/components/schemas/Hexes"}
-    Content:
-      description: An operation's body. Which fields come depends on its kind.
-      type: object
-      properties:
-        changes: {type: array, items: {$ref: "#/components/schemas/RowChange"}}
-        grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
-        revokes: {$ref: "#/components/schemas/Hexes"}
-        cut: {$ref: "#/components/schemas/Hexes"}
-        marks:
-          description: The operations in groups that a revocation keeps or a schema change has seen, with all before them.
-          type: array
-          items:
-            type: object
-            required: [group, author, seq, op]
-            properties:
-              group: {type: string}
-              author: {$ref: "#/components/schemas/Hex"}
-              seq: {type: integer, format: int64}
-              op: {$ref: "#/components/schemas/Hex"}
-        spares: {$ref: "#/components/schemas/Hexes"}
-        withdraws: {$ref: "#/components/schemas/Hex"}
-        schema: {type: string}
-        founders: {$ref: "#/components/schemas/Hexes"}
-        threshold: {type: integer, format: int64}
-    Explanation:
-      allOf:
-        - {$ref: "#/components/schemas/Op"}
-        - {$ref: "#/components/schemas/Content"}
-        - type: object
-          required: [chains]
-          properties:
-            chains: {type: array, items: {type: array, items: {$ref: "#/components/schemas/GrantState"}}, description: "For each grant used, the grants from it up to the founders'."}
-            by: {$ref: "#/components/schemas/Hex"}
-    RowChange:
-      type: object
-      required: [table, verb, row, sets]
-      properties:
-        table: {type: string}
-        verb: {$ref: "#/components/schemas/Verb"}
-        row: {$ref: "#/components/schemas/Row"}
-        sets: {type: array, items: {$ref: "#/components/schemas/Set"}}
-        marker: {type: boolean, description: "It writes nothing, and is a copy of the change that its operation settles."}
-    Set:
-      type: object
-      required: [column, value]
-      properties:
-        column: {type: string}
-        value: {$ref: "#/components/schemas/Value"}
-        add: {type: boolean, description: "The value was added to a counter."}
-    LogPage:
-      type: object
-      required: [ops, next]
-      properties:
-        ops: {type: array, items: {$ref: "#/components/schemas/Entry"}}
-        next: {type: integer, format: int64, description: "The following page's before, or 0 at the end."}
     History:
       type: object
       required: [writes]
       properties:
         writes: {type: array, items: {$ref: "#/components/schemas/RowWrite"}}
-    RowWrite:
-      allOf:
-        - {$ref: "#/components/schemas/Entry"}
-        - type: object
-          required: [verb, won, sets]
-          properties:
-            verb: {$ref: "#/components/schemas/Verb"}
-            won: {type: boolean, description: "It decides whether the row exists."}
-            sets: {type: array, items: {$ref: "#/components/schemas/RowSet"}}
-    RowSet:
-      allOf:
-        - {$ref: "#/components/schemas/Set"}
-        - type: object
-          required: [won]
-          properties:
-            won: {type: boolean, description: "It counts toward the column's value."}
 
     # Files
-    Holdings:
-      type: object
-      properties:
-        heads: {$ref: "#/components/schemas/Hexes"}
-        tips: {type: array, items: {$ref: "#/components/schemas/Tip"}}
-        checkpoints: {$ref: "#/components/schemas/Hexes"}
-        key: {$ref: "#/components/schemas/Hex"}
-        credentials: {type: array, items: {type: string, format: byte}}
-        missing_values: {type: array, items: {type: string}}
-        without_lost_values: {type: boolean}
-    Tip:
-      type: object
-      required: [author, seq, op]
-      properties:
-        author: {$ref: "#/components/schemas/Hex"}
-        seq: {type: integer, format: int64}
-        op: {$ref: "#/components/schemas/Hex"}
-    Progress:
-      type: object
-      required: [ops, fraction, seconds_left]
-      properties:
-        ops: {type: integer, format: int64}
-        fraction: {type: number}
-        seconds_left: {type: number}
     CSVLine:
       type: object
       properties:
         progress: {$ref: "#/components/schemas/Progress"}
         error: {$ref: "#/components/schemas/Error"}
-        result:
-          type: object
-          required: [rows, saved, unchanged, operations, failed, problems, notes]
-          properties:
-            rows: {type: integer}
-            saved: {type: integer}
-            unchanged: {type: integer}
-            operations: {type: integer}
-            failed: {type: integer}
-            problems: {type: array, items: {type: object, properties: {line: {type: integer}, message: {type: string}}}}
-            notes: {type: array, items: {type: object, properties: {line: {type: integer}, message: {type: string}}}}
+        result: {$ref: "#/components/schemas/CSVReport"}
     ImportLine:
       type: object
       properties:
         progress: {$ref: "#/components/schemas/Progress"}
         result: {$ref: "#/components/schemas/ImportReport"}
         error: {$ref: "#/components/schemas/Error"}
-    ImportReport:
-      type: object
-      required: [imported, known, refused, refusals]
-      properties:
-        imported: {type: integer, format: int64}
-        values: {type: integer, format: int64}
-        values_skipped: {type: integer, format: int64}
-        known: {type: integer, format: int64}
-        refused: {type: integer, format: int64}
-        refusals: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
-        warning: {type: string}
-    Refusal:
-      type: object
-      required: [op, reason]
-      properties:
-        op: {$ref: "#/components/schemas/Hex"}
-        reason: {type: string}
     VerifyLine:
       type: object
       properties:
         progress: {$ref: "#/components/schemas/Progress"}
         result: {$ref: "#/components/schemas/VerifyReport"}
         error: {$ref: "#/components/schemas/Error"}
-    VerifyReport:
-      type: object
-      required: [ok, ops, state_hash, recomputed, problems]
-      properties:
-        ok: {type: boolean}
-        ops: {type: integer, format: int64}
-        state_hash: {$ref: "#/components/schemas/Hex"}
-        values: {type: integer, format: int64}
-        recomputed: {$ref: "#/components/schemas/Hex"}
-        problems: {type: array, items: {type: string}}
 
     # The replica
-    Status:
-      type: object
-      required: [db, key, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, unacknowledged, last_sync_ms, addrs, peers, forked]
-      properties:
-        rules: {type: integer}
-        upgrade_needed: {type: boolean}
-        acts_as: {$ref: "#/components/schemas/Hex"}
-        home: {type: string}
-        allowance: {type: object, nullable: true, properties: {left: {type: integer, format: int64}, each: {type: integer, format: int64}, reserve: {type: integer, format: int64}}}
-        alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
-        writers: {type: array, items: {$ref: "#/components/schemas/Writer"}}
-        paused: {type: boolean}
-        metered: {type: boolean}
-        battery_low: {type: boolean}
-        name: {type: string}
-        db: {$ref: "#/components/schemas/Hex"}
-        key: {$ref: "#/components/schemas/Hex"}
-        ready: {type: boolean}
-        synced: {type: boolean}
-        reason: {type: string, description: "Why it is not ready."}
-        position: {type: integer, format: int64}
-        cancelled: {type: integer, format: int64}
-        waiting: {type: integer, format: int64}
-        orphans: {type: integer, format: int64}
-        heads: {$ref: "#/components/schemas/Hexes"}
-        state_hash: {$ref: "#/components/schemas/Hex"}
-        behind: {type: integer, format: int64, description: "About how many operations the peers have that it lacks."}
-        seconds_left: {type: number}
-        lag_ms: {type: integer, format: int64, description: "How late it takes operations in, while it is not keeping up."}
-        limited_by: {type: string, enum: [processor, disk, link], description: "Why it is not keeping up. Absent if it is."}
-        values:
-          type: object
-          description: Absent if the database has no erasable values.
-          required: [held, bytes, unshared, missing, over_quota, traffic]
-          properties:
-            held: {type: integer, format: int64}
-            bytes: {type: integer, format: int64}
-            unshared: {type: integer, format: int64}
-            missing: {type: integer, format: int64}
-            traffic: {type: integer, format: int64}
-            over_quota: {type: integer, format: int64}
-        unacknowledged: {type: integer, format: int64, description: "This device's writes that no peer has saved."}
-        last_sync_ms: {type: integer, nullable: true, format: int64, description: "When it was last synced."}
-        addrs: {type: array, items: {type: string}}
-        peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
-        forked: {$ref: "#/components/schemas/Hexes"}
-        partitions:
-          type: array
-          description: "With groups: the root, and then each group that is followed."
-          items:
-            type: object
-            required: [group, state_hash, position, synced]
-            properties:
-              group: {type: string, nullable: true}
-              state_hash: {type: string}
-              position: {type: integer, format: int64}
-              synced: {type: boolean}
-    Alert:
-      type: object
-      required: [kind, key, message]
-      properties:
-        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
-        key: {$ref: "#/components/schemas/Hex"}
-        name: {type: string}
-        enrolled_by: {$ref: "#/components/schemas/Hex"}
-        enrolled_by_name: {type: string}
-        message: {type: string}
-        command: {type: string}
-        op: {$ref: "#/components/schemas/Hex"}
-        since_ms: {type: integer, format: int64, description: "The time of a disputed cut."}
-    Writer:
-      type: object
-      required: [key, spent, recent]
-      properties:
-        key: {$ref: "#/components/schemas/Hex"}
-        name: {type: string}
-        spent: {type: integer, format: int64}
-        recent: {type: integer, format: int64}
     NamedRole:
       description: The one role to renew. It is needed if the device may have been enrolled in either of two.
       type: object
@@ -1540,21 +1173,6 @@ components:
           properties:
             key: {$ref: "#/components/schemas/Prefix"}
             group: {type: string, description: Renews in the root the grants that were made in this group under rules 1.}
-    Peer:
-      type: object
-      required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind]
-      properties:
-        rules: {type: integer}
-        name: {type: string}
-        key: {$ref: "#/components/schemas/Hex"}
-        addr: {type: string}
-        bytes_in: {type: integer, format: int64}
-        bytes_out: {type: integer, format: int64}
-        relayed: {type: boolean}
-        member: {type: boolean}
-        caught_up: {type: boolean}
-        behind: {type: integer, format: int64}
-        refusal: {type: string, description: "Why it does not let this device read."}
     Ready:
       type: object
       required: [ready]
@@ -1576,3 +1194,497 @@ components:
       required: [token]
       properties:
         token: {type: string}
+
+    # The rest is generated from package apitype, by go generate ./apitype
+    Alert:
+      properties:
+        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
+        key: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`key` is the device that it is about, which may be this one.'}
+        name: {type: string}
+        enrolled_by: {$ref: '#/components/schemas/Hex'}
+        enrolled_by_name: {type: string}
+        message: {type: string, description: '`message` goes on from the device''s name: "has 2 branches: ...".'}
+        command: {type: string, description: '`command` deals with it, on a device that outranks the other.'}
+        op: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`op` made an unaccepted grant, and `enrolled_by` is then its author. See tidewatch.DB.Accept.'}
+        since_ms: {type: integer, format: int64, description: '`since_ms` is the time of a disputed cut. A dry run of a move to that time lists the operations to look at.'}
+      type: object
+      required: [kind, key, message]
+      description: An Alert is something that a person should look at.
+    Allowance:
+      properties:
+        left: {type: integer, format: int64}
+        each: {type: integer, format: int64, description: 'what one grant, or one top-up, gives'}
+        reserve: {type: integer, format: int64, description: '`reserve` is how much of `left` only revocations may spend.'}
+      type: object
+      required: [left, each]
+      description: An Allowance is what a device may still write, in bytes.
+    CSVReport:
+      properties:
+        rows: {type: integer, format: int64, description: in the file}
+        saved: {type: integer, format: int64, description: '`saved` counts the rows that were inserted or updated.'}
+        unchanged: {type: integer, format: int64, description: '`unchanged` counts the rows that the table had just so already, or that its schema ignores.'}
+        operations: {type: integer, format: int64}
+        failed: {type: integer, format: int64, description: '`failed` counts the rows that cannot be saved. If there are any, none is saved.'}
+        problems: {items: {$ref: '#/components/schemas/LineProblem'}, type: array, description: 'the first 1,000 of those'}
+        notes: {items: {$ref: '#/components/schemas/LineProblem'}, type: array, description: '`notes` says what was passed over, such as a title or a generated column. It stops at about 1,000.'}
+      type: object
+      required: [rows, saved, unchanged, operations, failed, problems, notes]
+      description: A CSVReport is the outcome of importing rows.
+    Catalog:
+      properties:
+        tables: {items: {$ref: '#/components/schemas/Table'}, type: array}
+        roles: {items: {$ref: '#/components/schemas/Role'}, type: array, description: 'the founder first, and each after those that grant it'}
+        founders: {$ref: '#/components/schemas/Founders'}
+      type: object
+      required: [tables, roles, founders]
+      description: A Catalog is the schema's outline, for programs that work on any database.
+    Column:
+      properties:
+        name: {type: string}
+        type: {type: string, enum: [INTEGER, REAL, TEXT, BLOB, COUNTER, ANY]}
+        not_null: {type: boolean}
+      type: object
+      required: [name, type, not_null]
+      description: A Column is one column of a table.
+    Cut:
+      properties:
+        tips: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`tips` is the last operation that stays on each of the key''s branches. Pass it on as `tips`.'}
+        disputed: {items: {$ref: '#/components/schemas/Entry'}, type: array, description: '`disputed` lists, for a cut by time, the operations that claim to be on one side of that time and were received on the other, earliest first. `tips` goes by receipt, since a thief can claim any time. Let a person choose the last to keep.'}
+        last_sync_ms: {type: integer, format: int64, description: '`last_sync_ms` is the time of the key''s latest operation here, in Unix milliseconds, or zero if there is none. Unless `linked` is set, the device may have done more since, and every cut cancels that.'}
+        linked: {type: boolean, description: '`linked` says that the device has answered during this dry run, and that all its work is here, with its values. It is never set for a key that has lost a grant, since no link carries cancelled work.'}
+        bystanders: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives `tips` or `cancel_bystanders`.'}
+      type: object
+      required: [tips, disputed, last_sync_ms, linked]
+      description: A Cut is what a revocation would keep.
+    Effect:
+      properties:
+        revocations: {items: {$ref: '#/components/schemas/RevocationState'}, type: array, description: '`revocations` would begin or cease to stand. One that falls lets a key back in.'}
+        grants: {items: {$ref: '#/components/schemas/GrantState'}, type: array}
+        cancelled: {type: integer, format: int64, description: '`cancelled` and `revived` count the operations that would lose their effect, or regain it.'}
+        revived: {type: integer, format: int64}
+        cancelled_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        revived_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        cut: {allOf: [{$ref: '#/components/schemas/Cut'}], description: '`cut` is what a revocation would keep.'}
+        steps: {items: {type: string}, type: array, description: '`steps` is what a schema change does, in words.'}
+        warning: {type: string, description: '`warning` says what else to know first, as that a revocation would keep less than was asked.'}
+      type: object
+      required: [revocations, grants, cancelled, revived, cancelled_ops, revived_ops]
+      description: An Effect is what an Action would change.
+    Entry:
+      properties:
+        op: {$ref: '#/components/schemas/Hex'}
+        author: {$ref: '#/components/schemas/Hex'}
+        author_name: {type: string}
+        seq: {type: integer, format: int64, description: its place on its author's chain}
+        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis, proof]}
+        status: {$ref: '#/components/schemas/OpStatus'}
+        position: {type: integer, format: int64}
+        time_ms: {type: integer, format: int64, description: '`time_ms` is what the author claims, and may be anything. `received_ms` is when this replica saved it. Both are Unix milliseconds.'}
+        received_ms: {type: integer, format: int64}
+        summary: {type: string, description: 'one line, for people'}
+      type: object
+      required: [op, author, seq, kind, status, position, time_ms, received_ms, summary]
+      description: An Entry is one line of the history.
+    Explanation:
+      properties:
+        op: {$ref: '#/components/schemas/Hex'}
+        author: {$ref: '#/components/schemas/Hex'}
+        author_name: {type: string}
+        seq: {type: integer, format: int64, description: its place on its author's chain}
+        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis, proof]}
+        status: {$ref: '#/components/schemas/OpStatus'}
+        position: {type: integer, format: int64}
+        time_ms: {type: integer, format: int64, description: '`time_ms` is what the author claims, and may be anything. `received_ms` is when this replica saved it. Both are Unix milliseconds.'}
+        received_ms: {type: integer, format: int64}
+        summary: {type: string, description: 'one line, for people'}
+        parents: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        reason: {type: string}
+        acked_by: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        changes: {items: {$ref: '#/components/schemas/RowChange'}, type: array}
+        grants: {items: {$ref: '#/components/schemas/Grant'}, type: array}
+        revokes: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: the grants' ids}
+        cut: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: the last operations that a revocation keeps}
+        marks: {items: {$ref: '#/components/schemas/Mark'}, type: array}
+        spares: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: 'the writes that a schema change lists, so as not to cancel them'}
+        withdraws: {$ref: '#/components/schemas/Hex'}
+        schema: {type: string}
+        founders: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        threshold: {type: integer, format: int64}
+        chains: {items: {items: {$ref: '#/components/schemas/GrantState'}, type: array}, type: array, description: '`chains` has, for each grant that it uses, that grant, the one that it was made under, and so on up to the founders''.'}
+        by: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`by` is the revocation, withdrawal or schema change that `reason` speaks of.'}
+      type: object
+      required: [op, author, seq, kind, status, position, time_ms, received_ms, summary, parents, reason, acked_by, chains]
+      description: An Explanation is an Op, what it did, and by whose authority.
+    Founders:
+      properties:
+        keys: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        retired: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: none can be a founder again}
+        threshold: {type: integer, format: int64, description: how many of `keys` must sign}
+      type: object
+      required: [keys, retired, threshold]
+      description: Founders says who may sign as the founders.
+    Grant:
+      properties:
+        key: {$ref: '#/components/schemas/Hex'}
+        role: {type: string}
+        scope: {type: string, description: '"*" is every scope'}
+        name: {type: string, description: what to call the device}
+        replaces: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`replaces`, if set, is a lost device whose identity the key inherits: author() then means on the new device what it meant on the lost one. The role must be REPLACEABLE, unless the founders make the grant. Nothing is revoked.'}
+      type: object
+      required: [key, role, scope]
+      description: A Grant gives a device a role within a scope.
+    GrantState:
+      properties:
+        id: {$ref: '#/components/schemas/Hex'}
+        key: {$ref: '#/components/schemas/Hex'}
+        role: {type: string}
+        scope: {type: string, description: '"*" is every scope'}
+        name: {type: string, description: what to call the device}
+        replaces: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`replaces`, if set, is a lost device whose identity the key inherits: author() then means on the new device what it meant on the lost one. The role must be REPLACEABLE, unless the founders make the grant. Nothing is revoked.'}
+        op: {allOf: [{$ref: '#/components/schemas/Hex'}], description: that made it}
+        granter: {$ref: '#/components/schemas/Hex'}
+        status: {type: string, enum: [live, revoked, cancelled, renewed], description: 'live, revoked or cancelled; or renewed, in the dry run of a renewal'}
+      type: object
+      required: [id, key, role, scope, op, granter, status]
+      description: A GrantState is a grant and the verdict on it.
+    Holdings:
+      properties:
+        heads: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        tips: {items: {$ref: '#/components/schemas/Tip'}, type: array}
+        checkpoints: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`checkpoints` are earlier operations, for an exporter that lacks the tips.'}
+        key: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`key`, if set, is the replica''s. It is then given only the groups that its grants cover, and nothing beyond its revocation.'}
+        credentials: {items: {type: string, format: byte}, type: array, description: '`credentials` show that the key has a grant, to an exporter that does not follow the group in which that was made.'}
+        missing_values: {items: {type: string}, type: array, description: '`missing_values` has the tags of erasable values that the replica''s rows name and that it lacks. The export has those that the exporter holds.'}
+        without_lost_values: {type: boolean, description: '`without_lost_values` lets an export succeed though the exporter lacks some of its own erasable values, or finds one damaged. The file lists them.'}
+      type: object
+      description: 'Holdings says what a replica has: these operations, and so their ancestors.'
+    ImportReport:
+      properties:
+        imported: {type: integer, format: int64}
+        known: {type: integer, format: int64, description: already here}
+        refused: {type: integer, format: int64, description: 'badly signed, invalid, or short of a parent'}
+        refusals: {items: {$ref: '#/components/schemas/Refusal'}, type: array, description: '`refusals` says why, for the first 1,000.'}
+        warning: {type: string, description: '`warning` says where the file''s writer has stated that it lacks operations, if this replica lacks them too. It also counts the erasable values that the rows name and that the replica still lacks.'}
+        values: {type: integer, format: int64, description: '`values` counts the erasable values that were new here. `values_skipped` counts those that this device has erased, and those that a quota kept out, which fail the import.'}
+        values_skipped: {type: integer, format: int64}
+      type: object
+      required: [imported, known, refused, refusals]
+      description: An ImportReport accounts for every operation in a file.
+    LineProblem:
+      properties:
+        line: {type: integer, format: int64}
+        message: {type: string}
+      type: object
+      required: [line, message]
+      description: A LineProblem says what is wrong with the row that starts at a line of a file.
+    LogPage:
+      properties:
+        ops: {items: {$ref: '#/components/schemas/Entry'}, type: array}
+        next: {type: integer, format: int64, description: '`next` is the Before that gives the following page, or 0 at the end. A page may be short, even empty, without being the last.'}
+      type: object
+      required: [ops, next]
+      description: A LogPage is part of the history, newest first.
+    Mark:
+      properties:
+        group: {type: string}
+        author: {$ref: '#/components/schemas/Hex'}
+        seq: {type: integer, format: int64}
+        op: {$ref: '#/components/schemas/Hex'}
+      type: object
+      required: [group, author, seq, op]
+      description: A Mark names an operation in a group, which a revocation or a schema change spares with all before it.
+    Namesake:
+      properties:
+        key: {$ref: '#/components/schemas/Hex'}
+        name: {type: string}
+        role: {type: string}
+        scope: {type: string}
+        status: {type: string, enum: [live, revoked, cancelled], description: 'of the grant: live, revoked or cancelled'}
+        named_by: {$ref: '#/components/schemas/Hex'}
+        asked: {type: boolean, description: '`asked` is set if the device chose the name itself, when it joined with a ticket, or if it replaces a device whose name was not the replacer''s choice.'}
+        partial: {type: boolean, description: '`partial` is set if this replica lacks a group that it manages, where another device may bear the name.'}
+      type: object
+      required: [key, name, role, scope, status, named_by, asked]
+      description: A Namesake is a device that bears a name under one of its grants.
+    Op:
+      properties:
+        op: {$ref: '#/components/schemas/Hex'}
+        author: {$ref: '#/components/schemas/Hex'}
+        author_name: {type: string}
+        seq: {type: integer, format: int64, description: its place on its author's chain}
+        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis, proof]}
+        status: {$ref: '#/components/schemas/OpStatus'}
+        position: {type: integer, format: int64}
+        time_ms: {type: integer, format: int64, description: '`time_ms` is what the author claims, and may be anything. `received_ms` is when this replica saved it. Both are Unix milliseconds.'}
+        received_ms: {type: integer, format: int64}
+        summary: {type: string, description: 'one line, for people'}
+        parents: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        reason: {type: string, description: 'why it is cancelled, or why a revocation does not stand'}
+        acked_by: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: the direct peers that have said that they saved it}
+      type: object
+      required: [op, author, seq, kind, status, position, time_ms, received_ms, summary, parents, reason, acked_by]
+      description: An Op is an operation, and where it stands on this replica.
+    PartialEffect:
+      properties:
+        revocations: {items: {$ref: '#/components/schemas/RevocationState'}, type: array, description: '`revocations` would begin or cease to stand. One that falls lets a key back in.'}
+        grants: {items: {$ref: '#/components/schemas/GrantState'}, type: array}
+        cancelled: {type: integer, format: int64, description: '`cancelled` and `revived` count the operations that would lose their effect, or regain it.'}
+        revived: {type: integer, format: int64}
+        cancelled_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        revived_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        cut: {allOf: [{$ref: '#/components/schemas/Cut'}], description: '`cut` is what a revocation would keep.'}
+        steps: {items: {type: string}, type: array, description: '`steps` is what a schema change does, in words.'}
+        warning: {type: string, description: '`warning` says what else to know first, as that a revocation would keep less than was asked.'}
+      type: object
+    PartialNamesake:
+      properties:
+        key: {$ref: '#/components/schemas/Hex'}
+        name: {type: string}
+        role: {type: string}
+        scope: {type: string}
+        status: {type: string, enum: [live, revoked, cancelled], description: 'of the grant: live, revoked or cancelled'}
+        named_by: {$ref: '#/components/schemas/Hex'}
+        asked: {type: boolean, description: '`asked` is set if the device chose the name itself, when it joined with a ticket, or if it replaces a device whose name was not the replacer''s choice.'}
+        partial: {type: boolean, description: '`partial` is set if this replica lacks a group that it manages, where another device may bear the name.'}
+      type: object
+    Partition:
+      properties:
+        group: {type: string, description: null for the root, nullable: true}
+        state_hash: {$ref: '#/components/schemas/Hex'}
+        position: {type: integer, format: int64, description: its visible operations}
+        synced: {type: boolean}
+      type: object
+      required: [group, state_hash, position, synced]
+      description: A Partition is the root, or one group that the replica follows.
+    Peer:
+      properties:
+        key: {$ref: '#/components/schemas/Hex'}
+        name: {type: string}
+        addr: {type: string}
+        bytes_in: {type: integer, format: int64}
+        bytes_out: {type: integer, format: int64}
+        relayed: {type: boolean}
+        member: {type: boolean, description: it may read here}
+        caught_up: {type: boolean, description: this replica has had all that it had on connecting}
+        behind: {type: integer, format: int64, description: about how many of its operations this replica lacks}
+        rules: {type: integer, format: int64, description: the highest rules number that its build has}
+        refusal: {type: string, description: '`refusal` is why it does not let this replica read.'}
+      type: object
+      required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind, rules]
+      description: A Peer is a device that this one has a link to.
+    Progress:
+      properties:
+        ops: {type: integer, format: int64, description: dealt with so far}
+        fraction: {type: number, description: '`fraction` runs from 0 to 1. It and `seconds_left` are 0 if the job''s size is unknown.'}
+        seconds_left: {type: number}
+      type: object
+      required: [ops, fraction, seconds_left]
+      description: Progress is how far a long job has come.
+    Proposal:
+      properties:
+        file: {type: string, format: byte, description: to pass from one founder to the next}
+        op: {$ref: '#/components/schemas/Hex'}
+        db: {$ref: '#/components/schemas/Hex'}
+        signers: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        need: {type: integer, format: int64, description: 'how many founders must sign, where that is known'}
+        warning: {type: string, description: 'if it does less than was asked, or has not been checked'}
+        parents: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: A policy change cancels the forbidden writes that it neither descends from nor marks.}
+        depth: {type: integer, format: int64, description: the length of the longest path to it from the genesis}
+        group: {type: string, description: 'in which it acts, unless that is the root'}
+        changes: {items: {$ref: '#/components/schemas/RowChange'}, type: array}
+        grants: {items: {$ref: '#/components/schemas/Grant'}, type: array}
+        revokes: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: the grants' ids}
+        cut: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: the last operations that a revocation keeps}
+        marks: {items: {$ref: '#/components/schemas/Mark'}, type: array}
+        spares: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: 'the writes that a schema change lists, so as not to cancel them'}
+        withdraws: {$ref: '#/components/schemas/Hex'}
+        schema: {type: string}
+        founders: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        threshold: {type: integer, format: int64}
+      type: object
+      required: [file, op, db, signers, parents, depth]
+      description: A Proposal is an Action that is gathering the founders' signatures.
+    Refusal:
+      properties:
+        op: {$ref: '#/components/schemas/Hex'}
+        reason: {type: string}
+      type: object
+      required: [op, reason]
+      description: A Refusal says why an operation was not imported.
+    RevocationState:
+      properties:
+        op: {$ref: '#/components/schemas/Hex'}
+        author: {$ref: '#/components/schemas/Hex'}
+        keys: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: whose grants it ends}
+        status: {type: string, enum: [live, withdrawn, cancelled]}
+      type: object
+      required: [op, author, keys, status]
+      description: A RevocationState is a revocation and the verdict on it.
+    Role:
+      properties:
+        name: {type: string}
+        granted_by: {items: {type: string}, type: array}
+      type: object
+      required: [name, granted_by]
+      description: A Role is a rank, and the roles directly above it.
+    RowChange:
+      properties:
+        table: {type: string}
+        verb: {type: string, enum: [insert, update, delete]}
+        row: {items: {$ref: '#/components/schemas/Value'}, type: array, description: the primary key}
+        sets: {items: {$ref: '#/components/schemas/Set'}, type: array}
+        marker: {type: boolean, description: '`marker` says that the change writes nothing: it is a copy of the one that its operation settles.'}
+      type: object
+      required: [table, verb, row, sets]
+      description: A RowChange is what an operation did to one row.
+    RowSet:
+      properties:
+        column: {type: string}
+        value: {$ref: '#/components/schemas/Value'}
+        add: {type: boolean, description: '`value` was added to a counter'}
+        won: {type: boolean, description: 'it is the column''s value, or an addition that counts toward it'}
+      type: object
+      required: [column, value, won]
+      description: A RowSet is what a write did to one column.
+    RowWrite:
+      properties:
+        op: {$ref: '#/components/schemas/Hex'}
+        author: {$ref: '#/components/schemas/Hex'}
+        author_name: {type: string}
+        seq: {type: integer, format: int64, description: its place on its author's chain}
+        kind: {type: string, enum: [rows, grants, revocation, withdrawal, schema, merge, genesis, proof]}
+        status: {$ref: '#/components/schemas/OpStatus'}
+        position: {type: integer, format: int64}
+        time_ms: {type: integer, format: int64, description: '`time_ms` is what the author claims, and may be anything. `received_ms` is when this replica saved it. Both are Unix milliseconds.'}
+        received_ms: {type: integer, format: int64}
+        summary: {type: string, description: 'one line, for people'}
+        verb: {type: string, enum: [insert, update, delete]}
+        won: {type: boolean, description: it is the insert or delete that decides whether the row exists}
+        sets: {items: {$ref: '#/components/schemas/RowSet'}, type: array}
+      type: object
+      required: [op, author, seq, kind, status, position, time_ms, received_ms, summary, verb, won, sets]
+      description: A RowWrite is one write to a row, and whether it still counts.
+    Rows:
+      properties:
+        columns: {items: {type: string}, type: array}
+        rows: {items: {items: {$ref: '#/components/schemas/Value'}, type: array}, type: array}
+        position: {type: integer, format: int64, description: '`position` counts the operations that were visible.'}
+        synced: {type: boolean, description: '`synced` is true while the replica has a link to a member that it has caught up with. With groups, it needs one for each group that it follows, unless it follows all.'}
+        groups: {items: {type: string}, type: array, description: '`groups` is the groups whose rows the answer covers, or just "*" for all. It is absent in a database without groups. Any other group reads as empty, or as it was when last followed.'}
+        unsynced_groups: {items: {type: string}, type: array, description: '`unsynced_groups` is those of them whose rows may be out of date or missing.'}
+      type: object
+      required: [columns, rows, position, synced]
+      description: Rows is a query's answer, from one snapshot.
+    Set:
+      properties:
+        column: {type: string}
+        value: {$ref: '#/components/schemas/Value'}
+        add: {type: boolean, description: '`value` was added to a counter'}
+      type: object
+      required: [column, value]
+      description: A Set is what a change did to one column.
+    Status:
+      properties:
+        db: {$ref: '#/components/schemas/Hex'}
+        key: {$ref: '#/components/schemas/Hex'}
+        acts_as: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`acts_as` is what author() gives on this device: its key, or the key that it has inherited from a lost device.'}
+        name: {type: string}
+        home: {type: string, description: '`home` is the scope that this device was enrolled for, whatever grants a thief has added: that of its last ticket, or else of its first write, or else of a grant from the founders. It is empty if there is none of these. Once the device has left that scope, `home` is the scope of the live grants that it has accepted, or empty if they have several.'}
+        ready: {type: boolean, description: '`ready` says that it answers reads and writes.'}
+        synced: {type: boolean, description: '`synced` is true while it has a link to a member that it has caught up with.'}
+        reason: {type: string, description: '`reason` says why it is not ready, or that it lacks what was cut from a damaged log.'}
+        position: {type: integer, format: int64, description: visible operations}
+        cancelled: {type: integer, format: int64, description: those of them that have no effect}
+        waiting: {type: integer, format: int64, description: 'saved, and not visible yet'}
+        orphans: {type: integer, format: int64, description: 'held in memory, short of a parent'}
+        heads: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        state_hash: {$ref: '#/components/schemas/Hex'}
+        partitions: {items: {$ref: '#/components/schemas/Partition'}, type: array, description: '`partitions` is the root and then the followed groups, if the database has groups. `state_hash` covers them all.'}
+        behind: {type: integer, format: int64, description: '`behind` is about how many operations the peers have that this replica lacks, and `seconds_left` how long they will take at the recent pace, or 0.'}
+        seconds_left: {type: number}
+        limited_by: {type: string, enum: [processor, disk, link], description: '`limited_by` is processor, disk or link while the replica is not keeping up. `lag_ms` is then about how long operations wait between being announced here and being taken in.'}
+        lag_ms: {type: integer, format: int64}
+        unacknowledged: {type: integer, format: int64, description: '`unacknowledged` counts this device''s operations that no peer has said that it saved.'}
+        values: {allOf: [{$ref: '#/components/schemas/ValueStatus'}], description: '`values` is absent if the database has no erasable values.'}
+        last_sync_ms: {type: integer, format: int64, description: '`last_sync_ms` is when `synced` was last true, in Unix milliseconds, or null if it never was.', nullable: true}
+        rules: {type: integer, format: int64, description: '`rules` is the database''s rules number. `upgrade_needed` says that this build lacks those rules, and so takes nothing more from its peers.'}
+        upgrade_needed: {type: boolean}
+        allowance: {allOf: [{$ref: '#/components/schemas/Allowance'}], description: '`allowance` is null if this device has no limit. In a large database, it and the next two may be some seconds old.', nullable: true}
+        alerts: {items: {$ref: '#/components/schemas/Alert'}, type: array, description: the gravest first}
+        writers: {items: {$ref: '#/components/schemas/Writer'}, type: array, description: the few that write most}
+        metered: {type: boolean, description: '`metered` and `battery_low` are what the app has said, by tidewatch.DB.SetMetered and tidewatch.DB.SetBatteryLow.'}
+        battery_low: {type: boolean}
+        paused: {type: boolean, description: it is off the network on purpose}
+        addrs: {items: {type: string}, type: array, description: where peers can reach it; none while paused}
+        peers: {items: {$ref: '#/components/schemas/Peer'}, type: array}
+        forked: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+      type: object
+      required: [db, key, acts_as, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, lag_ms, unacknowledged, last_sync_ms, rules, upgrade_needed, allowance, alerts, writers, metered, battery_low, paused, addrs, peers, forked]
+      description: A Status describes a replica.
+    SyncState:
+      properties:
+        since: {type: integer, format: int64, description: '`since` names the moment that it speaks of.'}
+        done: {type: boolean, description: '`done` is true if the replica is synced, shows all that each linked member and each named peer had then, and has an acknowledgement of each write of its own that peers would take. That must have come on a present link, if any linked member reads the write''s group.'}
+        awaited: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`awaited` is the peers that it has yet to catch up with.'}
+        unreached: {items: {type: string}, type: array, description: '`unreached` is the named addresses at which no peer is linked.'}
+        unshared: {type: integer, format: int64, description: '`unshared` counts the device''s own erasable values that no peer keeps yet, if nothing else keeps `done` from being true.'}
+      type: object
+      required: [since, done, awaited, unreached]
+      description: A SyncState is the answer of tidewatch.DB.CheckSync.
+    Table:
+      properties:
+        name: {type: string}
+        columns: {items: {$ref: '#/components/schemas/Column'}, type: array}
+        key: {items: {type: string}, type: array, description: 'the primary key''s columns, in its order'}
+      type: object
+      required: [name, columns, key]
+      description: A Table is a table's name and shape.
+    Tip:
+      properties:
+        author: {$ref: '#/components/schemas/Hex'}
+        seq: {type: integer, format: int64}
+        op: {$ref: '#/components/schemas/Hex'}
+      type: object
+      required: [author, seq, op]
+      description: A Tip is the last operation on one branch of an author's chain.
+    ValueInfo:
+      properties:
+        size: {type: integer, format: int64}
+        received: {type: integer, format: int64, description: how many of those bytes have come}
+        sent: {type: integer, format: int64, description: 'how many a peer has taken, until the value is shared'}
+        here: {type: boolean}
+        shared: {type: boolean, description: '`shared` is false for a value of this device''s own, until a peer has said that it keeps it.'}
+      type: object
+      required: [size, received, sent, here, shared]
+      description: ValueInfo says how one erasable value stands on this device.
+    ValueStatus:
+      properties:
+        held: {type: integer, format: int64}
+        bytes: {type: integer, format: int64, description: of those}
+        unshared: {type: integer, format: int64, description: '`unshared` counts this device''s own values that no peer has said that it keeps.'}
+        missing: {type: integer, format: int64, description: '`missing` counts the values that the device is trying to fetch, and `over_quota` those that a quota keeps it from fetching.'}
+        over_quota: {type: integer, format: int64}
+        traffic: {type: integer, format: int64, description: '`traffic` counts the bytes of values that have been sent or received in this run.'}
+      type: object
+      required: [held, bytes, unshared, missing, over_quota, traffic]
+      description: ValueStatus counts a device's erasable values.
+    VerifyReport:
+      properties:
+        ok: {type: boolean}
+        ops: {type: integer, format: int64}
+        state_hash: {allOf: [{$ref: '#/components/schemas/Hex'}], description: what the replica shows}
+        recomputed: {$ref: '#/components/schemas/Hex'}
+        problems: {items: {type: string}, type: array}
+        values: {type: integer, format: int64, description: erasable values that are sound}
+      type: object
+      required: [ok, ops, state_hash, recomputed, problems]
+      description: A VerifyReport is the outcome of checking the whole history again.
+    Writer:
+      properties:
+        key: {$ref: '#/components/schemas/Hex'}
+        name: {type: string}
+        spent: {type: integer, format: int64, description: under its live grants}
+        recent: {type: integer, format: int64, description: within the last minute or two}
+      type: object
+      required: [key, spent, recent]
+      description: A Writer is a device, and how many bytes it has written or handed on.

@@ -2,6 +2,9 @@
 
 import type { TidewatchError } from "./errors.js";
 import type { Params, Value } from "./json.js";
+import type { components } from "./schemas.js";
+
+type Schemas = components["schemas"];
 
 /** An operation's id, a grant's id or a hash: 64 hex digits. A request may give a prefix. */
 export type Id = string;
@@ -97,7 +100,7 @@ export interface Executed extends Written {
   results?: { columns: string[]; rows: Value[][]; rows_affected: number; last_insert_id: number | bigint | null }[];
 }
 
-export type OpStatus = "live" | "cancelled" | "waiting";
+export type OpStatus = Schemas["OpStatus"];
 
 export interface Change {
   position: number;
@@ -156,16 +159,7 @@ export interface Fates {
   after: number;
 }
 
-export interface Grant {
-  key: Key;
-  role: string;
-  /** `*` is every scope. */
-  scope: string;
-  /** What its holder is called. That is only a claim, by whoever wrote it. */
-  name?: string;
-  /** A lost device, whose identity the key inherits. The role must be `REPLACEABLE`, unless a founder grants it. */
-  replaces?: Key;
-}
+export type Grant = Schemas["Grant"];
 
 interface Ways {
   /** `cut.tips` of a dry run. It keeps just what that showed, whatever has arrived since. */
@@ -187,16 +181,7 @@ export type Cut =
   | Only<"tips"> | Only<"since"> | Only<"keep_none"> | Only<"keep_all"> | Only<"keep_live"> | Only<"keep_cancelled">;
 
 /** What a revocation would keep. */
-export interface ProposedCut {
-  tips: Id[];
-  /** For a cut by time, the operations that claim one side of that time and were received on the other. Let a person choose the last to keep. */
-  disputed: Entry[];
-  /** The time of the key's latest operation here, or 0. Unless `linked`, the device may have done more, which is cancelled. */
-  last_sync_ms: number;
-  linked: boolean;
-  /** Other members, present or former, that lose work under a further grant. If there are any, the revocation must give `tips` or `cancel_bystanders`. */
-  bystanders?: Key[];
-}
+export type ProposedCut = Schemas["Cut"];
 
 /** The Go package's `Revocation` says what each switch here gains, why it is off and when to turn it on, and names its journal entry. */
 export type Revocation = Cut & {
@@ -219,91 +204,26 @@ export interface NamedRole {
 
 export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
 
-export interface Namesake extends Required<Grant> {
-  status: GrantState["status"];
-  named_by: Key;
-  asked: boolean;
-  /** This replica lacks a group that it manages, where another device may bear the name. */
-  partial?: boolean;
-}
+export type Namesake = Schemas["Namesake"];
 
-export interface GrantState extends Grant {
-  id: Id;
-  op: Id;
-  granter: Key;
-  status: "live" | "revoked" | "cancelled" | "renewed";
-}
+export type GrantState = Schemas["GrantState"];
 
 /** What an action would do. Each list stops at 1,000 entries. */
-export interface Effect {
-  revocations: { op: Id; author: Key; keys: Key[]; status: "live" | "withdrawn" | "cancelled" }[];
-  grants: GrantState[];
-  cancelled: number;
-  cancelled_ops: Id[];
-  revived: number;
-  revived_ops: Id[];
-  /** Present for a revocation. */
-  cut?: ProposedCut;
-  steps?: string[];
-  warning?: string;
-}
+export type Effect = Schemas["Effect"];
 
-export interface Imported {
-  imported: number;
-  /** Already here. */
-  known: number;
-  refused: number;
-}
+export type Imported = Schemas["ImportReport"];
 
-export interface Entry {
-  op: Id;
-  author: Key;
-  author_name?: string;
-  seq: number;
-  kind: "rows" | "grants" | "revocation" | "withdrawal" | "schema" | "merge" | "genesis" | "proof";
-  status: OpStatus;
-  position: number;
-  /** What the author claims, which may be anything. */
-  time_ms: number | bigint;
-  received_ms: number;
-  summary: string;
-}
+export type Entry = Schemas["Entry"];
 
-export interface Op extends Entry {
-  parents: Id[];
-  reason: string;
-  acked_by: Key[];
-}
+export type Op = Schemas["Op"];
 
-export type Verb = "insert" | "update" | "delete";
+export type Verb = Schemas["RowChange"]["verb"];
 
-export interface ColumnSet {
-  column: string;
-  value: Value;
-  /** The value was added to a counter. */
-  add?: boolean;
-}
+export type ColumnSet = Schemas["Set"];
 
-export interface Explanation extends Op {
-  changes?: { table: string; verb: Verb; row: Value[]; sets: ColumnSet[]; marker?: true }[];
-  grants?: Grant[];
-  revokes?: Id[];
-  cut?: Id[];
-  marks?: { group: string; author: Key; seq: number; op: Id }[];
-  spares?: Id[];
-  withdraws?: Id;
-  schema?: string;
-  founders?: Key[];
-  threshold?: number;
-  chains: GrantState[][];
-  by?: Id;
-}
+export type Explanation = Schemas["Explanation"];
 
-export interface RowWrite extends Entry {
-  verb: Verb;
-  won: boolean;
-  sets: (ColumnSet & { won: boolean })[];
-}
+export type RowWrite = Schemas["RowWrite"];
 
 export interface LogFilter {
   author?: Key;
@@ -313,46 +233,12 @@ export interface LogFilter {
   status?: OpStatus;
 }
 
-export interface Catalog {
-  tables: {
-    name: string;
-    columns: { name: string; type: "INTEGER" | "REAL" | "TEXT" | "BLOB" | "COUNTER" | "ANY"; not_null: boolean }[];
-    key: string[];
-  }[];
-  roles: { name: string; granted_by: string[] }[];
-  founders: { keys: string[]; retired: string[]; threshold: number };
-}
+export type Catalog = Schemas["Catalog"];
 
-export interface Peer {
-  key: Key;
-  name?: string;
-  addr: string;
-  bytes_in: number;
-  bytes_out: number;
-  relayed: boolean;
-  member: boolean;
-  caught_up: boolean;
-  rules: number;
-  behind: number;
-  refusal?: string;
-}
+export type Peer = Schemas["Peer"];
 
 /** Something that a person should look at, about one device, which may be this one. */
-export interface Alert {
-  kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "low_allowance" | "unaccepted_grant" | "heavy_writer" | "carrier" | "older_peer" | "newer_peer"
-    | "no_room" | "overdue_erasure" | "unerasable_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
-  key: Key;
-  name?: string;
-  enrolled_by?: Key;
-  enrolled_by_name?: string;
-  /** Goes on from the device's name: "has 2 branches: ...". */
-  message: string;
-  command?: string;
-  /** The operation that made an unaccepted grant. `enrolled_by` is then its author. */
-  op?: Id;
-  /** The time of a disputed cut. */
-  since_ms?: number;
-}
+export type Alert = Schemas["Alert"];
 
 /** What an app knows about its device. A field that is left out stays as it was. */
 export interface Conditions {
@@ -368,50 +254,7 @@ export interface Conditions {
   battery_low?: boolean;
 }
 
-export interface Status extends Required<Conditions> {
-  db: Id;
-  key: Key;
-  /** What `author()` gives on this device: its key, or the key that it has inherited from a lost device. */
-  acts_as: Key;
-  name?: string;
-  /** The scope that this device was enrolled for, whatever grants a thief has added. Missing if that is not known. */
-  home?: string;
-  paused: boolean;
-  rules: number;
-  /** The founders have moved to rules that this build lacks, so it shows nothing new. */
-  upgrade_needed: boolean;
-  /** The bytes that this device may still write, and what one top-up gives. Null if it has no limit. */
-  allowance: { left: number; each: number; reserve?: number } | null;
-  alerts: Alert[];
-  /** The few devices that write most: their bytes in all, and in the last minute or two. */
-  writers: { key: Key; name?: string; spent: number; recent: number }[];
-  ready: boolean;
-  synced: boolean;
-  reason?: string;
-  position: number;
-  cancelled: number;
-  waiting: number;
-  orphans: number;
-  heads: Id[];
-  state_hash: Id;
-  behind: number;
-  seconds_left: number;
-  /** This device's writes that no peer has saved. */
-  unacknowledged: number;
-  /** It is absent if the database has no erasable values. */
-  values?: ValueStatus;
-  /** Why the replica is not keeping up. It is absent if it is. */
-  limited_by?: "processor" | "disk" | "link";
-  /** About how late it then takes operations in. */
-  lag_ms: number;
-  /** With groups: the root, whose `group` is null, and then each group that is followed. */
-  partitions?: { group: string | null; state_hash: string; position: number; synced: boolean }[];
-  /** When `synced` was last true, in Unix milliseconds. */
-  last_sync_ms: number | null;
-  addrs: string[];
-  peers: Peer[];
-  forked: Key[];
-}
+export type Status = Schemas["Status"];
 
 export interface TicketOptions {
   /** How long the ticket works: an hour by default. */
@@ -458,16 +301,7 @@ export interface IssuedTicket extends Required<Omit<Invitation, keyof TicketOpti
 /** What a column of the type `ERASABLE TEXT` holds in place of a value's bytes. */
 export type Handle = string;
 
-export interface ValueInfo {
-  size: number;
-  /** How many of those bytes have come. */
-  received: number;
-  /** How many a peer has taken, until the value is shared. */
-  sent: number;
-  here: boolean;
-  /** It is false for a value of this device's own, until a peer has said that it has it. */
-  shared: boolean;
-}
+export type ValueInfo = Schemas["ValueInfo"];
 
 /** Says on whose word a device may give up its values. The Go package's `HandOver` and `Wipe` say more of each switch. */
 export interface HandOver {
@@ -494,18 +328,7 @@ export interface HandedOver {
   reason?: string;
 }
 
-export interface ValueStatus {
-  held: number;
-  bytes: number;
-  /** This device's own values that no peer has yet. */
-  unshared: number;
-  /** The values that this device is trying to fetch. */
-  missing: number;
-  /** The values that their authors' quotas keep it from fetching. */
-  over_quota: number;
-  /** The bytes of values that the replica has sent or received since it started. */
-  traffic: number;
-}
+export type ValueStatus = Schemas["ValueStatus"];
 
 /** The grant that a ticket came to. */
 export interface Enrolment extends Grant {
