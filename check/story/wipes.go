@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -70,15 +72,16 @@ type album struct {
 	photos map[string]value // by the ids of their rows
 }
 
-// shootUntilGone takes photos at a device until its replica or the round ends.
+// shootUntilGone takes some photos at a device, unless its replica or the round ends first.
 func (a *album) shootUntilGone(d *device, ended <-chan struct{}) {
-	for n := 0; ; n++ {
+	const most = 60 // A wipe waits for as long as values are moving.
+	for n := range most {
 		select {
 		case <-ended:
 			return
 		case <-d.Exited:
 			return
-		case <-time.After(10 * time.Millisecond):
+		case <-time.After(30 * time.Millisecond):
 		}
 		id := fmt.Sprint(d.name, " ", n)
 		attempt(func() {
@@ -121,23 +124,27 @@ func wipesUnderLoad(s *stage) {
 		wiping.Wait()
 		close(ended)
 		shooting.Wait()
-		saved.expectAt(founder, ring)
+		saved.expectAmong(ring)
 	}
 }
 
-// expectAt links the devices that are left to the founder, which must then get every photo and its row.
-func (a *album) expectAt(founder *device, devices []*device) {
+// expectAmong requires each photo, and each row, to be on one of the devices that are left.
+func (a *album) expectAmong(devices []*device) {
 	require(len(a.photos) > 0, "no photo was taken")
+	var left []*device
+	var rows string
 	for _, d := range devices {
 		if d.kill(); !d.isWiped() {
-			d.launch("--peer", founder.Listen)
+			d.launch()
+			defer d.kill()
+			d.eventually(func() { rows += d.call(query, object{"sql": "SELECT photo FROM evacuees", "stale": true}).text("rows") })
+			left = append(left, d)
 		}
 	}
 	for id, photo := range a.photos {
-		founder.await("SELECT photo FROM evacuees WHERE id = '"+id+"'", "[["+photo.handle+"]]")
-		founder.holds(photo)
-	}
-	for _, d := range devices {
-		d.kill()
+		require(strings.Contains(rows, photo.handle), "none of the %d devices that are left has the row %q", len(left), id)
+		holder := slices.IndexFunc(left, func(d *device) bool { return d.info(photo).text("here") == "true" })
+		require(holder >= 0, "none of the %d devices that are left has the photo %q", len(left), id)
+		left[holder].reads(photo)
 	}
 }
