@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -49,20 +50,31 @@ func TestRandomHistoriesWithHeirs(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			defer blame(t, func() string { return fmt.Sprint("seed ", seed) })
-			rng := rand.New(rand.NewPCG(seed, 0))
-			g := newGenerator(rng)
-			g.mix = slices.Concat(slices.Repeat([]kind{(*turn).rows, (*turn).rows, (*turn).inheritance, (*turn).changeForHeirs}, 3), []kind{(*turn).revocation, (*turn).withdrawal})
-			g.founders, g.quorum = g.actors[:1], 1
-			g.found(op.Genesis{Rules: limit.Rules, Threshold: 1, Schema: heirsSchema})
-			for g.history.Len() < 100 {
-				g.step()
-			}
-			reached.inHeirs(g)
-			for _, speculates := range []bool{false, true} {
-				(&delivery{rng: rng, g: g, referee: newReferee(), reached: reached, speculates: speculates}).all(t)
-			}
+			playHeirs(t, seed, reached)
 		})
+	}
+}
+
+func playHeirs(t *testing.T, seed uint64, reached *census) {
+	defer blame(t, func() string { return fmt.Sprint("seed ", seed) })
+	rng := rand.New(rand.NewPCG(seed, 0))
+	g := newGenerator(rng)
+	g.mix = slices.Concat(slices.Repeat([]kind{(*turn).rows, (*turn).rows, (*turn).inheritance, (*turn).changeForHeirs}, 3), []kind{(*turn).revocation, (*turn).withdrawal})
+	g.founders, g.quorum = g.actors[:1], 1
+	g.found(op.Genesis{Rules: limit.Rules, Threshold: 1, Schema: heirsSchema})
+	for g.history.Len() < 100 {
+		g.step()
+	}
+	reached.inHeirs(g)
+	for _, speculates := range []bool{false, true} {
+		(&delivery{rng: rng, g: g, referee: newReferee(), reached: reached, speculates: speculates}).all(t)
+	}
+}
+
+func TestBugAForecastHeedsWhatAStandbyGrantExcuses(t *testing.T) {
+	knownbug.Expect(t, "forecast-misses-standby-grant")
+	for try := 0; try < 50 && !t.Failed(); try++ { // The seed does not decide the whole run, and about one run in four shows the bug.
+		playHeirs(t, 5013, &census{counts: map[string]int{}})
 	}
 }
 
