@@ -459,7 +459,7 @@ test("a leaver hands its photos over before it is wiped", async (t) => {
   const a = await Replica.found(t, schema.replace("photo BLOB", "photo ERASABLE TEXT")), b = await a.enrol();
   const { key } = await b.db.status(), keeper = (await a.db.status()).key, handle = await b.db.putValue("a photo");
   assert.deepEqual(await b.db.releaseValues({ to: [keeper] }), { released: 0, kept: 0 });
-  assert.equal((await failureOf(b.db.dropGroup("north", { to: [keeper, key], abandon_values: false }))).code, "not_found");
+  assert.equal((await failureOf(b.db.dropGroup("north", { to: [keeper, keeper], abandon_values: false }))).code, "not_found");
   assert.equal((await a.db.askToHandOver(key)).may_wipe, false);
   assert.equal((await failureOf(a.db.wipe({ abandon_values: true, abandon_writes: true }))).code, "constraint");
   await a.db.revoke({ key, keep_all: true });
