@@ -102,6 +102,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [when-to-relay.md](when-to-relay.md): relaying after validation, against after the signature alone
 - [falling-behind.md](falling-behind.md): why releasing 100 starved replicas collapsed 1,000, and showing few heads as the cure
 - [recovery.md](recovery.md): what kept real processes from recovering, and liars against stripes and the frontier
+- [a-quicker-ci.md](a-quicker-ci.md): one queue of jobs, a fake clock for waiting tests, and the causes of unsteady tests
+- [generated-api-types.md](generated-api-types.md): how openapi.yaml and the client get their types from `apitype`
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the main path before and after the fixes that followed d1b82ab3
 - [how-long-a-write-is-held.md](how-long-a-write-is-held.md): a wait earns room in the frontier, on a replica that keeps up
 - [too-many-heads.md](too-many-heads.md): how 40,000 writers recover from a stall
