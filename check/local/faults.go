@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -57,7 +56,7 @@ var faults = []fault{
 		return s.restart, nil
 	}},
 	{record.Pause, oneReplica, nil, func(s *injection) (func() error, error) {
-		return func() error { return s.signal("CONT") }, s.signal("STOP")
+		return func() error { return s.Process().SignalByName("CONT") }, s.Process().SignalByName("STOP")
 	}},
 	{"partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(false) }},
 	{"one-way partition", theNetwork, nil, func(s *injection) (func() error, error) { return s.partition(true) }},
@@ -108,10 +107,6 @@ func FaultNames() (names []string) {
 		names = append(names, f.name)
 	}
 	return names
-}
-
-func (s *injection) signal(name string) error {
-	return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", s.Process().Pid)).Run()
 }
 
 func (s *injection) restart() error { return s.Start(s.ctx) }

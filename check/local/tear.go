@@ -29,7 +29,7 @@ func (s *injection) tearWrites() (undo func() error, err error) {
 		only = []string{pattern}
 	}
 	s.note = "in " + filepath.Base(pattern)
-	if err := s.signal("STOP"); err != nil {
+	if err := s.Process().SignalByName("STOP"); err != nil {
 		return nil, err
 	}
 	// A backlog builds up meanwhile, so that the next save is a large one.
@@ -61,7 +61,7 @@ func (s *injection) tearWrites() (undo func() error, err error) {
 		s.logf("replica %d loses %d of %d unsynced sectors", s.Index, lost, changed)
 		s.Crash()
 		return s.restart()
-	}, s.signal("CONT")
+	}, s.Process().SignalByName("CONT")
 }
 
 // isStopped reports whether every thread of a process has stopped, so that none is in the middle of an fsync.

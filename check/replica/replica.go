@@ -215,6 +215,11 @@ func (p *Process) Kill() {
 	<-p.Exited
 }
 
+// SignalByName sends a signal such as STOP, for which package syscall has no constant on some systems.
+func (p *Process) SignalByName(name string) error {
+	return exec.Command("sh", "-c", fmt.Sprint("kill -s ", name, " ", p.Pid)).Run()
+}
+
 // Stop sends SIGINT, and waits until the process has ended. If that takes longer
 // than timeout, it kills the process and returns an error.
 func (p *Process) Stop(timeout time.Duration) error {

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tidewatch.example/tidewatch/check/replica"
@@ -205,20 +204,20 @@ func sessionsUnderLoad(s *stage) {
 		func() { launch(hub, phone, laptop) },
 		func() { launch(phone, hub) },
 		func() {
-			must(hub.Signal(syscall.SIGSTOP))
+			must(hub.SignalByName("STOP"))
 			s.goOn(staying...)
-			must(hub.Signal(syscall.SIGCONT))
+			must(hub.SignalByName("CONT"))
 		},
 		func() { // The hub has the writes that the snapshot lacks, and is away for longer than a start waits.
 			phone.kill()
 			rollBack := phone.snapshot()
 			launch(phone, hub)
 			s.goOn(clients...)
-			must(hub.Signal(syscall.SIGSTOP))
+			must(hub.SignalByName("STOP"))
 			rollBack()
 			launch(phone)
 			time.Sleep(giveUp + 2*time.Second)
-			must(hub.Signal(syscall.SIGCONT))
+			must(hub.SignalByName("CONT"))
 			launch(hub, phone, laptop)
 			h.acceptLoss(phone)
 		},
