@@ -456,8 +456,9 @@ func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 	return slices.Contains(changes, true)
 }
 
-// listen asks every peer for a new statement when the floor closes, or begins to listen in a partition.
-// The floor has made no entries of the earlier statements there. It reports whether it has asked.
+// listen asks every peer for a new statement when an open floor closes, or begins to listen in a partition, since the floor has made no
+// entries of the earlier statements there. A closed floor has heard every part, and needs those statements to settle before it opens.
+// It reports whether it has asked.
 func (c *catchUp) listen() (hasAsked bool) {
 	k, was := c.floor, c.listening
 	c.listening = slices.DeleteFunc(k.following.Partitions(), func(partition string) bool { return !k.IsListening(partition) })
@@ -465,7 +466,7 @@ func (c *catchUp) listen() (hasAsked bool) {
 		_, found := slices.BinarySearch(was, partition)
 		return !found
 	}
-	hasAsked = c.wasOpen && !k.IsOpen() || slices.ContainsFunc(c.listening, isNew)
+	hasAsked = c.wasOpen && (!k.IsOpen() || slices.ContainsFunc(c.listening, isNew))
 	if c.wasOpen = k.IsOpen(); hasAsked {
 		c.node.engine.AskForStatements()
 	}

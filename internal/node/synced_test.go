@@ -111,3 +111,19 @@ func TestAMemberThatNeverNamesItsBacklogIsNamedInAnAlert(t *testing.T) {
 		}
 	}
 }
+
+// To ask anew is to forget the statements at hand. A folder could then open before it had settled in the group, and its only source could leave.
+func TestOnlyAnOpenFloorAsksAnewForAGroupThatItGains(t *testing.T) {
+	for _, isOpen := range []bool{true, false} {
+		_, phone := hubAndPhone(t)
+		s := playStart(phone)
+		if !isOpen {
+			s.floor.MarkCopied()
+		}
+		s.catchUp.listen()
+		s.floor.following.Groups = []string{"north", "south"}
+		if hasAsked := s.catchUp.listen(); hasAsked != isOpen {
+			t.Errorf("a floor that is open (%t) asks anew: %t", isOpen, hasAsked)
+		}
+	}
+}
