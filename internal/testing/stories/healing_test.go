@@ -136,6 +136,11 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 		return w.isStuck(d) && !isAnythingLost && !isMisled && (working > 1 || len(members) > 1 && !isAnyoneAway)
 	}
 	late := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return !mustRecover(d) })
+	// The key for which the east is opened has no device, and a folder that has lost its list of keepers may ask every member.
+	mayAwaitEast := w.tallies["opens the east"] > 0 && w.epochs != [devices]int{}
+	late = slices.DeleteFunc(late, func(d *device) bool {
+		return mayAwaitEast && w.asksEveryMember(d, members) && strings.Contains(d.view.reason, op.NewSigner([32]byte{devices}).Key().Short())
+	})
 	if !isEveryoneBack {
 		w.hasExcusedWait = w.tally("waits, though nothing is lost", !isAnythingLost)
 		late = slices.DeleteFunc(late, isExcused)
@@ -151,8 +156,6 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 			w.find(waitsLong, d, root)
 		}
 	}
-	// The key for which the east is opened has no device, and a folder that has lost its list of keepers may ask every member.
-	mayAwaitEast := w.tallies["opens the east"] > 0 && w.epochs != [devices]int{}
 	for _, d := range members {
 		switch {
 		case d.view.answers:
@@ -168,14 +171,19 @@ func (w *world) checkWaits(isEveryoneBack bool) {
 // The story alone says who those peers are. The reason can only take the excuse away, as in doubtsLiar.
 func (w *world) awaitsAbsentPeer(d *device, members []*device) bool {
 	needed := w.met[d.id] | d.given
-	hasList := func(m *device) bool { return w.lists[d.id].has(m.id) && w.epochs[m.id] == 0 }
-	if d.facts.knowsNoPeer || d.truth.hasLostPeers && !slices.ContainsFunc(members, hasList) {
+	if w.asksEveryMember(d, members) {
 		needed = 1<<devices - 1
 	}
 	return w.epochs[d.id] > 0 && !d.view.answers && slices.ContainsFunc(slices.Collect(needed.all()), func(peer int) bool {
 		isNamed := strings.Contains(d.view.reason, signers[peer].Key().Short()) || d.given.has(peer) && strings.Contains(d.view.reason, "an address")
 		return isNamed && !slices.Contains(members, &w.devices[peer]) && !w.isRevoked(d.view.held, peer)
 	})
+}
+
+// asksEveryMember reports whether a device has lost its list of past peers, and either has no address or may meet nobody who has that list.
+func (w *world) asksEveryMember(d *device, members []*device) bool {
+	hasList := func(m *device) bool { return w.lists[d.id].has(m.id) && w.epochs[m.id] == 0 }
+	return d.facts.knowsNoPeer || d.truth.hasLostPeers && !slices.ContainsFunc(members, hasList)
 }
 
 // doubtsLiar reports whether a device answers, and is unsynced on word that may be the liar's.
