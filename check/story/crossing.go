@@ -87,13 +87,17 @@ func restoreAmidErasures(s *stage) {
 	companion := hub.keepSynced()
 	hub.erases(unwanted)
 	companion.kill()
+	// The killed hub may lose the phone's list of peers, and a folder that began empty then waits for every member.
+	for _, absent := range []*device{companion, s.device("north"), s.device("south")} {
+		hub.revoke(absent, "")
+	}
 	for n, restore := range []func(){restoreCopy, restoreExport} {
 		hub.kill()
 		restore()
 		phone.launch(soon...)
 		outwait()
 		hub.start("--peer", phone.Listen)
-		if n == 1 { // A folder that began empty waits for every member, unless it is given an address.
+		if n == 1 { // A folder that began empty has no address.
 			phone.link(hub)
 		}
 		phone.await("SELECT id FROM evacuees", "[[wanted]]")

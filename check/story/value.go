@@ -97,7 +97,9 @@ func (d *device) info(v value) object {
 func (d *device) holds(values ...value) {
 	for _, v := range values {
 		d.eventually(func() {
-			require(d.info(v).text("here") == "true", "%s lacks %s, with %s", d.name, v.handle, d.status().text("values"))
+			if d.info(v).text("here") != "true" { // A status for each of thousands of values would take minutes.
+				require(false, "%s lacks %s, with %s", d.name, v.handle, d.status().text("values"))
+			}
 		})
 	}
 	d.reads(values...)
