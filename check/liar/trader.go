@@ -96,6 +96,8 @@ type Trader struct {
 	years       uint64
 	heardOf     map[Handle]bool
 	dismissal   Dismissal
+	// request is the notes of the latest Get. A replica ignores those that come before it has sent its Open.
+	request []valueNote
 }
 
 // Trade links a Trader to a replica. The caller closes it.
@@ -137,6 +139,7 @@ func (t *Trader) hear(l *link, note wire.Reader) {
 		if !t.isOpen {
 			t.isOpen = true
 			l.sendValue(valueNote{kind: valueOpen})
+			t.sendRequest(l)
 		}
 	case valueGet:
 		t.lies++
@@ -197,8 +200,11 @@ func (t *Trader) Get(h Handle, group string, patience time.Duration) ([]byte, er
 	t.link.locked(func() {
 		t.asked++
 		t.answers = make(chan []byte, 1) // The answer to an earlier request may have come after its caller gave up.
-		t.link.sendValue(valueNote{kind: valueOffer, offset: uint64(len(group)), data: h.appendTo([]byte(group))})
-		t.link.sendValue(valueNote{kind: valueGet, number: t.asked, length: uint64(min(h.size, largestData)), handle: h})
+		t.request = []valueNote{
+			{kind: valueOffer, offset: uint64(len(group)), data: h.appendTo([]byte(group))},
+			{kind: valueGet, number: t.asked, length: uint64(min(h.size, largestData)), handle: h},
+		}
+		t.sendRequest(t.link)
 	})
 	select {
 	case data := <-t.answers:
@@ -207,6 +213,12 @@ func (t *Trader) Get(h Handle, group string, patience time.Duration) ([]byte, er
 		return nil, errors.New("the replica hung up")
 	case <-time.After(patience):
 		return nil, errors.New("the replica does not answer")
+	}
+}
+
+func (t *Trader) sendRequest(l *link) {
+	for _, n := range t.request {
+		l.sendValue(n)
 	}
 }
 
