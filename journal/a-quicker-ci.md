@@ -43,4 +43,6 @@ With `race`, that is over 20,000 s, and ten minutes of 32 cores is 19,200. So no
 ## What is left
 
 - Memory. Under the race detector `node` took 38 GB, and under the emulator `tables` took 27. A run was seen at 69 GB.
+  Package `testing` keeps a parallel test's cleanups until all tests end, and those held whole disks. Both packages' cleanups now let go.
+  Without the race detector, `node`'s heap then peaked at 2.1 GB in place of 8. A whole run has not been measured since.
 - The other tests that go by the real clock: the large statements of `acceptance/rows` and `api/hrana`, the five tries in `testing/released`, and the deadlines of `node`, `transport` and the browsers' tests.

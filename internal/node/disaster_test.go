@@ -132,7 +132,7 @@ func (d *disaster) start() error {
 		Listen: []string{"127.0.0.1:0"}, Logger: slog.New(slog.NewTextHandler(d.t.Output(), nil)),
 	})
 	if err == nil {
-		d.t.Cleanup(func() { n.Close() })
+		closeAtEnd(d.t, n)
 		d.phone = &host{n, d.t, d.fs}
 	}
 	return err
@@ -478,7 +478,7 @@ func (d *disaster) await(what string, holds func() bool) {
 	d.hub.eventually(what, func() bool {
 		if d.phone.life.Err() != nil {
 			n := must(d.phone.Restart())
-			d.t.Cleanup(func() { n.Close() })
+			closeAtEnd(d.t, n)
 			d.phone.Node = n
 			d.link()
 		}

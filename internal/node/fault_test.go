@@ -73,8 +73,17 @@ func startHost(t testing.TB, fs *disktest.FS, c Config) *host {
 	c.AnyPort = true
 	sayIfNew(fs, c.Signer)
 	h := &host{must(Start(c)), t, fs}
-	t.Cleanup(func() { h.Close() })
+	closeAtEnd(t, h)
 	return h
+}
+
+// closeAtEnd closes a node when the test ends, and then lets go of it. Package testing keeps a parallel
+// test's cleanups until all tests have ended, and each node holds a whole disk.
+func closeAtEnd(t testing.TB, node interface{ Close() error }) {
+	t.Cleanup(func() {
+		node.Close()
+		node = nil
+	})
 }
 
 // usedKeys has the keys with which a host has been started.

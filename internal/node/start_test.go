@@ -31,7 +31,7 @@ func (h *host) startOffline(fs *disktest.FS) (*host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.t.Cleanup(func() { n.Close() })
+	closeAtEnd(h.t, n)
 	return &host{n, h.t, fs}, nil
 }
 

@@ -68,6 +68,7 @@ func newReplicaOn(t testing.TB, logFS, fs disk.FS, o Options) *replica {
 		r.releaseFlushes()
 		_ = r.tables.Close()
 		_ = log.Close()
+		*r, log = replica{}, nil // Package testing keeps this function until all tests have ended, and these hold whole disks.
 	})
 	return r
 }
