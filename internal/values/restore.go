@@ -1,7 +1,6 @@
 package values
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,8 +55,7 @@ func (k *Keeper) RestartWaits(given time.Duration) {
 	defer k.mu.Unlock()
 	k.countdown = erasure.Countdown{}
 	k.hasEndedWait = true
-	k.sources.Restored.EraseAfter = cmp.Or(k.sources.Chosen.EraseAfter, k.sources.Restored.EraseAfter)
-	k.sources.Chosen.EraseAfter = given
+	k.sources.distrustWait(given)
 	_ = k.applySources() // If that fails, the first sweep saves the settings.
 }
 

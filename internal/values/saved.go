@@ -54,6 +54,11 @@ func (s sources) settings() Settings {
 	return s.Chosen.or(s.Restored).or(defaults)
 }
 
+// distrustWait has the wait that a copied folder remembers count only as restored. Given is this run's choice, or zero.
+func (s *sources) distrustWait(given time.Duration) {
+	s.Restored.EraseAfter, s.Chosen.EraseAfter = cmp.Or(s.Chosen.EraseAfter, s.Restored.EraseAfter), given
+}
+
 // sourcesOf takes each setting that is not the default for the owner's choice.
 func sourcesOf(s Settings) *sources {
 	if s.EraseAfter == defaults.EraseAfter {
@@ -138,6 +143,18 @@ func SaveSettings(folder disk.FS, chosen Settings) error {
 		return remember(folder, s)
 	}
 	return err
+}
+
+// RestartWaits is Keeper.RestartWaits for a folder that no Keeper has open.
+func RestartWaits(folder disk.FS, given time.Duration) error {
+	s, _, err := recall(folder, Settings{})
+	if err != nil {
+		return err
+	}
+	s.Countdown = erasure.Countdown{}
+	s.Sources.distrustWait(given)
+	s.Settings = s.Sources.settings()
+	return remember(folder, s)
 }
 
 // HasOnlySettings reports whether a folder is sure to have nothing but what SaveSettings leaves.

@@ -1158,6 +1158,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 
 ## Fixed since caf34bae
 
+- [short-start-keeps-copys-waits](short-start-keeps-copys-waits.md): a restored folder kept its old waits for erasure, if its first start was short †
 - [broken-backlog-erases-live-photo](broken-backlog-erases-live-photo.md): a device erases a live row's photo when a link breaks in the middle of a backlog †
 - [cancelled-delete-leaves-its-wait](cancelled-delete-leaves-its-wait.md): a second deletion inherits the wait of a first that was cancelled †
 - [concurrent-grant-readmits](concurrent-grant-readmits.md): a top-up that had not heard of a revocation kept the key a member

@@ -89,7 +89,10 @@ func (w *world) judgeCall(c *client, d *device, err error) {
 func (w *world) checkClientsGoOn() {
 	for _, d := range w.members() {
 		c := &w.clients[d.id]
-		goesOn := func() bool { return w.checkRead(c, d) || w.checkRead(c, d) } // The first call may tell of a loss.
+		goesOn := func() bool {
+			isAnswered := w.checkRead(c, d) // The first call may tell of a loss.
+			return isAnswered || w.checkRead(c, d)
+		}
 		if !w.hasClients || w.isStuck(d) || w.await(convergence, goesOn) {
 			continue
 		}

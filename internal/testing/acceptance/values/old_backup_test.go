@@ -50,3 +50,15 @@ func TestAnOldCopyOfAFolderKeepsOnlyALongWaitForErasure(t *testing.T) {
 		}
 	}
 }
+
+// A start may end before it has got round to the values, and the next start no longer knows that the folder is a copy.
+func TestACopyForgetsAShortWaitBeforeOpenReturns(t *testing.T) {
+	hub := newCamp(t, tidewatch.ValueOptions{}).hub
+	for try := range 20 {
+		hub.restart(tidewatch.Options{Offline: true, Values: tidewatch.ValueOptions{EraseAfter: time.Second}})
+		hub.restart(tidewatch.Options{Offline: true, Copied: true})
+		if wait := hub.rememberedWait(); wait != 336*time.Hour {
+			t.Fatalf("the wait is %v at try %d", wait, try)
+		}
+	}
+}
