@@ -63,6 +63,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [anchors-on-authors.md](anchors-on-authors.md): anchors on authors
 - [conflicts-and-settlements.md](conflicts-and-settlements.md): conflicts and settlements
 - [lives.md](lives.md): lives: keeping apart the rows that one key has had
+- [cost-of-rules-4.md](cost-of-rules-4.md): twenty replicas at peak, before and after rules 4
 - [asking-the-fold.md](asking-the-fold.md): who has overwritten whom, without a second merge
 - [purges-in-hindsight.md](purges-in-hindsight.md): a dropped constraint keeps nothing that a thief had hidden
 - [adjustments.md](adjustments.md): changes that no person asked for, and why they beat nobody

@@ -11,4 +11,4 @@ Such a write of the hub's had not reached the folder after 80 s either. Nothing 
 
 **Fix.** None was tried, for lack of time. Left to try: lengthen a key's turn each time that one ends before its link is level. The waiting caller gives up after 20 s, and would have to dial again.
 
-**Test.** `TestBugARunningCopyKeepsALargeWriteFromCrossingASlowLine`, in internal/testing/acceptance/members, is expected to fail.
+**Test.** `TestBugARunningCopyKeepsALargeWriteFromCrossingASlowLine`, in internal/testing/acceptance/members, is expected to fail. Its story once passed on an overloaded machine, probably since the copy missed a turn, so the test now plays the story four times.

@@ -11,6 +11,14 @@ import (
 // With no copy, the write takes 25 s to cross.
 func TestBugARunningCopyKeepsALargeWriteFromCrossingASlowLine(t *testing.T) {
 	knownbug.Expect(t, "twin-starves-large-write")
+	// On a busy machine the copy can miss a turn, which lets the write through. The write must cross every time.
+	for _, name := range []string{"first", "second", "third", "fourth"} {
+		t.Run(name, crossBesideARunningCopy)
+	}
+}
+
+func crossBesideARunningCopy(t *testing.T) {
+	t.Parallel()
 	c := foundWithHub(t, `CREATE ROLE member GRANTED BY founder; CREATE TABLE maps (id TEXT PRIMARY KEY, image BLOB)`)
 	dir := t.TempDir()
 	phone := OpenOffline(t, dir)
