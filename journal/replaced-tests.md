@@ -535,6 +535,13 @@ It did not read the new tests line by line, nor the slow model's changes against
 | check's `syncWithARestoredPeer` and `sharedValue`, and `TestAHubThatCannotSaveVouchesForNobody` | That a device with only its key answers once it has one complete peer. It is now given its past peers, or need not answer yet. The product waits longer, by design |
 | check's three stories `random handovers` | Anything about `copied`, since no new write can be listed so. Recorded histories of caf34bae cover that conflict, but not at random |
 | 95 tests of catchup, groups and members, now on a fake clock | That computing fits within their limits, and anything about sockets. Their limits and steps are the same, and under the race detector they run as before |
+| testing/stories, by `awaitsAbsentPeer` | That a device which has lost its list of peers answers while any member is away, unless a present member surely has the list |
+| `TestNoRowThatShowsIsSilentlyChangedByAConstraintThatSeveralFoundersDrop`, and scenario's depot after `DROP CHECK` | That a row which shows is not changed. It may gain a hidden row's count, if it is listed as `entered_again`. The first also has a new demand, that the order of arrival does not matter |
+| check's `TestRaise` and `TestRules2` | That honest writes under two rules numbers clash amid faults. Only the liars still sign under the old number. `run -released` has honest ones, and CI does not run it |
+| `TestNoAmountIsDoubledOrSilentlyLostAcrossARaise`, deleted | That no amount is lost across a raise, by a judge that shares no rule with the fold. Its successors ask the slow model |
+| `TestUnderRulesOne`, and the searches of amounts under rules 2 and 3 | Anything on new seeds. Recorded histories of caf34bae stand for them, less 26 long ones, past views and two notices of the change stream |
+| released's tests of a first opening that fails or is cut off | The release's own state hash. They compare with this build's after the raise, and another test compares the release's before it |
+| check's `erasureAfterLeaving`, and the tests that erased offline | That a device with no link erases, or that leaving a group frees others' values. They are given a peer, or a drop |
 
 **Fault tests whose world changed with the product,** with the same seeds, bounds and lengths:
 
@@ -543,3 +550,9 @@ It did not read the new tests line by line, nor the slow model's changes against
 - Five waits in catchup ask that a hub's root is synced, where they asked that of a hub with a known loss. Their assertions are the same.
 
 **Eight expected failures became tests of a remedy, or went,** on the strength of [the proofs](attacking-the-proofs.md). A ninth, that of `held-back-proposal`, now asks that the write is listed and can be applied.
+
+**Deleted with the code that they tested:** the tests of wire features, of the writers of rules 1 to 3, of the raise by hand, of the revoker's refusal for last copies, of the automatic hand-over, and of an export through an older `serve`.
+
+**Stricter:** the search of last copies has lost its excuse for losses, and reads the disks. The model of erasure may never erase a row that is back. testing/stories holds a device to what it was offered. check's judge has lost two excuses for old rules.
+
+**Read only by their lists, and not by their diffs:** the tests of acceptance/rows, schemas and groups, of e2e/field and of store/tables that the standard raise rewrote; those of acceptance/values, cli and e2e that custody rewrote; and most of `old_copies_test.go`.
