@@ -529,13 +529,15 @@ It did not read the new tests line by line, nor the slow model's changes against
 | --- | --- |
 | `TestOneDeviceBehavesAsSQLiteDoes` | That at most 5% of transactions are refused. Saved rows have a further 2% of their own |
 | processors' `clash`, differential's netting, and check's `keysTemplates` | That a `REPLACE` which recounts in the same operation merges rightly. Their `REPLACE` keeps the count |
-| testing/stories, by `giveUpWhereStuck` | That one word of the owner's frees a device. Where the status asks for two, it gets two, and a second wait. That is how seed 821 passes |
+| testing/stories, by `giveUpWhereStuck` | That one word of the owner's frees a device. If the status then asks for another, it gets that, and a second wait. That is how seed 821 passes |
 | `TestAReplayTellsOfNoOverwriteInADroppedTable`, and the deleted `TestAReplayTellsOfAClashAfterItsTableIsDropped` | That a replay tells of an overwrite in a table that has since been dropped. The first now demands the opposite. P54 was narrowed to match |
 | `TestAReplayTellsOfAnOverwriteByWhereItsWinnerWasRevived` | That the line has the revival's position. Any earlier position passes |
 | check's `syncWithARestoredPeer` and `sharedValue`, and `TestAHubThatCannotSaveVouchesForNobody` | That a device with only its key answers once it has one complete peer. It is now given its past peers, or need not answer yet. The product waits longer, by design |
 | check's three stories `random handovers` | Anything about `copied`, since no new write can be listed so. Recorded histories of caf34bae cover that conflict, but not at random |
 | 95 tests of catchup, groups and members, now on a fake clock | That computing fits within their limits, and anything about sockets. Their limits and steps are the same, and under the race detector they run as before |
 | testing/stories, by `awaitsAbsentPeer` | That a device which has lost its list of peers answers while any member is away, unless a present member surely has the list |
+| testing/stories, by `mayAwaitEast` and `checkClientsGoOn` | That such a device answers while a key that has no device is a member. And that a client goes on unaided: if no member has its write, the story gives the owner's word |
+| check's `restoreAmidErasures` and `releasedExport` | That a device which is restored from an export answers unaided while members are away. The first revokes those members, and the second gives `--accept-old-disk` |
 | `TestNoRowThatShowsIsSilentlyChangedByAConstraintThatSeveralFoundersDrop`, and scenario's depot after `DROP CHECK` | That a row which shows is not changed. It may gain a hidden row's count, if it is listed as `entered_again`. The first also has a new demand, that the order of arrival does not matter |
 | check's `TestRaise` and `TestRules2` | That honest writes under two rules numbers clash amid faults. Only the liars still sign under the old number. `run -released` has honest ones, and CI does not run it |
 | `TestNoAmountIsDoubledOrSilentlyLostAcrossARaise`, deleted | That no amount is lost across a raise, by a judge that shares no rule with the fold. Its successors ask the slow model |
@@ -550,6 +552,8 @@ It did not read the new tests line by line, nor the slow model's changes against
 - Five waits in catchup ask that a hub's root is synced, where they asked that of a hub with a known loss. Their assertions are the same.
 
 **Eight expected failures became tests of a remedy, or went,** on the strength of [the proofs](attacking-the-proofs.md). A ninth, that of `held-back-proposal`, now asks that the write is listed and can be applied.
+
+The excuses of testing/stories go by the story's own record of the faults, and the status can only take one away. The second word is the exception: the status alone calls for it.
 
 **Deleted with the code that they tested:** the tests of wire features, of the writers of rules 1 to 3, of the raise by hand, of the revoker's refusal for last copies, of the automatic hand-over, and of an export through an older `serve`.
 

@@ -204,7 +204,8 @@ func releasedExport(s *stage) {
 	vera.wipe()
 	vera.folder.Binary = s.Binary
 	vera.run("import", backup)
-	vera.start("--peer", north.Listen)
+	// The first release left no list of peers with anyone, so the folder would wait for every member.
+	vera.start("--accept-old-disk", "--peer", north.Listen)
 	vera.write(task("north", "3"))
 	north.await("SELECT count(*) FROM tasks", "[[4]]")
 	north.expect("SELECT count(*) FROM tidewatch_forks", "[[0]]")
