@@ -472,3 +472,39 @@ The [benchmarks](../docs/benchmarks.md) go where this check does not, and have t
 - In this check's own `own haste`, twelve members each feed a returning replica 1,500 valid writes a second. On a machine with a load average of 100 to 250, it took 350,000 of those in 35 s, and still lacked some of the honest 41,000.
   Beside it, ae9fc3f took 20 s once, and missed the 30 s once. On an idle machine of 32 cores, three runs each took 4.8, 6.8 and 20 s, against 3.8, 4.2 and 17 s for ae9fc3f. So such liars can keep a replica behind that is short of processor time (P8, P109). That is open as [hasty-liars-take-processor](bugs/hasty-liars-take-processor.md).
 - The 30 s are counted from when writes stop. While anyone writes, a bulk load under a role with an allowance is [paced](../docs/guarantees.md#how-much-it-can-slow-others-down), and can take minutes.
+
+## The check of rules 4
+
+These are runs of `check/all`, made a few at a time while CI ran on the same 32 cores, at a load average of 70 to 300. The check's model had gained purges and barred writes, and its stories sessions, heirs, saved rows and wipes.
+
+| run | commit | seed | writes answered | result |
+| --- | --- | --- | --- | --- |
+| `disks` | 7a908254 | 730421 | 796 | held |
+| `authority` | 7a908254 | 730431 | 9,990 | held |
+| `contract` | 7a908254 | 730432 | 4,145 | held |
+| `stories`, with the first release | 7a908254 | 730451 | | 163 held. `releasedExport` still expected a restore to end without every member. It holds with the owner's word |
+| `values` | 7a908254 | 730401 | | **25 held and 8 failed,** each waiting 30 s for large values. Those 8 held at a load average of 20 to 100 |
+| `groups` | 7a908254 | 730411 | 16,427 | **`valid-taken` broke once:** a liar's handshake timed out |
+| `raise` | 7a908254 | 730441 | 16,267 | **the same,** in the same second |
+| `restores` | 7a908254 | 730422 | 8,797 | **`catches-up` broke once** |
+| `faults` | 3c2ec21b | 730301 | 21,864 | **`recovers` and `converges` broke:** a repair and its `verify` took over 60 s, and the last reads over 10 s |
+| `faults` | d1f769da | 730102 | | **the same repair took over 60 s** |
+| `run -groups -rules 3 -released` caf34bae | 3c2ec21b | 730321 | | held |
+| `faults` with only damage and kills, for 50 s and with no liars, on a quiet machine | 7a908254 | 730501 | | held, with a quarter as many operations |
+| `floods`, on a quiet machine | 7a908254 | 8210 | | held |
+
+At d1f769da, `groups`, `authority`, `disks`, `restores` and the upgrade from caf34bae held on other seeds. The eclipse attack, and the upgrade under load from the first release, were not run.
+
+- **The early answer.** A backup had been given `--accept-old-disk`, and was then started. After 4.5 s it answered with `"synced": false`, from 859 operations, while 623 more were arriving. The manual allows that, and the judge does not, since it ignores that word. The judge was left as it is.
+- **Large values crawl on a starved machine,** at some tens of kB a second. caf34bae does the same: `liars only delay a value` failed on both builds, side by side. The likely cause is the pacing of photos, which was not examined.
+- **`faults` has not passed whole on this build.** Overload is the likely cause, and no control on caf34bae was run.
+- **A wipe can take minutes** while its peers go on taking photos. With about a hundred new photos a second it took up to two minutes, on a busy machine.
+
+Scripts against real processes found four faults that the runs had not, and each was fixed before 7a908254:
+
+- A row that was saved through a view erased an addition.
+- Two devices that each applied an insert and its correction lost the correction. caf34bae has that too.
+- A drop made a folder pass for a restored one.
+- A replacement with two roles, of which one was `REPLACEABLE`, could not write with the other.
+
+`variants` gave 69 forms of one CSV file to caf34bae, and none was misread. That was not repeated after the import gained `--recount`.
