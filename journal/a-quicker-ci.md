@@ -46,3 +46,11 @@ With `race`, that is over 20,000 s, and ten minutes of 32 cores is 19,200. So no
   Package `testing` keeps a parallel test's cleanups until all tests end, and those held whole disks. Both packages' cleanups now let go.
   Without the race detector, `node`'s heap then peaked at 2.1 GB in place of 8. A whole run has not been measured since.
 - The other tests that go by the real clock: the large statements of `acceptance/rows` and `api/hrana`, the five tries in `testing/released`, and the deadlines of `node`, `transport` and the browsers' tests.
+
+## Fewer jobs at once
+
+With the build in the cache, eight stages began together and the load average reached 270. Three tests then failed that had passed in three earlier runs:
+`TestHiddenRowsMayExceedOneResult` met the product's 10 s under the race detector, `TestADropTakesBackItsAcknowledgements` probably met the second for which a drop waits, and
+`TestCallsOfAbsentPeersDoNotKeepABrowserFromItsLaptop` never converged, which is not explained.
+The run was no quicker for it, since `race`'s package `node`, `race_tables` and `arm` each took about 20 minutes beside other work. So four stages run at once, with half as many packages each, and `race_urgent` runs alone again.
+The emulated tests of `tables` were seen at 53 GB.
