@@ -53,4 +53,5 @@ With the build in the cache, eight stages began together and the load average re
 `TestHiddenRowsMayExceedOneResult` met the product's 10 s under the race detector, `TestADropTakesBackItsAcknowledgements` probably met the second for which a drop waits, and
 `TestCallsOfAbsentPeersDoNotKeepABrowserFromItsLaptop` never converged, which is not explained.
 The run was no quicker for it, since `race`'s package `node`, `race_tables` and `arm` each took about 20 minutes beside other work. So four stages run at once, with half as many packages each, and `race_urgent` runs alone again.
+`node` was slow because each grant of a request read all of its key's grants, to look for an identity. That is now asked once for each key.
 The emulated tests of `tables` were seen at 53 GB.
