@@ -65,7 +65,10 @@ func (r *Run) partition(ctx context.Context, busy *sync.WaitGroup) {
 // between the warm-up and then.
 func (r *Run) starve(ctx context.Context, busy *sync.WaitGroup) {
 	const period = 100 * time.Millisecond
-	for _, node := range r.starved(r.Common, r.record.Machines, r.layout) {
+	if r.Starvation.Length() == 0 {
+		return
+	}
+	for _, node := range r.slowed(r.Common, r.Starved, r.record.Machines, r.layout) {
 		i := r.place(node)
 		if i < 0 {
 			continue
@@ -89,4 +92,50 @@ func (r *Run) coresUsed(ctx context.Context, replica *cluster.Replica, p load.Pe
 	before := replica.CPU()
 	r.at(ctx, p.To)
 	return float64(replica.CPU()-before) / float64(p.Length())
+}
+
+// limitProcessors holds the replicas to their allowances, and stalls them all when that is due.
+func (r *Run) limitProcessors(ctx context.Context, limiters *sync.WaitGroup) {
+	// A limit that is kept to over a short time is more like a slow processor than a pause.
+	const period = 20 * time.Millisecond
+	if r.Busy == 0 && r.Cores == 0 && r.Stall.Length() == 0 {
+		return
+	}
+	limited := r.slowed(r.Common, r.Limited, r.record.Machines, r.layout)
+	for i, replica := range r.Replicas {
+		isLimited := r.Cores > 0 && slices.Contains(limited, replica.Index)
+		r.record.Replicas[i].Limited = isLimited
+		limiters.Go(func() {
+			cores := r.allowance(ctx, replica, isLimited)
+			limit := func(ctx context.Context) {
+				if cores > 0 {
+					replica.Throttle(ctx, cores, period)
+				}
+				<-ctx.Done()
+			}
+			if r.Stall.Length() > 0 {
+				calm, stop := context.WithDeadline(ctx, r.Began.Add(r.Stall.From))
+				defer stop()
+				limit(calm)
+				if i == 0 {
+					slog.Info("stalling", "for", r.Stall.Length())
+				}
+				replica.Pause(ctx, time.Until(r.Began.Add(r.Stall.To)))
+			}
+			limit(ctx)
+		})
+	}
+}
+
+// allowance waits until a replica's limit begins, and returns it in cores, or zero if it has none.
+// Under Busy, what the replica used in the second half of the warm-up is that share of its limit.
+func (r *Run) allowance(ctx context.Context, replica *cluster.Replica, isLimited bool) float64 {
+	switch {
+	case isLimited:
+		r.at(ctx, 0)
+		return r.Cores
+	case r.Busy > 0:
+		return r.coresUsed(ctx, replica, load.Period{From: r.Warmup / 2, To: r.Warmup}) / r.Busy
+	}
+	return 0
 }

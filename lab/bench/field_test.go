@@ -56,3 +56,21 @@ func TestFieldOnRealReplicas(t *testing.T) {
 		t.Error("the replicas' folders are still there")
 	}
 }
+
+func TestLimitedReplicasGetOnlyTheirCores(t *testing.T) {
+	long.Test(t)
+	dir := t.TempDir()
+	f := Field{
+		Common:   Common{Seed: 1, Link: "none", Binary: program.Path(t), Cache: dir, Dir: filepath.Join(dir, "run")},
+		Scenario: Scenario{Nodes: 4, Rate: 200, Length: 2 * time.Second, Settle: 2 * time.Minute, Cores: 0.03, Limited: 25},
+	}
+	s, err := f.Measure(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, used, others := s.Result(), s.cores(limited, s.measured()), s.cores(unlimited, s.measured())
+	if !r.OK() || r.Get("limited") != 1 || used > 0.75*others {
+		r.Print(t.Output())
+		t.Errorf("the limited replica used %.3f cores, and the others %.3f", used, others)
+	}
+}

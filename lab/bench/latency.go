@@ -86,12 +86,14 @@ func (s *Summary) estimateClocks() {
 // A kind picks out some replicas.
 type kind func(attached) bool
 
-func anyReplica(attached) bool { return true }
-func steady(r attached) bool   { return !r.Churned }
-func healthy(r attached) bool  { return !r.Churned && !r.Starved }
-func starved(r attached) bool  { return !r.Churned && r.Starved }
-func hub(r attached) bool      { return !r.Churned && r.State.Follows == flood.AllGroups }
-func phone(r attached) bool    { return !r.Churned && r.Phone }
+func anyReplica(attached) bool  { return true }
+func steady(r attached) bool    { return !r.Churned }
+func healthy(r attached) bool   { return !r.Churned && !r.Starved }
+func starved(r attached) bool   { return !r.Churned && r.Starved }
+func limited(r attached) bool   { return !r.Churned && r.Limited }
+func unlimited(r attached) bool { return !r.Churned && !r.Limited }
+func hub(r attached) bool       { return !r.Churned && r.State.Follows == flood.AllGroups }
+func phone(r attached) bool     { return !r.Churned && r.Phone }
 
 // Latencies are the times from a write's being due to its showing on another
 // honest replica, over (write, replica) pairs.

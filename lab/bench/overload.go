@@ -38,7 +38,7 @@ func (s *Summary) reportFaults(r *Result) {
 	for _, fault := range s.faults() {
 		first = min(first, fault.From)
 	}
-	if first == s.measured().To {
+	if first == s.measured().To && s.Cores == 0 {
 		return
 	}
 	calm := load.Period{From: s.Warmup, To: first - inFlight}

@@ -5,7 +5,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -123,35 +122,4 @@ func (r *Run) authors() map[int]op.Key {
 		}
 	}
 	return keys
-}
-
-// limitProcessors makes the processor time that each replica used in the second half of the
-// warm-up the Busy share of all that it gets from then on, and stalls them all when that is due.
-func (r *Run) limitProcessors(ctx context.Context, limiters *sync.WaitGroup) {
-	// A limit that is kept to over a short time is more like a slow processor than a pause.
-	const period = 20 * time.Millisecond
-	if r.Busy == 0 && r.Stall.Length() == 0 {
-		return
-	}
-	for i, replica := range r.Replicas {
-		limiters.Go(func() {
-			needed := r.coresUsed(ctx, replica, load.Period{From: r.Warmup / 2, To: r.Warmup})
-			limit := func(ctx context.Context) {
-				if r.Busy > 0 && needed > 0 {
-					replica.Throttle(ctx, needed/r.Busy, period)
-				}
-				<-ctx.Done()
-			}
-			if r.Stall.Length() > 0 {
-				calm, stop := context.WithDeadline(ctx, r.Began.Add(r.Stall.From))
-				defer stop()
-				limit(calm)
-				if i == 0 {
-					slog.Info("stalling", "for", r.Stall.Length())
-				}
-				replica.Pause(ctx, time.Until(r.Began.Add(r.Stall.To)))
-			}
-			limit(ctx)
-		})
-	}
 }

@@ -67,6 +67,7 @@ type ReplicaRecord struct {
 	Unreachable bool
 	Churned     bool
 	Starved     bool
+	Limited     bool // to the scenario's Cores
 	Costs       Costs
 	Timeline    ReplicaTimeline
 	Synced      SyncedCount

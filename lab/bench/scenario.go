@@ -54,6 +54,9 @@ type Scenario struct {
 	Writers int
 	Busy    float64     // if set, the share of its processor time that a replica needs in the calm
 	Stall   load.Period // in which no replica runs
+
+	Cores   float64 // if set, the most that each Limited replica gets, from the start of the warm-up
+	Limited float64 // percent of the nodes, or of the machines if there are several
 }
 
 // Check refuses a scenario that cannot be run, in the terms of the lab's flags.
@@ -65,16 +68,18 @@ func (s Scenario) Check() error {
 		return errors.New("--rate must not be negative, and --seconds not 0")
 	case s.Liars < 0 || s.Nodes-s.Liars < 2:
 		return errors.New("a run needs two honest replicas: see --nodes and --liars")
-	case !percentage(s.Churn) || !percentage(s.CutOff) || !percentage(s.Phones) || !percentage(s.Starved):
-		return errors.New("--churn, --cut-off, --phones and --starve are percentages")
+	case !percentage(s.Churn) || !percentage(s.CutOff) || !percentage(s.Phones) || !percentage(s.Starved) || !percentage(s.Limited):
+		return errors.New("--churn, --cut-off, --phones, --starve and --limited are percentages")
 	case !within(s.Partition) || !within(s.Starvation) || !within(s.Surge) || !within(s.Stall):
 		return errors.New("a partition, starvation, surge or stall must end within --seconds")
 	case s.Writers != 0 && (s.Writers < s.Nodes || s.Writers > history.MostMembers || s.Nodes > history.Devices):
 		return fmt.Errorf("--writers must be from --nodes to %d", history.MostMembers)
 	case s.Busy < 0 || s.Busy > 1 || s.Busy > 0 && s.Warmup < 2*time.Second:
 		return errors.New("--busy is a share, and needs a --warmup in which to measure what replicas need")
-	case (s.Busy > 0 || s.Stall.Length() > 0) && s.Starvation.Length() > 0:
-		return errors.New("--starve goes with neither --busy nor --stall")
+	case s.Cores < 0 || s.Cores > 0 && s.Busy > 0:
+		return errors.New("--cores must not be negative, and does not go with --busy")
+	case (s.Busy > 0 || s.Cores > 0 || s.Stall.Length() > 0) && s.Starvation.Length() > 0:
+		return errors.New("--starve goes with none of --busy, --cores and --stall")
 	case s.Starvation.Length() > 0 && (s.StarvedShare <= 0 || s.Starvation.From-s.Warmup < time.Second):
 		return errors.New("--starve needs a --starve-share above 0, and a calm before it in which to measure what replicas need")
 	case s.Surge.Length() > 0 && s.SurgeFactor <= 0:
@@ -209,18 +214,15 @@ func (s Scenario) phones(c Common, members []history.Member) []int {
 	return nodes[:min(len(nodes), percentOf(s.Phones, s.Nodes))]
 }
 
-// starved lists the honest nodes that are starved. On several machines, they are
+// slowed lists the honest nodes that are starved or limited, if a percentage is. On several machines, they are
 // all those of the first machines.
-func (s Scenario) starved(c Common, machines int, l layout) []int {
+func (s Scenario) slowed(c Common, percent float64, machines int, l layout) []int {
 	honest := s.honest(c)
-	if s.Starvation.Length() == 0 {
-		return nil
-	}
 	if machines > 0 {
-		return slices.DeleteFunc(honest, func(node int) bool { return l.Placement[node] >= percentOf(s.Starved, machines) })
+		return slices.DeleteFunc(honest, func(node int) bool { return l.Placement[node] >= percentOf(percent, machines) })
 	}
 	c.rng(streamStarved).Shuffle(len(honest), func(i, j int) { honest[i], honest[j] = honest[j], honest[i] })
-	return honest[:min(len(honest), percentOf(s.Starved, s.Nodes))]
+	return honest[:min(len(honest), percentOf(percent, s.Nodes))]
 }
 
 // percentOf rounds up.

@@ -198,6 +198,10 @@ func (s *Summary) Result() *Result {
 	if s.Busy > 0 {
 		r.Set("busy", figure(s.Busy))
 	}
+	if s.Cores > 0 {
+		r.Set("cores_each", figure(s.Cores))
+		r.Set("limited", s.count(limited))
+	}
 	r.Set("rate", figure(s.Rate))
 	r.Set("seconds", figure(s.Length.Seconds()))
 	r.Set("warmup_s", figure(s.Warmup.Seconds()))
@@ -289,6 +293,11 @@ func (s *Summary) reportLatencies(r *Result) {
 	if s.Phones > 0 {
 		r.Set("phones", s.count(phone))
 		r.Set("phone_p99_ms", s.latencies(s.measured(), steady, phone).All.Quantile(0.99))
+	}
+	if s.count(limited) > 0 && s.count(unlimited) > 0 {
+		r.Set("to_limited_p99_ms", s.latencies(s.measured(), steady, limited).All.Quantile(0.99))
+		r.Set("from_limited_p99_ms", s.latencies(s.measured(), limited, unlimited).All.Quantile(0.99))
+		r.Set("unlimited_p99_ms", s.latencies(s.measured(), unlimited, unlimited).All.Quantile(0.99))
 	}
 	if s.count(hub) < s.count(steady) {
 		r.Set("hub_p99_ms", s.latencies(s.measured(), steady, hub).All.Quantile(0.99))

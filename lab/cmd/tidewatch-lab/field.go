@@ -58,11 +58,14 @@ func overloadCommand() *cobra.Command {
 		s := &f.field.Scenario
 		// Starving is the fault, unless another is asked for.
 		defaults := map[string]string{"partition-at": "25"}
-		if s.SurgeFactor > 0 || s.Writers > 0 || f.stall.length > 0 || f.partition.length > 0 {
+		if s.SurgeFactor > 0 || s.Writers > 0 || s.Cores > 0 || f.stall.length > 0 || f.partition.length > 0 {
 			defaults["starve"] = "0"
 		}
 		if s.Writers > 0 {
 			maps.Copy(defaults, map[string]string{"rate": "2000", "nodes": "40", "busy": "0.65", "warmup": "20"})
+		}
+		if s.Cores > 0 {
+			delete(defaults, "busy")
 		}
 		for name, value := range defaults {
 			if flag := cmd.Flags().Lookup(name); !flag.Changed {
@@ -132,6 +135,8 @@ func (f *fieldFlags) register() {
 	flags.Var((*seconds)(&f.surge.length), "surge-for", "how long to")
 	flags.IntVar(&s.Writers, "writers", 0, "keys that write, of which each replica stands for many (default: one for each)")
 	flags.Float64Var(&s.Busy, "busy", 0, "limit each replica's processor time, so that it needs this share of it in the calm")
+	flags.Float64Var(&s.Cores, "cores", 0, "limit each replica to so many cores, from the start of the warm-up")
+	flags.Float64Var(&s.Limited, "limited", 100, "percent of nodes, or with --hosts of machines, that --cores applies to")
 	flags.Var((*seconds)(&f.stall.length), "stall", "how long to stop every replica")
 	flags.Var((*seconds)(&f.stall.at), "stall-at", "when to, from the warm-up's end")
 
