@@ -127,6 +127,13 @@ func TestACountThatHasBeenMovedIsNotCalledOverwritten(t *testing.T) {
 	}
 }
 
+func (h handset) recount(what, total string) {
+	h.Press("Recount: " + what)
+	h.Enter("How many are there now", total)
+	h.Press("Save the count")
+	h.SeeNo("Save the count")
+}
+
 func TestACountBelowZeroSwallowsNothingThatArrives(t *testing.T) {
 	for name, c := range map[string]struct{ schema, belowZero string }{
 		"without groups": {examples.Flood, `UPDATE shelters SET occupancy = occupancy - 2`},
@@ -140,9 +147,14 @@ func TestACountBelowZeroSwallowsNothingThatArrives(t *testing.T) {
 			w.carry(w.hq, vera)
 			phone := w.hold(b, vera, dir)
 			phone.Press("Riverside Gym")
-			phone.See("-2 more out than in", "-3")
+			phone.See("-2 more out than in", "The headcount needs a recount", "-3", "Soap needs a recount")
 			phone.pressEach("10 arrived", "10 arrived", "Return one: Soap")
+			phone.See("18 of 100", "The headcount needs a recount: it fell to -2, so it may be 2 too low", "Soap Low -2")
+			phone.Picture("field-below-zero")
+			phone.recount("The headcount", "20")
+			phone.recount("Soap", "1")
 			phone.See("20 of 100", "Soap Low 1")
+			phone.SeeNo("needs a recount")
 		})
 	}
 }

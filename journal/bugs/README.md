@@ -8,7 +8,6 @@ A † marks a fix that has had no independent check yet.
 
 The list of [known issues](../../README.md#known-issues) says what each means for a user.
 
-- [below-zero-made-up-twice](below-zero-made-up-twice.md): two offline phones each make up one count below zero
 - [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
 - [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
@@ -1198,6 +1197,7 @@ The list of [known issues](../../README.md#known-issues) says what each means fo
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44 †
 - [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
+- [below-zero-made-up-twice](below-zero-made-up-twice.md): two offline phones each made up one count below zero †
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it
 - [second-settler-undoes-correction](second-settler-undoes-correction.md): two devices that each applied an insert and its correction ended with the uncorrected value †

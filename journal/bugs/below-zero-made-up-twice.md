@@ -1,13 +1,15 @@
-# below-zero-made-up-twice: two offline phones each make up one count below zero
+# below-zero-made-up-twice: two offline phones each made up one count below zero
 
-**Status:** open.
+**Status:** fixed.
 
-**How it shows.** A shelter shows -2, since two phones have each counted the last two people out. Two offline phones then each count ten people in. The shelter shows 22, and nothing is listed.
+**How it showed.** A shelter showed -2, since two phones had each counted the last two people out. Two offline phones then each counted ten people in. The shelter showed 22, and nothing was listed.
 
-**Cause.** [The fix](screens-spoil-entries.md) of a count below zero that swallowed arrivals has the volunteers' app add the missing amount first. Additions are not idempotent, so each phone's counts. The database adds up rightly what the app wrote.
+**Cause.** [The first fix](screens-spoil-entries.md) of a count below zero that swallowed arrivals had the volunteers' app add the missing amount first. Additions are not idempotent, so each phone's counted. The database added up rightly what the app wrote.
 
-**Weighed.** A recount to 0 by the app would wipe the other phone's earlier arrivals. Without the making up, the count is too low by the same amount, even with one phone.
+**Fix.** The app writes only amounts that a person has entered. An arrival adds what arrived. A headcount or a stock that is below zero says that it needs a recount, and by how much it may be too low. It goes on saying so after arrivals have lifted it, until the volunteer recounts or closes the shelter's sheet. A headcount can be recounted at any time.
 
-**Left to try.** Have the app ask for a headcount before it adds to a count below zero: a person's recount does not add up, and its loser is told. Or keep the amount in a column that is no counter, so that both phones write the same value.
+**Weighed.** A recount to 0 by the app would wipe the other phone's earlier arrivals. Taking the buttons away until someone has recounted would lose arrivals at a busy door. A second column for the missing amount would need a change of every deployed schema, and would still be a guess: -2 may also mean that two people were never counted in.
 
-**Test.** `TestBugTwoPhonesMakeUpOneCountBelowZeroOnce` is expected to fail.
+**What remains.** A count that nobody recounts stays the sum of what was entered, and a phone that never showed it below zero does not ask.
+
+**Test.** `TestTwoPhonesAddOnlyWhatArrivedToACountBelowZero` and `TestACountBelowZeroSwallowsNothingThatArrives` in e2e/field.

@@ -6,6 +6,6 @@
 
 **Cause.** Each screen took the rows to stay as they were while a person worked on them.
 
-**Fix.** A list keeps its order for 1.5 s after a touch, and a repeated tap follows a count that something else has pushed away. A move shows the target's note, and asks. A notice lapses once its write is moved. An addition first makes up a count below zero; if two offline phones both do so, the count is too high by that much, where a recount would wipe the other's arrivals. A first delivery makes its row, and then adds. A choice that is gone must be made again. Close asks.
+**Fix.** A list keeps its order for 1.5 s after a touch, and a repeated tap follows a count that something else has pushed away. A move shows the target's note, and asks. A notice lapses once its write is moved. A count below zero [asks for a recount](below-zero-made-up-twice.md). A first delivery makes its row, and then adds. A choice that is gone must be made again. Close asks.
 
 **Test.** e2e/field/moving_test.go, and `TestCloseAsksBeforeItDiscardsADraft` in e2e/console.

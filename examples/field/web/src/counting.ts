@@ -1,30 +1,25 @@
-// Adding to a headcount or to a stock, and taking from it.
+// Changing a headcount or a stock. The app writes only amounts that a person has entered.
 
 import { useWrite } from "./data";
 import type { Count } from "./layout";
 
-/** The most that one write may add, by the tighter of the schema's two policies. */
-const mostAtOnce = 500;
+type Key = Record<string, string>;
 
-/**
- * Returns a function that changes a row's count by some amount. `shown` is the count that the phone shows.
- *
- * A count is below zero if two phones have each taken the last ones. It then stands for none, so an addition first makes
- * that up. A recount would do too, but would wipe what other phones have added meanwhile.
- */
+/** Returns the two ways to change a row's count: to `add` an amount, which may be negative, and to `recount`. */
 export function useCounting({ table, column, row, begin }: Count) {
   const write = useWrite();
-  return async (key: Record<string, string>, shown: number, by: number) => {
-    const add = async (amount: number, condition: string, more = {}) => {
-      const { rows_affected } = await write(`UPDATE ${table} SET ${column} = ${column} + :amount WHERE ${row} AND ${condition}`, { ...key, amount, ...more });
-      return rows_affected > 0;
-    };
-    if (by < 0) return void await add(by, `${column} > 0`);
-    for (let count = shown; count < 0; count += mostAtOnce) {
-      if (!await add(Math.min(-count, mostAtOnce), `${column} = :count`, { count })) break; // An earlier tap has made it up.
-    }
-    if (await add(by, "TRUE") || !begin) return;
+  async function set(value: string, condition: string, key: Key, amount: number) {
+    const { rows_affected } = await write(`UPDATE ${table} SET ${column} = ${value} WHERE ${row} AND ${condition}`, { ...key, amount });
+    return rows_affected > 0;
+  }
+  async function beginAndSet(value: string, key: Key, amount: number) {
+    if (await set(value, "TRUE", key, amount) || !begin) return;
     await write(begin, key);
-    await add(by, "TRUE");
+    await set(value, "TRUE", key, amount);
+  }
+  const sum = `${column} + :amount`;
+  return {
+    add: async (key: Key, by: number) => void await (by < 0 ? set(sum, `${column} > 0`, key, by) : beginAndSet(sum, key, by)),
+    recount: (key: Key, total: number) => beginAndSet(":amount", key, total),
   };
 }

@@ -6,6 +6,8 @@ export interface Count {
   column: string;
   /** Finds the row, by named parameters. */
   row: string;
+  /** The largest amount or total that the schema lets a volunteer write. */
+  mostByVolunteer: number;
   /** Makes the row with a count of 0, if it can be missing. A count in the insert itself could be meant as a total, so two of them would be listed as a conflict. */
   begin?: string;
 }
@@ -14,6 +16,7 @@ export const supplies: Count = {
   table: "supplies",
   column: "quantity",
   row: "org = :org AND shelter_org = :shelter_org AND shelter = :shelter AND item = :item",
+  mostByVolunteer: 10_000,
   begin: "INSERT INTO supplies (org, shelter_org, shelter, item) VALUES (:org, :shelter_org, :shelter, :item) ON CONFLICT DO NOTHING",
 };
 
@@ -31,7 +34,7 @@ const theShelter = "org = :org AND id = :id";
 
 export const withoutGroups: Layout = {
   list: "SELECT * FROM shelters ORDER BY name",
-  headcount: { table: "shelters", column: "occupancy", row: theShelter },
+  headcount: { table: "shelters", column: "occupancy", row: theShelter, mostByVolunteer: 500 },
   saveNote: `UPDATE shelters SET note = :note WHERE ${theShelter} AND note = :seen`,
   setClosed: `UPDATE shelters SET closed = :closed WHERE ${theShelter}`,
 };
@@ -45,6 +48,7 @@ export const withGroups: Layout = {
     table: "reports",
     column: "occupancy",
     row: "org = :org AND shelter = :id",
+    mostByVolunteer: 500,
     begin: "INSERT INTO reports (org, shelter) VALUES (:org, :id) ON CONFLICT DO NOTHING",
   },
   saveNote: "INSERT INTO reports (org, shelter, note) VALUES (:org, :id, :note) ON CONFLICT DO UPDATE SET note = :note WHERE note = :seen",

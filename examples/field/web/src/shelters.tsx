@@ -7,6 +7,7 @@ import { supplies } from "./layout";
 import { isRoomKnown, kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
 import { Photos } from "./photos";
+import { Recount } from "./recount";
 import { useSteady } from "./steady";
 
 function roomText(s: Shelter) {
@@ -111,11 +112,12 @@ function ShelterSheet({ shelter: s, isGone, onClose }: ShelterProps & { onClose(
 
 /** A shelter's headcount and its note. */
 function Report({ shelter: s, isGone }: ShelterProps) {
-  const { me, layout } = useWorld(), countAt = useCounting(layout.headcount);
+  const { me, layout } = useWorld(), headcount = useCounting(layout.headcount);
   const [attempt, problem] = useAttempt();
   const [editing, setEditing] = useState(false);
   const reports = me.holds("volunteer", s.org);
-  const countIn = (people: number) => attempt(() => countAt({ org: s.org, id: s.id }, s.occupancy, people));
+  const key = { org: s.org, id: s.id };
+  const countIn = (people: number) => attempt(() => headcount.add(key, people));
   if (isGone && !editing) return null;
   return (
     <>
@@ -125,6 +127,15 @@ function Report({ shelter: s, isGone }: ShelterProps) {
           <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
           {reports && <div className="buttons" data-repeats>{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
         </div>
+      )}
+      {!isGone && (
+        <Recount
+          what="The headcount"
+          value={s.occupancy}
+          most={me.holds("coordinator", s.org) ? undefined : layout.headcount.mostByVolunteer}
+          isAlwaysOffered
+          onRecount={reports ? (total) => headcount.recount(key, total) : undefined}
+        />
       )}
       {problem}
       <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
@@ -153,7 +164,7 @@ function NoteForm({ shelter: s, isGone, onSaved }: ShelterProps & { onSaved(): v
 }
 
 function Stock({ shelter: s, isGone }: ShelterProps) {
-  const { me, status } = useWorld(), countAt = useCounting(supplies);
+  const { me, status } = useWorld(), quantities = useCounting(supplies);
   const [attempt, problem] = useAttempt();
   const [adding, setAdding] = useState(false);
   const stock = useRows<{ org: string; item: string; quantity: number }>(
@@ -161,8 +172,8 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
     [s.org, s.id],
   );
   const shown = useSteady(stock, ({ org, item }) => JSON.stringify([org, item]));
-  const quantityOf = (org: string, item: string) => stock.find((had) => had.org === org && had.item === item)?.quantity ?? 0;
-  const add = (org: string, item: string, by: number) => countAt({ org, shelter_org: s.org, shelter: s.id, item }, quantityOf(org, item), by);
+  const keyOf = (org: string, item: string) => ({ org, shelter_org: s.org, shelter: s.id, item });
+  const add = (org: string, item: string, by: number) => quantities.add(keyOf(org, item), by);
   // With one spelling, two phones that add the same item offline make one row.
   const spelt = (item: string) => stock.find((had) => had.org === me.org && folded(had.item) === folded(item))?.item ?? item.replace(/^./u, (first) => first.toUpperCase());
   if (isGone && !adding) return null;
@@ -173,7 +184,7 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
         <Form action="Add to stock" onSubmit={({ item, quantity }) => add(me.org, spelt(item!), Number(quantity)).then(() => setAdding(false))}>
           <div className="pair">
             <label>Item<input name="item" list="items" required maxLength={60} autoFocus /></label>
-            <label>How many<input name="quantity" type="number" required min={1} max={10000} /></label>
+            <label>How many<input name="quantity" type="number" required min={1} max={supplies.mostByVolunteer} /></label>
           </div>
           <datalist id="items">{stock.map(({ org, item }) => <option key={org + item} value={item} />)}</datalist>
         </Form>
@@ -194,6 +205,15 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
           </li>
         ))}
       </ul>
+      {stock.map(({ org, item, quantity }) => (
+        <Recount
+          key={`${org}/${item}`}
+          what={item}
+          value={quantity}
+          most={me.holds("coordinator", org) ? undefined : supplies.mostByVolunteer}
+          onRecount={me.holds("volunteer", org) ? (total) => quantities.recount(keyOf(org, item), total) : undefined}
+        />
+      ))}
     </>
   );
 }
