@@ -138,7 +138,7 @@ type Options struct {
 	//
 	// The replica then starts where it would have failed. It is off because peers that were given the port would not
 	// find it. Set it when the port is only the one used last time. The gain was not measured. See
-	// journal/bugs/resume-needs-old-port.md.
+	// journal/bugs/fixed/resume-needs-old-port.md.
 	AnyPort bool
 	// Peers is whom to connect to: HOST:PORT, KEY@HOST:PORT or multiaddrs.
 	Peers []string
@@ -152,7 +152,7 @@ type Options struct {
 	//
 	// A short job, such as waiting for an invited device, then starts no sync with them. It is off because a replica
 	// must dial to stay current. Set it only for such a job. The gain was not measured. See
-	// journal/bugs/invite-dials-peers.md.
+	// journal/bugs/fixed/invite-dials-peers.md.
 	NoDialling bool
 	// HubLinks, if not zero, is how many members of groups a hub has room for. The default, and the most, is 3,072.
 	HubLinks int
@@ -176,14 +176,14 @@ type Options struct {
 	//
 	// That keeps a restored device from forking its key. It is off because the device takes no write while it is cut
 	// off. Set it for the first Open after such a restore. The gain was not measured. See
-	// journal/bugs/old-disk-answers-when-cut-off.md.
+	// journal/bugs/fixed/old-disk-answers-when-cut-off.md.
 	Copied bool
 	// AcceptOldDisk has it give up that wait as it does any other. A write may then fork this device's key.
 	// It covers one event: if it is set at every Open, it accepts no later restore or damage. [DB.AcceptOldDisk] always counts.
 	//
 	// It gains the use of a restored device that can reach no peer, and is off because of that fork. Set it when the
 	// peers are gone for good, or the work cannot wait. The gain was not measured. See
-	// journal/bugs/old-disk-answers-when-cut-off.md.
+	// journal/bugs/fixed/old-disk-answers-when-cut-off.md.
 	AcceptOldDisk bool
 	// AsTool says that this run is a tool's, and not that of the folder's service or app. It leaves a spent AcceptOldDisk spent.
 	// It also lets a copied or restored folder export all that it has before it has caught up, in a file that says that it is not whole.
@@ -193,7 +193,7 @@ type Options struct {
 	AsTool bool
 	// GiveUpLostWork has Open forget the work that the folder is known to lack, so that the device can revoke and change policies without
 	// that work. It is off because the work may be cancelled if it turns up. Set it only if the work is lost for good. The gain was not
-	// measured. See journal/bugs/old-disk-flag-cancels-marked-work.md.
+	// measured. See journal/bugs/fixed/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
 	// Values says which erasable values the device holds, and for how long.
 	Values ValueOptions

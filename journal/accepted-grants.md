@@ -33,4 +33,4 @@ A promotion, a second group or a top-up from someone new now waits for the owner
 
 ## A wrong guess
 
-The rule was expected to close [planted-grant-chosen](bugs/planted-grant-chosen.md). It closes the case of a stranger. A thief who has the key of the device's own granter is still believed, since that is also what every honest top-up looks like.
+The rule was expected to close [planted-grant-chosen](bugs/fixed/planted-grant-chosen.md). It closes the case of a stranger. A thief who has the key of the device's own granter is still believed, since that is also what every honest top-up looks like.

@@ -19,7 +19,7 @@ That fails for a hidden life that is no older than its row. We first let such a 
 late writes to the life changed the row, and a subtracted write was in no list once its dismissal was cancelled. So it was deleted, and the change is refused until a person has entered the row again.
 
 **A wrong guess.** A tie that repeats a `UNIQUE` value claims it again, and claims go by depth, not by time. It took the value from a row to which a person had just given it. So a tie writes NULL where the column allows.
-Ties were also first anchored on the writes that they replace, and so [outlasted a thief whose value they repeated](bugs/tie-launders-thiefs-value.md).
+Ties were also first anchored on the writes that they replace, and so [outlasted a thief whose value they repeated](bugs/fixed/tie-launders-thiefs-value.md).
 
 **Evidence.** `TestOnlyAPersonsWriteBeatsAnother` failed 10 of 100 stories before.
 

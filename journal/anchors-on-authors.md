@@ -4,7 +4,7 @@
 
 An honest write must follow each write that it has seen for just as long as that one is live. An anchor named one write, and a change had 128.
 With 129 stolen keys an honest writer took on their time for good. And one anchor could stand for many writes by stating a time, which an accomplice could forge and honest writers then passed on.
-[many-keys-clock-lasts](bugs/many-keys-clock-lasts.md) has four earlier attempts.
+[many-keys-clock-lasts](bugs/fixed/many-keys-clock-lasts.md) has four earlier attempts.
 
 ## The options
 

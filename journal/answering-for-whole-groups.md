@@ -2,7 +2,7 @@
 
 ## The problem
 
-A replica that lacked something in one group answered for none. A hub whose own write in the south had decayed refused the north. So did a restored hub whose south [had no member left](bugs/retired-group-stops-restored-hub.md).
+A replica that lacked something in one group answered for none. A hub whose own write in the south had decayed refused the north. So did a restored hub whose south [had no member left](bugs/fixed/retired-group-stops-restored-hub.md).
 
 ## The rule
 
@@ -12,7 +12,7 @@ Once the root is whole, a statement runs if it plainly names whole groups. If th
 
 | option | result |
 | --- | --- |
-| Answer everything, and name the unsynced groups | Most calls cannot name them: see [old-hub-answers-unmarked](bugs/old-hub-answers-unmarked.md) |
+| Answer everything, and name the unsynced groups | Most calls cannot name them: see [old-hub-answers-unmarked](bugs/fixed/old-hub-answers-unmarked.md) |
 | Watch which rows a statement reads | Not built. The rows that matter are the missing ones |
 | Read the ranges from SQLite's program | Not built. It would allow joins, but would rest on the planner's choices |
 | **Go by the text: one table, and the partition column equal to literals or parameters** | Anything that is not plainly so is refused. The same reading already finds a query's sole row |
@@ -22,7 +22,7 @@ The fence goes by the positions of snapshots. With a flag, a transaction that be
 ## A wrong guess
 
 The first form also answered for the north while a keeper of the south was away. I knew that the root might lack a later write, and took that for a small price. An independent try at breaking it showed two wrong answers within twenty minutes:
-[whole-group-misses-own-root-write](bugs/whole-group-misses-own-root-write.md) and [widened-keeper-goes-unasked](bugs/widened-keeper-goes-unasked.md). So that part was taken back.
+[whole-group-misses-own-root-write](bugs/fixed/whole-group-misses-own-root-write.md) and [widened-keeper-goes-unasked](bugs/fixed/widened-keeper-goes-unasked.md). So that part was taken back.
 
 No rule can have both. Take two histories from one backup. In one, the hub deletes a shelter while only the south is linked. In the other it does nothing. With the south away, the restored hub gets the same bytes in both,
 and the north's right rows differ. So while any keeper is away, no group is known to be whole.

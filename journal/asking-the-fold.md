@@ -1,7 +1,7 @@
 # Who has overwritten whom, without a second merge
 
 **The problem.** To say `overwritten`, package `watch` read the log and worked out who beat whom, in 1,440 lines that repeated the fold's anchors, causes, lives and claims.
-Its answer also depended on what it had read so far, so an open stream, a resumed one and a replay each needed their own repairs. Twelve bugs came of that, the last of them [resumed-stream-misses-overwrite](bugs/resumed-stream-misses-overwrite.md).
+Its answer also depended on what it had read so far, so an open stream, a resumed one and a replay each needed their own repairs. Twelve bugs came of that, the last of them [resumed-stream-misses-overwrite](bugs/fixed/resumed-stream-misses-overwrite.md).
 
 **The rule.** Each value of a live change has at most one replacer: the first live write to arrive that follows the change in the fold's order and takes the value away. The change is overwritten by each replacer that had not seen it.
 That is a function of the log and the present verdicts. A reader is told of an overwrite if the overwrite's operations come after its bookmark, or if an operation that the answer was read from has been rejudged since.

@@ -8,15 +8,15 @@ The verdicts are arguments, except where they say that something was run.
 
 | bug | verdict | what the proof had left out |
 | --- | --- | --- |
-| [held-back-proposal](bugs/held-back-proposal.md) | **falls in part** | Everything after a person has named the thief. See below |
-| [same-recount](bugs/same-recount.md) | stands | Nothing. Its mirror image needs a sentence too: a save that sets under half of a row's other columns passes for a recount |
-| [retyped-total-adds-up](bugs/retyped-total-adds-up.md) | stands | Nothing. The remedy, an insert and a recount in one transaction, was run and gives 400 |
-| [driver-error-for-saved-write](bugs/driver-error-for-saved-write.md) | stands, once extended | The test cancels before `Next`, and the proof began at `Next`. A program may take a successful `Query` for a saved write and never call `Next`, so saving later loses that program's write |
-| [rollback-unnoticed](bugs/rollback-unnoticed.md) | stands for a snapshot | A backup without the `origin` files that is copied over the folder. Those bytes differ from a restart's |
-| [untraced-keeper-goes-unasked](bugs/untraced-keeper-goes-unasked.md) | stands, once extended | An absent peer whose grant is known. The wider proof: a lost write has reached either an absent member or nobody, the device gets the same bytes, and in the second case no wait would end |
-| [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) | stands, once extended | A source that is back with an empty disk, and so is not silent. A backup or an absent founder may still hold the rest |
-| [waiting-peer-prolongs-restore](bugs/waiting-peer-prolongs-restore.md) | stands | Nothing |
-| [root-not-after-group](bugs/root-not-after-group.md) | stands | Nothing, given that a group's operations go only to its followers. A session's token orders only that client's own writes |
+| [held-back-proposal](bugs/fixed/held-back-proposal.md) | **falls in part** | Everything after a person has named the thief. See below |
+| [same-recount](bugs/fixed/same-recount.md) | stands | Nothing. Its mirror image needs a sentence too: a save that sets under half of a row's other columns passes for a recount |
+| [retyped-total-adds-up](bugs/fixed/retyped-total-adds-up.md) | stands | Nothing. The remedy, an insert and a recount in one transaction, was run and gives 400 |
+| [driver-error-for-saved-write](bugs/fixed/driver-error-for-saved-write.md) | stands, once extended | The test cancels before `Next`, and the proof began at `Next`. A program may take a successful `Query` for a saved write and never call `Next`, so saving later loses that program's write |
+| [rollback-unnoticed](bugs/fixed/rollback-unnoticed.md) | stands for a snapshot | A backup without the `origin` files that is copied over the folder. Those bytes differ from a restart's |
+| [untraced-keeper-goes-unasked](bugs/fixed/untraced-keeper-goes-unasked.md) | stands, once extended | An absent peer whose grant is known. The wider proof: a lost write has reached either an absent member or nobody, the device gets the same bytes, and in the second case no wait would end |
+| [lost-source-leaves-members-waiting](bugs/fixed/lost-source-leaves-members-waiting.md) | stands, once extended | A source that is back with an empty disk, and so is not silent. A backup or an absent founder may still hold the rest |
+| [waiting-peer-prolongs-restore](bugs/fixed/waiting-peer-prolongs-restore.md) | stands | Nothing |
+| [root-not-after-group](bugs/fixed/root-not-after-group.md) | stands | Nothing, given that a group's operations go only to its followers. A session's token orders only that client's own writes |
 | erasure cannot be a function of the log alone | stands | Nothing |
 | a device cannot allow for an undo of which no peer tells it | stands as worded | A device that was told, and gives up waiting. See below |
 | a device without a group's log cannot erase safely | stands for a lost grant | A drop, which the bug's test plays, and which a release closes. A device that is linked to a sole founder could also release unasked, so not doing so is a choice |

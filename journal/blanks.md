@@ -3,7 +3,7 @@
 ## The problem
 
 Apps make a row when they first need it: `INSERT … ON CONFLICT DO UPDATE SET n = n + 1`. An insert gives every column a value, and the later of two inserts won.
-So a first count [cleared a note](bugs/first-count-still-wipes-note.md) that its device had not seen. Three fixes in the app each caused another bug.
+So a first count [cleared a note](bugs/fixed/first-count-still-wipes-note.md) that its device had not seen. Three fixes in the app each caused another bug.
 
 ## The options
 

@@ -2,8 +2,8 @@
 
 None of the alternatives here was built. The choices rest on argument, and on the tests in internal/node.
 
-[The floor](the-floor.md) has since replaced the rules here for when a replica may answer. Earlier changes have their own accounts: [a peer that is catching up](bugs/restored-peer-vouches.md), [a disk that is known to be old](bugs/old-disk-answers-when-cut-off.md) and
-[a member who holds the gate](bugs/held-gate.md).
+[The floor](the-floor.md) has since replaced the rules here for when a replica may answer. Earlier changes have their own accounts: [a peer that is catching up](bugs/fixed/restored-peer-vouches.md), [a disk that is known to be old](bugs/fixed/old-disk-answers-when-cut-off.md) and
+[a member who holds the gate](bugs/fixed/held-gate.md).
 
 ## Repair is a restart
 

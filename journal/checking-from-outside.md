@@ -159,7 +159,7 @@ The planted bug for this rule only rewrote `synced`. It now makes reads `stale`,
 - `tidewatch_conflicts` took 0.6, 1.9 and 6.3 s of processor time after 250, 500 and 1,000 deletes, with nothing to list. It showed because every story now compares that table between replicas.
 - For a moment after a cut log was whole again, the replica answered queries, and refused an export as if work were lost.
 - `run -seed 6 -groups -replicas 4 -rate 30 -deliveries 0 -duration 150s -faults "empty disk,old disk,full disk,damaged log,power cut,partition"` destroyed both copies of a group's tail in one round. Both members then waited to the end.
-  That is [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md). The run was left as it is, so any run with groups can meet this. A story shows that one owner's `--give-up-lost-work` frees both.
+  That is [lost-source-leaves-members-waiting](bugs/fixed/lost-source-leaves-members-waiting.md). The run was left as it is, so any run with groups can meet this. A story shows that one owner's `--give-up-lost-work` frees both.
 
 ## After the work on cost
 
@@ -323,8 +323,8 @@ That probably takes a tag that collides with an honest key's. It was not traced.
 
 | first seed, and commit | run | what broke | cause |
 | --- | --- | --- | --- |
-| 8100, 957e019d | raise | four writes were refused | the judge did not know [a refusal of rules 1](bugs/many-keys-clock-lasts.md) |
-| | values | a sync never ended, and a restored phone waited | [killed-opener-never-whole](bugs/killed-opener-never-whole.md), and a story that gave the phone no peer |
+| 8100, 957e019d | raise | four writes were refused | the judge did not know [a refusal of rules 1](bugs/fixed/many-keys-clock-lasts.md) |
+| | values | a sync never ended, and a restored phone waited | [killed-opener-never-whole](bugs/fixed/killed-opener-never-whole.md), and a story that gave the phone no peer |
 | 8200, 0cb4a5ea | stories | the model lacked a `copied` conflict | the model was behind the rule |
 | | floods | a replica did not show a tree of nested forks within 30 s | not shown. It had listed 39,000 of its operations after 18 s, on the overloaded machine |
 
@@ -339,13 +339,13 @@ By the 56 bugs that are open now and the runs below, of the [142 promises](../do
 Each row was run once, with every replica its own process. Unless a row says otherwise, `run` had `-replicas 4 -rate 30 -deliveries 1`, and `scenarios` had `-replicas 3 -rate 20`.
 
 The last fix is 60fa8bc. After it, an independent check made `run` with the seeds 15001, 15002 and `-groups`, and 15003 with groups and only damage, kills and partitions. All held.
-Of `stories -seed 15004`, 111 held, and the other shows [both-seem-revoked](bugs/both-seem-revoked.md). These were made just before [that fix](bugs/unnamed-leftover-holds-repair.md), by another such check.
+Of `stories -seed 15004`, 111 held, and the other shows [both-seem-revoked](bugs/both-seem-revoked.md). These were made just before [that fix](bugs/fixed/unnamed-leftover-holds-repair.md), by another such check.
 
 | `tidewatch-check`, at e5d8aa6 | result |
 | --- | --- |
 | `run` with the seed 14002; 14003 and `-groups`; 14004 and `-groups -discovery`; 14005 and `-stock 2000` | all held |
 | `run -groups -discovery -replicas 4 -deliveries 0 -faults "empty disk,old disk"`, at the default rate, with the seed 14007 | all held |
-| the same, with the seed 12003 | **broke** `recovers` and `converges`, with the signs of [lost-source-leaves-members-waiting](bugs/lost-source-leaves-members-waiting.md) |
+| the same, with the seed 12003 | **broke** `recovers` and `converges`, with the signs of [lost-source-leaves-members-waiting](bugs/fixed/lost-source-leaves-members-waiting.md) |
 | `stories -seed 14006` | 111 of 112 held. The other shows [both-seem-revoked](bugs/both-seem-revoked.md) |
 | `scenarios -seed 14008`: `contract` and `eavesdroppers` | all held |
 | `scenarios -seed 14001`: `invites`, `cuts`, `policies`, `restores`, `revoked-replica`, `past-views`, `partial-exports` and `api-access` | **broke** `past-views` in one view of 158, by a fault of the check: its model took an operation outside the view for held. The same record holds under [the mended model](replaced-tests.md) |
@@ -359,7 +359,7 @@ These were run shortly before, at e8146bf to 381e59f, and fixes followed them.
 | `scenarios`, with the seeds 13001 and 13015: `invalidation` (one round), `nested-forks`, `stolen-coordinator`, `bulk-load`, `uplink` and `proxy` | all held |
 | `eclipses -seed 13012`, all 18 tactics | all held. `own haste` took 20.8 s, and has [missed the 30 s](#where-30-s-is-missed) on a busier machine |
 | `mutations -seed 13018`, two parts of three | all 27 bugs were caught. The other 13 were not run |
-| a recorder, with the seed 13013 | **broke:** a client still waited 90 s after the faults. Its record was not kept. Directed runs then found [revoked-empty-disk-waits](bugs/revoked-empty-disk-waits.md), which has the same signs |
+| a recorder, with the seed 13013 | **broke:** a client still waited 90 s after the faults. Its record was not kept. Directed runs then found [revoked-empty-disk-waits](bugs/fixed/revoked-empty-disk-waits.md), which has the same signs |
 
 Earlier runs since b834b71 broke promises too. Each such bug has its file in [the journal](bugs/README.md), and each fault of the check its entry in [replaced-tests.md](replaced-tests.md).
 
@@ -401,7 +401,7 @@ The list of promises ended with fourteen contradictions and seven weakenings, as
 | --- | --- |
 | 1, a restored ticket | A restore gives no use back. See P96 |
 | 2, `UNIQUE`; 13, `ALTER CHECK` | Every read satisfies both. A row that fails a tightened `CHECK` is hidden |
-| 3, a transaction with schema changes | It is saved whole, and still travels in parts: [schema-transaction-arrives-in-parts](bugs/schema-transaction-arrives-in-parts.md) |
+| 3, a transaction with schema changes | It is saved whole, and still travels in parts: [schema-transaction-arrives-in-parts](bugs/fixed/schema-transaction-arrives-in-parts.md) |
 | 4, the branches of a cut | Four, in every document |
 | 5, the 403; 7, calls without a token; 8, imports that fail; 10, the winner of a `UNIQUE`; 11, how long an operation waits | The code was as P47, P132, P104, P70 and P111 say, and the wording is corrected |
 | 6, options of replacements and withdrawals | They take them |

@@ -1,7 +1,7 @@
 # Conflicts and settlements
 
-**The problem.** Three bugs had no fix, because two intents make the same bytes: [same-recount](bugs/same-recount.md), [retyped-total-adds-up](bugs/retyped-total-adds-up.md) and
-[handover-drops-concurrent-edit](bugs/handover-drops-concurrent-edit.md). Lives add a fourth case: an addition that is concurrent with a delete and a new insert is now in no row.
+**The problem.** Three bugs had no fix, because two intents make the same bytes: [same-recount](bugs/fixed/same-recount.md), [retyped-total-adds-up](bugs/fixed/retyped-total-adds-up.md) and
+[handover-drops-concurrent-edit](bugs/fixed/handover-drops-concurrent-edit.md). Lives add a fourth case: an addition that is concurrent with a delete and a new insert is now in no row.
 And a clash over a bed hid an evacuee with his medication. Freeing the bed did not bring him back, and inserting him again left the medication behind.
 
 **The decision.** The rows stay a function of the operations. A list, which is another such function, shows what a person must decide, and one call decides it.
@@ -39,7 +39,7 @@ A write is not stranded if whoever removed its row had seen it. Deletes could si
 So the list asks the graph. The search leaps along authors' chains, so a yes takes a few reads and a no reads what is concurrent with the write.
 
 No operation in the root has one of a group in its past. By the graph alone, closing a shelter would list every group's stock there, on a single device. Across partitions the list at first went by time alone,
-which [hid an earlier write that the deleter never had](bugs/root-delete-hides-unseen-write.md). The deleter now says what it has seen, with a merge in the group.
+which [hid an earlier write that the deleter never had](bugs/fixed/root-delete-hides-unseen-write.md). The deleter now says what it has seen, with a merge in the group.
 
 ## The change stream
 

@@ -54,7 +54,7 @@ Ordinary traffic costs no more. `BenchmarkFlood` with 200,000 operations, in tur
   The victim was left with about the rate at which the liars wrote, which is [a stated limit](bugs/hasty-liars-take-processor.md). It was one more condition in `projector.show`, and was dropped.
 - **The lives were not the whole cost.** The examining of conflicts was of honest rows, and showed only once the census had gone. One replica made 198 passes over the log to answer 15 different questions.
 - **A cheaper census** was not tried. Its profile has no peak.
-- **Names were taken to be unique.** Forcing them to collide, to test change 1, found [an older split](bugs/namesake-lives-split.md).
+- **Names were taken to be unique.** Forcing them to collide, to test change 1, found [an older split](bugs/fixed/namesake-lives-split.md).
 
 ## How it was checked
 

@@ -28,7 +28,7 @@ and only while a linked member says so. What it has fetched on demand it may evi
 A record of the list that is lost or damaged errs towards keeping. So an erasure goes ahead on a full disk, unlisted.
 
 The command learns what was erased from the new export itself. A call for each value would be one request for each, and could see a later state than the file.
-Anyone can write a file, so an importer adopts those lines only [from its own signed backup](bugs/old-backup-revives-erased-value.md).
+Anyone can write a file, so an importer adopts those lines only [from its own signed backup](bugs/fixed/old-backup-revives-erased-value.md).
 
 ## Who keeps an author's value
 

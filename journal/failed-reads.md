@@ -10,9 +10,9 @@ So `disktest.Saboteur` names a read by its stack, and by whether that stack is r
 
 | test | what it runs | faults | what it found |
 | --- | --- | --- | --- |
-| `TestEachReadOfAFoldMayFailOrBeCancelled`, in store/tables | advances, speculations, past views and lists of conflicts, on random histories | a read of either file fails, or the context ends | [second-revoker-crashes-replica](bugs/second-revoker-crashes-replica.md) |
-| `TestNoFailedOrInterruptedReadCausesAPanicOrAWrongAnswer`, in node | 43 kinds of call, with starts, alerts, saves and sync in both directions | one read fails, all later ones fail, or the caller hangs up | [revoked-device-crashes-on-damage](bugs/revoked-device-crashes-on-damage.md), and a panic and a wrong answer of [failed-read-panics](bugs/failed-read-panics.md) |
-| `TestNoFailedReadOfTheLogCausesAPanicOrASave`, in core/ledger | appending, foreseeing, explaining, past views, writing and planning, on random histories | one read fails, or all later ones | a panic and a hang of [failed-read-panics](bugs/failed-read-panics.md) |
+| `TestEachReadOfAFoldMayFailOrBeCancelled`, in store/tables | advances, speculations, past views and lists of conflicts, on random histories | a read of either file fails, or the context ends | [second-revoker-crashes-replica](bugs/fixed/second-revoker-crashes-replica.md) |
+| `TestNoFailedOrInterruptedReadCausesAPanicOrAWrongAnswer`, in node | 43 kinds of call, with starts, alerts, saves and sync in both directions | one read fails, all later ones fail, or the caller hangs up | [revoked-device-crashes-on-damage](bugs/fixed/revoked-device-crashes-on-damage.md), and a panic and a wrong answer of [failed-read-panics](bugs/fixed/failed-read-panics.md) |
+| `TestNoFailedReadOfTheLogCausesAPanicOrASave`, in core/ledger | appending, foreseeing, explaining, past views, writing and planning, on random histories | one read fails, or all later ones | a panic and a hang of [failed-read-panics](bugs/fixed/failed-read-panics.md) |
 
 CI takes an even sample of the sites. `go test ./internal/node -run TestNoFailedOrInterrupted -read-trials 0` takes them all, in about five minutes of one core. That includes the sweep and the backup of erasable values, an inviter's side of a ticket, and the drop of a group. A joiner's side is in no search.
 

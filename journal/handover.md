@@ -16,12 +16,12 @@ A dismissal holds only while those writes' verdicts, and the copy's corrections,
 
 | clause | bug |
 | --- | --- |
-| a *revoked* key | [failed-replace-leaves-ticket](bugs/failed-replace-leaves-ticket.md), [second-replace-feeds-first-successor](bugs/second-replace-feeds-first-successor.md) |
-| *one* successor | [two-successors](bugs/two-successors.md) |
-| what the live writes give | [revived-delete-misses-copy](bugs/revived-delete-misses-copy.md), [handover-undoes-delete](bugs/handover-undoes-delete.md), [handover-rewrites-whole-cell](bugs/handover-rewrites-whole-cell.md) |
-| as its author saw them | [dismissed-copy-misses-wider-cut](bugs/dismissed-copy-misses-wider-cut.md) |
+| a *revoked* key | [failed-replace-leaves-ticket](bugs/fixed/failed-replace-leaves-ticket.md), [second-replace-feeds-first-successor](bugs/fixed/second-replace-feeds-first-successor.md) |
+| *one* successor | [two-successors](bugs/fixed/two-successors.md) |
+| what the live writes give | [revived-delete-misses-copy](bugs/fixed/revived-delete-misses-copy.md), [handover-undoes-delete](bugs/fixed/handover-undoes-delete.md), [handover-rewrites-whole-cell](bugs/fixed/handover-rewrites-whole-cell.md) |
+| as its author saw them | [dismissed-copy-misses-wider-cut](bugs/fixed/dismissed-copy-misses-wider-cut.md) |
 
-It was suspected that to apply the conflict of a copy with no original deletes the successor's later work. It does not: that is refused, since [corrected-copy-outlasts-wider-cut](bugs/corrected-copy-outlasts-wider-cut.md).
+It was suspected that to apply the conflict of a copy with no original deletes the successor's later work. It does not: that is refused, since [corrected-copy-outlasts-wider-cut](bugs/fixed/corrected-copy-outlasts-wider-cut.md).
 
 ## The designs that lost
 
@@ -29,7 +29,7 @@ Only the first was built.
 
 | design | why it lost |
 | --- | --- |
-| The inviter hands over again when it changes the cut | It [beat the successor's offline writes](bugs/repeated-handover-wipes-offline-count.md). So [a row that comes back](bugs/revived-row-stays-with-lost-key.md) still stays with the lost key |
+| The inviter hands over again when it changes the cut | It [beat the successor's offline writes](bugs/fixed/repeated-handover-wipes-offline-count.md). So [a row that comes back](bugs/fixed/revived-row-stays-with-lost-key.md) still stays with the lost key |
 | The inviter hands over whatever appears under the lost key | A stolen coordinator would insert rows for that key, and the inviter would sign them as its own. They would outlast the thief's revocation |
 | It does so whenever it hears that the cut has moved | The same thief can move the cut |
 | Whoever moves the cut hands over | Nothing in the database names the successor. A name or a grant's date could be a thief's |

@@ -3,7 +3,7 @@
 ## The problem
 
 [The handover](handover.md) copied a lost device's rows to its replacement, once, at the join. A copy is a write, so it could beat the new phone's own writes, keep a thief's value, or miss a row that came back.
-Each fix added a case, and three bugs stayed open: [one](bugs/handover-beats-unsent-write.md), [two](bugs/revived-row-stays-with-lost-key.md) and [three](bugs/twice-copied-row-misses-wider-cut.md).
+Each fix added a case, and three bugs stayed open: [one](bugs/fixed/handover-beats-unsent-write.md), [two](bugs/fixed/revived-row-stays-with-lost-key.md) and [three](bugs/fixed/twice-copied-row-misses-wider-cut.md).
 
 ## The rule
 

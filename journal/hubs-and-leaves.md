@@ -44,7 +44,7 @@ Counting hubs by their granter was not enough, since a steward can make leads th
 A family with a failing hub counts half a place more, or a thief's thousand dead hubs would keep one place busy for good.
 At first a phone that had lost a hub tried that hub again each time that it came due, and took 20 s to try another. Now a phone that is short of hubs tries the failing ones last.
 
-**What closed [lying-hubs-cut-off-groups](bugs/lying-hubs-cut-off-groups.md).** In the model, with 30% liars and ten networks of 1,200, each row adding to the last:
+**What closed [lying-hubs-cut-off-groups](bugs/fixed/lying-hubs-cut-off-groups.md).** In the model, with 30% liars and ten networks of 1,200, each row adding to the last:
 
 | change | cut off in groups of 4 to 15 | of 16 to 63 |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ A story with a stolen hub's key destroyed the only copy of a photo that a row na
 | a drop | a drop goes ahead on a peer's word, which is why it keeps the device's own operations in a file. Not built |
 | a wait that began before the device left | a value waits from when it is stored until a census sees its row. A kill in between would leave that wait running. Not built |
 | nothing, until the device follows the group again (d1b82ab3) | a volunteer who moves keeps what she typed |
-| the group's log, fetched unshown on a follower's word (chosen) | [works for a device that has only been narrowed](bugs/leaver-keeps-own-values.md) |
+| the group's log, fetched unshown on a follower's word (chosen) | [works for a device that has only been narrowed](bugs/fixed/leaver-keeps-own-values.md) |
 
 The author offers each such value until a follower has answered, once on each link.
 

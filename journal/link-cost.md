@@ -75,7 +75,7 @@ ACK (bd30d23). That cost 388 bytes a second, probably because the kernel acknowl
 answer brought the next beat forward.
 
 The price of the user timeout: a peer that reads nothing at all for 10 s while its buffers are full is dropped,
-and must reconnect. One that is paused under light traffic was kept for 35 s. [That is now 20 s](bugs/swallowed-link-outlasts-promise.md), with a beat every 10 s.
+and must reconnect. One that is paused under light traffic was kept for 35 s. [That is now 20 s](bugs/fixed/swallowed-link-outlasts-promise.md), with a beat every 10 s.
 
 ## Memory under attack
 

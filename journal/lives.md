@@ -70,7 +70,7 @@ Counting the earlier lives only when they are asked about had a fault, which one
 That table is empty in most databases, and then nothing is looked up. Skipping the rows that an earlier part of the transaction had written was a wrong guess: an addition there hid the need for a tie. Only the cells that were written are skipped.
 
 **Dropping a constraint.** Deleting the key and keeping the visible lives by a `REPLACE` would need no recount, but would end the children of those lives. So the hidden life is written over and recounted, as designed.
-The design missed that its children return with it. They are purged too. Where several founders must sign there was no purge, and hidden lives rejoined their rows: see [founders-drop-rejoins-old-life](bugs/founders-drop-rejoins-old-life.md).
+The design missed that its children return with it. They are purged too. Where several founders must sign there was no purge, and hidden lives rejoined their rows: see [founders-drop-rejoins-old-life](bugs/fixed/founders-drop-rejoins-old-life.md).
 
 **Changes of key.** The refusal holds under both rules, and the code that signed sources is gone. A row that its own transaction inserted may still move, since triggers do that to give a row its key.
 `tidewatch replace` moves rows by the same statements as before, with a flag that no client can set, and their counters are recounted.

@@ -2,7 +2,7 @@
 
 **The problem.** A table with a full-text index needs a rowid even if its key is a text. No operation carries that number. The writer's SQLite gave one
 in the transaction, and the fold gave another when it applied the operation, in the order of the keys. So a number that a client had seen could name another row after the commit.
-Four bugs came of that: [returned](bugs/returned-rowid-names-other-row.md), [stored](bugs/stored-rowid-names-other-row.md), [unsaved](bugs/unsaved-rowid-gets-out.md) and [rowid-join-refused](bugs/rowid-join-refused.md).
+Four bugs came of that: [returned](bugs/fixed/returned-rowid-names-other-row.md), [stored](bugs/fixed/stored-rowid-names-other-row.md), [unsaved](bugs/fixed/unsaved-rowid-gets-out.md) and [rowid-join-refused](bugs/fixed/rowid-join-refused.md).
 
 | option | outcome |
 | --- | --- |

@@ -35,9 +35,9 @@ if too full for those, Open fails and cuts nothing.
 down for good. Now a sector that fails three times reads as zeros, and is damage like any other. If more than 64 do, or all, the
 fault is more likely the device's: Open fails and cuts nothing.
 
-**Since then** a file with an unreadable sector is [kept](bugs/passing-read-fault.md), a log that cannot be cut [opens for reading](bugs/damaged-and-full.md),
-and a last Sync that cannot be written again is [read back from the disk](bugs/doubtful-batch.md). A log of [one sector](bugs/small-log-blocks-start.md) is no exception.
-The gap of the last Sync was [narrowed](bugs/decayed-last-sync-dropped.md), and then [closed](bugs/zeroed-last-save-taken-for-torn.md) by a second fsync.
+**Since then** a file with an unreadable sector is [kept](bugs/fixed/passing-read-fault.md), a log that cannot be cut [opens for reading](bugs/fixed/damaged-and-full.md),
+and a last Sync that cannot be written again is [read back from the disk](bugs/fixed/doubtful-batch.md). A log of [one sector](bugs/fixed/small-log-blocks-start.md) is no exception.
+The gap of the last Sync was [narrowed](bugs/fixed/decayed-last-sync-dropped.md), and then [closed](bugs/fixed/zeroed-last-save-taken-for-torn.md) by a second fsync.
 
 **Checked by** crashing before every write, fsync and rename (also during recovery and salvage), failing each of
 those calls in turn, and flipping bits in every file. Of 18 planted bugs, 17 failed a test at once. The

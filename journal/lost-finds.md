@@ -9,7 +9,7 @@ This page has all that is still known of those finds, and what became of each wh
 | A restored hub deletes a row through a view | Reproduced on real processes, and fixed |
 | Two more ways to lose a photo | The details are lost. Two ways were found afresh, and may be the same: a device with no link erases the only copy of a photo whose thief was revoked in time, and a liar's "I keep it" makes a device that has left delete the last copy |
 | `TestRandomHistoriesUnderRules1`, seed 91830065: a counter is 500 too high | Reproduced. The writer of rules 1 was wrong, and [is gone](standard-raise.md) |
-| `TestCrowdedHistoriesWithBlanks`, seed 91830106: a conflict is not listed | Reproduced, and [fixed](bugs/short-census-hides-orphan.md) |
+| `TestCrowdedHistoriesWithBlanks`, seed 91830106: a conflict is not listed | Reproduced, and [fixed](bugs/fixed/short-census-hides-orphan.md) |
 | `TestRandomHistoriesUnderRules2`, seed 91830050: a revocation that was meant to keep work cancels some | It passes on caf34bae, so a lost fix caused it |
 | testing/stories, seed 821 | Reproduced. The status now [asks for its owner's word twice](one-meaning-of-synced.md#story-821) |
 | The outside check's `floods`, seed 8210: a replica stalls for 25 s on a quiet machine | Reproduced, and most likely the check's own fault. See below |

@@ -44,8 +44,8 @@ These were only read:
   By reading, a cut or a withdrawal carries branches in too, so a cap on one revocation's parents would not do. A rule that would: an operation in the root pays a sixteenth of its grant's allowance for each parent that needs the first exemption of the parent rule.
   A coordinator could then still end grants on five branches of an equal, a superior with no allowance any number, and a thief would carry 16. That was not built, since it has an honest victim too: once five branches of an equal are in the history, each revocation of that equal's volunteers would pay, unless it named a keeper.
   [A count of named branches](named-branches.md) has since closed this, without that victim.
-- **Rules 1 leaked more than they had in one case, which has since been fixed.** A coordinator who meets only other groups gets the root's new rows, and not its own group's revocation. It served those rows to the revoked phone. The released build did so too, unless it lacked the phone's grant: [shown-grant-outlasts-revocation](bugs/shown-grant-outlasts-revocation.md).
-  To withhold the root until the group is synced would cut off honest volunteers whose only peer is that coordinator, and the thief's phone would itself count as a source. The guess that a renewed member has no such gap [was wrong](bugs/renewed-key-reads-by-old-grant.md).
+- **Rules 1 leaked more than they had in one case, which has since been fixed.** A coordinator who meets only other groups gets the root's new rows, and not its own group's revocation. It served those rows to the revoked phone. The released build did so too, unless it lacked the phone's grant: [shown-grant-outlasts-revocation](bugs/fixed/shown-grant-outlasts-revocation.md).
+  To withhold the root until the group is synced would cut off honest volunteers whose only peer is that coordinator, and the thief's phone would itself count as a source. The guess that a renewed member has no such gap [was wrong](bugs/fixed/renewed-key-reads-by-old-grant.md).
 - **The reserve does not cover every observer.** A coordinator enrolled 1,428, and its reserve revoked 938. The rest took a top-up. A reserve of a quarter would cover them, and would cost 16 of the 110 volunteers.
 - **A raise `IN ROOT` makes a role dear to revoke,** by reading. Its revocations are then paid from the revoker's allowance in the root, where 1 MB pays for 60. Raise the granter's too.
 - **A device whose first grant was cancelled takes the next to arrive for its first,** by reading, unless it joined by a ticket. It could not write at all otherwise.
@@ -53,4 +53,4 @@ These were only read:
 ## The arguments that no fix is possible
 
 Eight stand, and were called stated limits, until [they became bugs again](one-list-of-bugs.md). Three do not cover their bugs, which stay open:
-[hasty-liars-take-processor](bugs/hasty-liars-take-processor.md), [squatters-script-stays](bugs/squatters-script-stays.md) and the seeds of [slow-seeds](bugs/slow-seeds.md). Each file has what was tried.
+[hasty-liars-take-processor](bugs/hasty-liars-take-processor.md), [squatters-script-stays](bugs/fixed/squatters-script-stays.md) and the seeds of [slow-seeds](bugs/slow-seeds.md). Each file has what was tried.

@@ -104,7 +104,7 @@ each operation and each caller. That was not built. [The tables have since been 
 Rules 2 could have forbidden them. But a granter whose own grant was made in a group has to go on working after the raise, and a thief gains nothing: such a grant counts only
 with the group's followers, who hear of its revocation.
 
-That one rule, that a replica disregards a grant from a group which it does not sync, is also all that rules 1 need. Such a grant must also [have arrived](bugs/shown-grant-outlasts-revocation.md). They then leak less than they did, and pay in reach:
+That one rule, that a replica disregards a grant from a group which it does not sync, is also all that rules 1 need. Such a grant must also [have arrived](bugs/fixed/shown-grant-outlasts-revocation.md). They then leak less than they did, and pay in reach:
 a volunteer no longer reads the root from other groups' phones.
 
 `renew` makes them again in the root. It could have run by itself after the raise, but a device that was behind would then have let revoked keys back in. So a person asks, and the device must be synced in the group.

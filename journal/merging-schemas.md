@@ -3,7 +3,7 @@
 ## Views and triggers
 
 **The problem.** A view or a trigger is a text, and a concurrent change can give its names other meanings. Rules 1 respell the text, and have SQLite compare programs to find out whether that went well.
-That is about 2,400 lines, and each fix added a case. Two bugs were open: [one text shifted values](bugs/offset-stars-shift-values.md), and [one failed for no reason](bugs/second-migration-fails-text.md).
+That is about 2,400 lines, and each fix added a case. Two bugs were open: [one text shifted values](bugs/fixed/offset-stars-shift-values.md), and [one failed for no reason](bugs/fixed/second-migration-fails-text.md).
 
 **The rule now.** A text's *basis* is a hash of its words, in which each stands for the ids of all that it can name. Each version records the bases that its author saw, and marks the texts that were failing in its past. A text works if its present
 basis has been recorded, and it has no mark. That is 160 lines in `schema/basis.go`, with no parser and no call of SQLite. A text that fails raises an alert, which it did not before.
@@ -31,7 +31,7 @@ the name only seemed to be the column's. Only the test of `UPDATE OF` was kept, 
 
 ## UNIQUE and policies
 
-**The problem.** A `UNIQUE` must hold each key column that a policy reads. Each version was checked only in its own past, so [two concurrent versions could break that](bugs/concurrent-unique-hides-reserved-row.md).
+**The problem.** A `UNIQUE` must hold each key column that a policy reads. Each version was checked only in its own past, so [two concurrent versions could break that](bugs/fixed/concurrent-unique-hides-reserved-row.md).
 
 | option | outcome |
 | --- | --- |

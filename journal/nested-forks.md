@@ -56,7 +56,7 @@ So an attack that ends with the last write, and has got in much more than 50,000
 By the code, and not yet by a test, a member who lies can do worse to its own peers. Other links leave a walk alone for as long as it brings 128 KiB a second, so a liar that is asked first could stretch
 one chain of 50,000 operations to about two minutes. A higher rate would have every link of a phone fetch the same chain. The cure is to try a second link, and keep the faster.
 
-The backward fetch has since been replaced: see [branch-flood](bugs/branch-flood.md), [slow-ancestors](bugs/slow-ancestors.md) and [cancelled-hops](bugs/cancelled-hops.md).
+The backward fetch has since been replaced: see [branch-flood](bugs/fixed/branch-flood.md), [slow-ancestors](bugs/fixed/slow-ancestors.md) and [cancelled-hops](bugs/fixed/cancelled-hops.md).
 
 ## Silent links and the quorum
 

@@ -6,7 +6,7 @@ A folder knows things that are no operation: the answers to request ids, when ea
 They lived in the log, which a repair cuts and a drop rewrites. So each had grown a second file and a rescue of its own: ten kinds of file, and
 74 bugs by a review's count. Each file had to be durable before the answer, so a write with a request id made five fsyncs in a row, and a save of peers' operations two.
 
-One of the five was the cure for [zeroed-last-save-taken-for-torn](bugs/zeroed-last-save-taken-for-torn.md). One copy of a save, written over zeros, leaves the
+One of the five was the cure for [zeroed-last-save-taken-for-torn](bugs/fixed/zeroed-last-save-taken-for-torn.md). One copy of a save, written over zeros, leaves the
 same bytes whether a crash tore it or a sector decayed later. Any design with one fsync has to keep those apart.
 
 ## The options

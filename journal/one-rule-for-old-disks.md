@@ -17,14 +17,14 @@ Any other member's word is a doubt: it clears `synced` and names its source. Onl
 | Make every member's stated heads firm | Not built: a thief could stop each new device |
 | Pass doubts on with their sources' keys | Not built: it changes the wire and exports, and one thief would unsync everyone. A whole part's list of lacks carries them one step, and d1b82ab3 reads that as a statement that was cut short |
 | Have a hub wait for every group | Not built: it would answer for none. It waits for its own writes, and refuses what cannot name an unsynced group |
-| Ask every live member | Not built: see [restored-hub-goes-by-first-caller](bugs/restored-hub-goes-by-first-caller.md) |
+| Ask every live member | Not built: see [restored-hub-goes-by-first-caller](bugs/fixed/restored-hub-goes-by-first-caller.md) |
 | Only a whole follower settles, with no exception | 5 of 60 random runs with groups never synced. With an exception for groups that nobody has opened, 1 of 60, whose opener was narrowed. That opener now counts as filled |
 | A keeper that refuses the device is still awaited | Two of the released folders under rules 1 waited for ever. Such a peer has none of the device's grants, so it counts as asked |
 
 ## Wrong guesses
 
-An independent try at breaking the first form found thirteen faults within the hour. Three came from letting the owner's word reach beyond its event: [accept-forgets-every-keeper](bugs/accept-forgets-every-keeper.md), [give-up-waives-other-groups](bugs/give-up-waives-other-groups.md) and [status-rearms-spent-flag](bugs/status-rearms-spent-flag.md).
-And a false sign of a copy, which had cost a warning, now cost an outage: [chmod-stops-intact-folder](bugs/chmod-stops-intact-folder.md).
+An independent try at breaking the first form found thirteen faults within the hour. Three came from letting the owner's word reach beyond its event: [accept-forgets-every-keeper](bugs/fixed/accept-forgets-every-keeper.md), [give-up-waives-other-groups](bugs/fixed/give-up-waives-other-groups.md) and [status-rearms-spent-flag](bugs/fixed/status-rearms-spent-flag.md).
+And a false sign of a copy, which had cost a warning, now cost an outage: [chmod-stops-intact-folder](bugs/fixed/chmod-stops-intact-folder.md).
 
 ## What it costs
 
@@ -40,6 +40,6 @@ It now holds every first read after a restore, and every read of a damaged log, 
 
     tidewatch-check run -rate 20 -duration 80s -faults "old disk,empty disk,damaged log,partition,kill,pause" ...
 
-The seeds were 27101 (`-replicas 4 -deliveries 0`), 27102 (the same with `-groups`) and 27103 (`-replicas 3 -deliveries 1`). The second found [give-up-leaves-stranded-repair](bugs/give-up-leaves-stranded-repair.md), and needs four owners' words.
+The seeds were 27101 (`-replicas 4 -deliveries 0`), 27102 (the same with `-groups`) and 27103 (`-replicas 3 -deliveries 1`). The second found [give-up-leaves-stranded-repair](bugs/fixed/give-up-leaves-stranded-repair.md), and needs four owners' words.
 
 `recovers` had been reported broken with `-faults "damaged log"` on seeds 8073 and 15493, for a refused export. The judge allowed that only for a lost write of the replica's own, though the manual refuses it for any lost operation. That is the likely cause, but the first failures were not reproduced. Both seeds hold with three replicas.

@@ -3,7 +3,7 @@
 ## The problem
 
 Wire version 8 was to last for ever, with a bit in the greeting for each addition. Three bits and a wrapper around six messages had come by caf34bae, each with a fallback that only mixed builds ran.
-Those paths caused [old-peer-ends-restore-wait](bugs/old-peer-ends-restore-wait.md) and [killed-old-peer-ends-wait](bugs/killed-old-peer-ends-wait.md). And a build that raises the rules by itself cannot link to an earlier one anyway.
+Those paths caused [old-peer-ends-restore-wait](bugs/fixed/old-peer-ends-restore-wait.md) and [killed-old-peer-ends-wait](bugs/fixed/killed-old-peer-ends-wait.md). And a build that raises the rules by itself cannot link to an earlier one anyway.
 
 ## The choice
 

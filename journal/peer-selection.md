@@ -27,7 +27,7 @@ honest links, as the least at any moment and the mean, after the first five minu
 - **Redialling lost peers was a way in.** Each side of a long partition fills its slots with its own side, so unless lost
   peers are redialled regardless, nobody notices that it has healed. But a liar can be lost at will, and each return pushed
   out an old honest link. Now such links sit in two spare slots and displace only each other. In simulation a partition of 20
-  minutes is bridged within 25 s. After an hour, only the rotation of one link every 15 minutes or so was left to find it, until [lost peers were kept longer](bugs/long-partition-is-not-found.md).
+  minutes is bridged within 25 s. After an hour, only the rotation of one link every 15 minutes or so was left to find it, until [lost peers were kept longer](bugs/fixed/long-partition-is-not-found.md).
 - **Spreading over sources too strictly starved the honest one.** With 30 lying sources there was always one not yet used,
   so the single honest source was heard once, and the replica sat on one honest link for 20 minutes. I first blamed the start, when
   nothing tells one honest source from 30 liars, and changed the test to count from the first honest link (the last row is counted that way).

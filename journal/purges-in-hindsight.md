@@ -1,7 +1,7 @@
 # Purges in hindsight
 
 **The problem.** Before a constraint is dropped, a sole founder deletes the rows that it hides and writes the NULLs that it shows. If a thief had deleted the parents, revoking the thief brought back
-[the parents without their children](bugs/dropped-key-keeps-thiefs-cascade.md).
+[the parents without their children](bugs/fixed/dropped-key-keeps-thiefs-cascade.md).
 
 **The rule.** A change of such a *purge* is no write if, by the present verdicts, its writer would have seen the row or the reference. That reads only the purge's past, so one pass in the log's order decides it, and the writer signs no guess about causes.
 

@@ -32,7 +32,7 @@ Fixtures that had been pinned to one rules number were switched to the other and
 | Three stories of unfetched groups revoked a key of another group, which no longer needs them. One failed, and two had become empty | All held | They revoke a key of every group |
 | A copy whose record cannot be saved | Held | `TestACopyWhoseFloorCannotBeSavedSaysSoUntilItIs` |
 | Nothing caught references that a schema transaction failed to renumber | The planted fault loses a count after a revocation | `TestACascadeAfterASchemaChangeIsNotSavedAsADelete` catches it |
-| `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` was given an easier start | **A wrong answer.** A hub whose group was empty passed on a cut member's part as whole | Fixed, and the test is as it was. The wider case is [a stated limit](bugs/working-hub-passes-on-part.md) |
+| `TestAFileWithTheRestCompletesAGroupThatACutLogBegan` was given an easier start | **A wrong answer.** A hub whose group was empty passed on a cut member's part as whole | Fixed, and the test is as it was. The wider case is [a stated limit](bugs/fixed/working-hub-passes-on-part.md) |
 
 ## Replaced by tests as strict
 
@@ -287,7 +287,7 @@ An independent reader judged the first form of these changes. [The sixth check](
 | --- | --- | --- |
 | Those that asked a copy or a cut log to answer without its peers, in internal/node, acceptance/catchup, the scripts, e2e/terminal and check/story | They demand the refusal, and then the answer once the peer or the owner has come | As strict, or stricter |
 | The judges of answers in internal/coverage, testing/stories and check/judge | They have lost excuses | Stricter |
-| The judges of recovery in both searches | A wait may be put down to a member who is away. The story is then played again with everyone back, or that member revoked, and must recover by d1b82ab3's conditions. The floor's search also excuses a folder that has had an operation which no disk has any more, and lets a hub's owner speak twice while a reader is away | As strict once nobody is away. An answer without that operation breaks `goesBack` in the same judge, and one word would be [give-up-waives-other-groups](bugs/give-up-waives-other-groups.md) |
+| The judges of recovery in both searches | A wait may be put down to a member who is away. The story is then played again with everyone back, or that member revoked, and must recover by d1b82ab3's conditions. The floor's search also excuses a folder that has had an operation which no disk has any more, and lets a hub's owner speak twice while a reader is away | As strict once nobody is away. An answer without that operation breaks `goesBack` in the same judge, and one word would be [give-up-waives-other-groups](bugs/fixed/give-up-waives-other-groups.md) |
 | check/local/owner.go, and `missesDestroyedWork` | The check plays the owners | **Less strict** on `recovers`. An owner speaks only for a device that the check has destroyed, or once every replica lacks an operation of a lost disk. An export may be refused only by a disk that lacks an operation which it had. A destroyed device cannot be told from one that is away with a write |
 | `TestAFounderThatPassesByLeavesAGroupAsItWas` | None | As at d1b82ab3 |
 | `TestRandomStarts` | If the founder's lost disk was the north's only follower, every member of the north comes back before the north must be synced. No owner speaks | **Less strict** while such a member is away. `TestANewcomerDoesNotVouchForAGroupThatItsHubLacks` shows the wrong answer |
@@ -303,7 +303,7 @@ An independent reader judged the first form of these changes. [The sixth check](
 
 | test | change |
 | --- | --- |
-| `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` | The member that waits is now the log's real one, so every member is linked, as in the bug's story. With a member away, the old form demanded [a wrong answer](bugs/copy-goes-by-waiting-relay.md) |
+| `TestAMembersWordThatItWaitsDoesNotHoldARestoredFounder` | The member that waits is now the log's real one, so every member is linked, as in the bug's story. With a member away, the old form demanded [a wrong answer](bugs/fixed/copy-goes-by-waiting-relay.md) |
 | `TestAnOldHubGivesNoUnmarkedAnswerWithoutAGroup` | The south's member trades by files. The old form demanded answers from the root while a past peer was away. `TestAnOldHubAnswersForNoGroupWhileAPeerMayHaveItsWriteInTheRoot` has that story, with a write in the root that only that peer has |
 | `TestACopyThatHasCaughtUpInOneGroupStillWaitsForTheOthers` | The write that must be refused is in the south, which lacks the device's write. It was in the north, which is whole |
 | `TestATicketIsNotHonouredUntilItsGroupHasBeenSynced` | The device that joined always syncs, and comes back with the hub. It had been closed at once, and the restored inviter rightly waited for it whenever their link had opened first. The assertions are the same |
@@ -311,7 +311,7 @@ An independent reader judged the first form of these changes. [The sixth check](
 
 ## A story that the refusal of transactions in parts changed
 
-The story "they do so under rules 1" sent a new column and its trigger as one transaction, which [is now refused](bugs/schema-transaction-arrives-in-parts.md). It sends them as two, which makes the same two operations. Its assertions are unchanged.
+The story "they do so under rules 1" sent a new column and its trigger as one transaction, which [is now refused](bugs/fixed/schema-transaction-arrives-in-parts.md). It sends them as two, which makes the same two operations. Its assertions are unchanged.
 
 ## Two tests of the frontier that held a silent author back
 
@@ -328,12 +328,12 @@ Under rules 3, the depot's judge of rows lets an insert's NULL lose to another i
 
 ## The test of a folder with an invalid operation
 
-`TestBugHonestWorkAfterAnInvalidOperationReachesOthers` asked a bare ledger to pass on a write under its old id, which [no fix can do](bugs/invalid-ancestor-strands-work.md). The test of that name in internal/store/replica asks that another replica show the write's rows and the same hash, and that the invalid row be gone.
+`TestBugHonestWorkAfterAnInvalidOperationReachesOthers` asked a bare ledger to pass on a write under its old id, which [no fix can do](bugs/fixed/invalid-ancestor-strands-work.md). The test of that name in internal/store/replica asks that another replica show the write's rows and the same hash, and that the invalid row be gone.
 
 ## Tests of cuts and top-ups
 
-`TestBugATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn` signed its top-up by hand. It now takes the body that an honest device gives it, [with a base](bugs/concurrent-grant-readmits.md), and asserts more.
-Two revocations in `TestNoFailedOrInterruptedRead…` and one in replaced-grant.txt cancel the work of a [former member](bugs/cut-cancels-leaver.md), and now confirm that.
+`TestBugATopUpThatHadNotHeardOfARevocationLetsNobodyBackIn` signed its top-up by hand. It now takes the body that an honest device gives it, [with a base](bugs/fixed/concurrent-grant-readmits.md), and asserts more.
+Two revocations in `TestNoFailedOrInterruptedRead…` and one in replaced-grant.txt cancel the work of a [former member](bugs/fixed/cut-cancels-leaver.md), and now confirm that.
 `TestARevokerIsToldOfAConcurrentTopUp…` and the command line's script "partial" needed a concurrent grant that stays live. They now grant another role.
 `TestBugAHandoverMakesAThiefsValueLast` is the first story of `TestAThiefsValueThatAHandoverHasCopied…`, which also settles the conflict.
 
@@ -344,7 +344,7 @@ One link now takes the grants of 1,100 groups, so `TestTwoMembersOfMoreGroupsTha
 
 ## The reserve
 
-`TestACoordinatorWhoseReserveIsSpentRevokesTheRestAfterATopUp` is gone, since [that reserve is no longer spent](bugs/reserve-too-small.md). The test beside it asks for 1,000 revocations, where this one asked for 700.
+`TestACoordinatorWhoseReserveIsSpentRevokesTheRestAfterATopUp` is gone, since [that reserve is no longer spent](bugs/fixed/reserve-too-small.md). The test beside it asks for 1,000 revocations, where this one asked for 700.
 
 ## A sixth independent check
 
@@ -387,7 +387,7 @@ The last two also run under rules 3, with the new result. `TestTwoFirstCountsAdd
 
 ## The model of erasure
 
-Its browsers now hear [their site's clock](bugs/browser-erases-others-value-early.md), and one of them has both a wrong clock and a liar. `TestNoStoryLosesALastCopy` restores the list of erased values too. No seed or limit has changed.
+Its browsers now hear [their site's clock](bugs/fixed/browser-erases-others-value-early.md), and one of them has both a wrong clock and a liar. `TestNoStoryLosesALastCopy` restores the list of erased values too. No seed or limit has changed.
 
 ## A seventh independent check
 
@@ -402,7 +402,7 @@ These are weaker:
 | test | what it no longer asks |
 | --- | --- |
 | `TestAThiefsValueThatAHandoverHasCopiedIsAConflictUntilItIsCorrected` | That applying the conflict removes a row which the thief made. Two of four stories now demand a refusal, and delete the row themselves |
-| `TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites` | That a `DELETE` with no `WHERE` succeeds. That form [now counts as a read](bugs/old-hub-changes-all-in-part.md), so it could be refused wrongly |
+| `TestAGroupWithNoMemberStopsNoneOfARestoredHubsWrites` | That a `DELETE` with no `WHERE` succeeds. That form [now counts as a read](bugs/fixed/old-hub-changes-all-in-part.md), so it could be refused wrongly |
 | The depot's `judgeRows` | Under rules 3 it skips every NULL of an insert that enters a row. That includes `stock.tag` while it is `UNIQUE`, where a NULL is no blank |
 | The successors for the first count and the stranded delivery | They run under rules 3. Rules 2 keep both flaws, with no expected failure and no known issue. Tests hold them as they are |
 | `TestTheAppSaysThatItCannotReadAListAndRecovers` | That one statement deletes 72 MB in time. It takes 18, and asks the same of the app |
@@ -432,14 +432,14 @@ These are stricter:
 | test | what it now demands |
 | --- | --- |
 | check's owner | A replica whose own disk was left alone gets no `accept-old-disk`, and gives up only while it answers. A backup that was made during a loss excuses only that loss, and only once that replica loses its disk |
-| `missesDestroyedWork` | A loss excuses no export once it has been given up, or the disk has been emptied. That found [more of a bug](bugs/given-up-loss-returns.md) |
-| testing/stories | Every story in which a member waits and nothing is lost is played again. All must then answer, whatever lies were told, unless the east's key, which has no device, may be awaited. A refusal must name the way out. A peer's drop excuses nothing. That found [two](bugs/damaged-peer-claims-drop.md) [bugs](bugs/empty-folders-wait-names-no-way-out.md) |
+| `missesDestroyedWork` | A loss excuses no export once it has been given up, or the disk has been emptied. That found [more of a bug](bugs/fixed/given-up-loss-returns.md) |
+| testing/stories | Every story in which a member waits and nothing is lost is played again. All must then answer, whatever lies were told, unless the east's key, which has no device, may be awaited. A refusal must name the way out. A peer's drop excuses nothing. That found [two](bugs/fixed/damaged-peer-claims-drop.md) [bugs](bugs/fixed/empty-folders-wait-names-no-way-out.md) |
 | The floor's `neverAnswers` | A loss excuses nothing if it was accepted, or lies outside the device's partitions |
 | `TestRandomStarts` | Before the north's absent member is back, every device has every row, and doubts only the north |
 | `TestDamageToACancelledOperationIsRepaired`, and the stranded operation | The refusal is demanded before the import or the word, and no text decides either |
 | The random runs with groups | A paused peer comes back only for a device that the run has restored |
 
-Seed 821 of testing/stories, beyond the usual range, still fails. A hub's one word gives up a doubt, and [by design](bugs/give-up-waives-other-groups.md) does not also fill a group. That judge allows no second word.
+Seed 821 of testing/stories, beyond the usual range, still fails. A hub's one word gives up a doubt, and [by design](bugs/fixed/give-up-waives-other-groups.md) does not also fill a group. That judge allows no second word.
 
 ## A cascade that fails halfway
 
@@ -448,15 +448,15 @@ The test now demands the whole rows, both inside the transaction and after it ha
 
 ## Last copies and restored waits
 
-`TestOnlyADevicesOwnSoundBackupSetsAWaitThatItsOwnerHasNotChosen` expected a restore to bring back a wait of one hour, which was [a bug](bugs/old-backup-shortens-erase-after.md).
+`TestOnlyADevicesOwnSoundBackupSetsAWaitThatItsOwnerHasNotChosen` expected a restore to bring back a wait of one hour, which was [a bug](bugs/fixed/old-backup-shortens-erase-after.md).
 It now demands the default there, and makes each of its other demands of a wait of 1,000 hours.
 
 `TestRevokingTheLastKeeperOfAFormerMembersValueIsWarnedOf`, `TestADryRunDoesNotCallADevicesWorkHereWhileAValueIsNot` and `TestARevokedDeviceStillHandsOverTheValuesOfItsLiveRows` revoke a device with a last copy,
-which is [now refused](bugs/retired-keeper-takes-last-copies.md). They give `AbandonValues`, and assert what they did before.
+which is [now refused](bugs/fixed/retired-keeper-takes-last-copies.md). They give `AbandonValues`, and assert what they did before.
 
 ## Settlements before a new constraint
 
-Two tests expected a founder's own schema change to take an applied write out of its row, which was [a bug](bugs/new-unique-takes-applied-amount.md). Neither change has had a second reader.
+Two tests expected a founder's own schema change to take an applied write out of its row, which was [a bug](bugs/fixed/new-unique-takes-applied-amount.md). Neither change has had a second reader.
 
 - `TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote` applied the write a second time. It now makes the recount that the refusal asks for, and demands the same row without a second settlement.
 - `TestASettlementIsListedAgainOnceItsColumnCanHideARow` has the same assertions, for a settlement that the founder has not seen. `TestARewordedCheckTakesNoAppliedValueOut` has the case that it left.
@@ -475,11 +475,11 @@ The tests in positions_test.go make the same demand after a real restore, cut, e
 ## Two documented answers that the tests did not expect
 
 - At a load average of 340, a released folder's `explain` lacked a name, in a subtest that took 12 s. An answer goes without names after a second, which is the likely cause. The test now repeats a read, up to five times, only if it took that long and lacks a name.
-- `tidewatch-check run -rules raised -seed 8104` broke `valid-taken` with four refusals of [rules 1](bugs/many-keys-clock-lasts.md). The judge now excuses that refusal, only if a liar's anchor in the named row claims a time that was ahead at the request. The same record then held.
+- `tidewatch-check run -rules raised -seed 8104` broke `valid-taken` with four refusals of [rules 1](bugs/fixed/many-keys-clock-lasts.md). The judge now excuses that refusal, only if a liar's anchor in the named row claims a time that was ahead at the request. The same record then held.
 
 ## An author that has left
 
-`TestAnAuthorThatHasLeftErasesNothingOnAPeersWord` had a row that was truly deleted, which the author [now sees for itself](bugs/leaver-keeps-own-values.md). Its author now lacks the deletion, and the assertions are the same.
+`TestAnAuthorThatHasLeftErasesNothingOnAPeersWord` had a row that was truly deleted, which the author [now sees for itself](bugs/fixed/leaver-keeps-own-values.md). Its author now lacks the deletion, and the assertions are the same.
 The expected failure for that bug allowed three waits. Its successor waits until the value is erased, since a hub's sweeps may be a minute apart, and also demands that two live values stay.
 
 ## A restore amid erasures

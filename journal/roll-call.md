@@ -16,13 +16,13 @@ But each needed two synced members to end its doubt, and the restored one counte
 | **One countdown, in which an old folder counts any two working members** (729b613e) | It ends the wait after ten seconds, and both rows are as they were |
 
 The second option passed the node's tests and showed no fault in 7,000 [stories](stories-of-real-nodes.md), whose judge excuses a write that only an absent peer has. Only reading the diff of the test showed that it undid parts of
-[given-up-peer-vouches](bugs/given-up-peer-vouches.md) and [outsider-ends-copys-wait](bugs/outsider-ends-copys-wait.md).
+[given-up-peer-vouches](bugs/fixed/given-up-peer-vouches.md) and [outsider-ends-copys-wait](bugs/fixed/outsider-ends-copys-wait.md).
 
 The rule is at the top of internal/node/rollcall.go. With deliveries.go it has about 280 lines, where gate.go and doubt.go had 306.
 
 ## What it costs
 
-- A copy now goes by two working members after ten seconds, even if both still miss the hub that has its later write. That took ten minutes. It is within the stated limit [absent-peer-outweighed](bugs/absent-peer-outweighed.md).
+- A copy now goes by two working members after ten seconds, even if both still miss the hub that has its later write. That took ten minutes. It is within the stated limit [absent-peer-outweighed](bugs/fixed/absent-peer-outweighed.md).
 - By reading, replicas that start together may take the whole 4.5 s beside a member that misses a peer, if no working member covers their groups. One number cannot say which of the two waits it is for.
 - A copy whose only peer has restarted, and misses a peer of its own, still waits for ten minutes. That is on purpose, and its status says why.
 

@@ -1,7 +1,7 @@
 # A transaction that changes the schema is one operation
 
 **The problem.** An operation had either rows or a schema change. So a migration that moved an amount, or copied a column and dropped the old one, was several operations, and
-[a device could show some of them](bugs/schema-transaction-arrives-in-parts.md).
+[a device could show some of them](bugs/fixed/schema-transaction-arrives-in-parts.md).
 
 | option | outcome |
 | --- | --- |

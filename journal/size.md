@@ -33,7 +33,7 @@ The conversions had also turned nil lists into empty ones. Without them a CSV re
 | Functions that only forward a call | 199. Those that were read are the narrow views by which `author`, `access` and `watch` see the ledger and the node, or pass through a snapshot |
 | Coverage of the node, the replica, the ledger, the API, the command line and their neighbours, by only their own tests and five packages of acceptance tests | 2,752 of 2,832 functions ran. None of the other 80 belongs to a mechanism that has been replaced |
 | Code for older formats or programs | Only the messages that refuse them |
-| Reading about 45,000 lines: the root, `api`, `mobile`, `replica`, `node`, `ledger`, `watch`, most of `access`, and parts of `cli`, `author`, `schema` and `oplog` | The table above, and [one bug](bugs/settle-skips-copy-warning.md) |
+| Reading about 45,000 lines: the root, `api`, `mobile`, `replica`, `node`, `ledger`, `watch`, most of `access`, and parts of `cli`, `author`, `schema` and `oplog` | The table above, and [one bug](bugs/fixed/settle-skips-copy-warning.md) |
 
 `sync`, `history`, `transport`, `tables`, `sandbox`, `pages` and most of `schema` were searched by the tools, and not read. At the rate of the part that was read, leaving out `apitype`, they would give about 300 lines.
 

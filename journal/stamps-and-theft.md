@@ -24,8 +24,8 @@ The fold only evaluates the condition. An operation that has not come is not liv
 
 1. **Mend the blame, and keep one cause.** Only reasoned about. Whichever of two operations is chosen, revoking the other gives a wrong answer.
 2. **Generations, with causes that name parents.** Built first. A row's generation was a number that a delete or an insert raised, and a reference named one. A number that must exceed all that its writer holds takes on a thief's, and two writers who hold
-   different writes choose different numbers. So concurrent inserts ended one another, and each patch for that made rows inherit. Eight bugs came of it, from [live-thief-parts-retypers](bugs/live-thief-parts-retypers.md) to [revived-cascade-unheard](bugs/revived-cascade-unheard.md).
-3. **Have the fold decide whether a cascade had removed a row,** with no cause at all. Built later for foreign keys inside a primary key, and [taken out again](bugs/stale-insert-adds-up.md). Otherwise only reasoned about. It is exact, but each insert would depend on the history of every row that its row ever pointed at, and a liar chooses how long those are.
+   different writes choose different numbers. So concurrent inserts ended one another, and each patch for that made rows inherit. Eight bugs came of it, from [live-thief-parts-retypers](bugs/fixed/live-thief-parts-retypers.md) to [revived-cascade-unheard](bugs/fixed/revived-cascade-unheard.md).
+3. **Have the fold decide whether a cascade had removed a row,** with no cause at all. Built later for foreign keys inside a primary key, and [taken out again](bugs/fixed/stale-insert-adds-up.md). Otherwise only reasoned about. It is exact, but each insert would depend on the history of every row that its row ever pointed at, and a liar chooses how long those are.
    Rows in a cycle would need a second fixed point. Dropping a foreign key would bring old counts back, unless the fold went on evaluating it. And a change stream, which reads only the log, could not tell a writer what it had lost.
 4. **Name inserts by id.** Only reasoned about. A cut may keep any beginning of a chain, so a child would have to name every insert that its parent ever had. A depth for each author covers them all. A seq would not, since a restored device repeats those.
 5. **The rule above.** Chosen.
@@ -53,10 +53,10 @@ With generations it needed three more excuses, which are gone. To search further
 
 ## What remains
 
-- [many-keys-clock-lasts](bugs/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/lifted-clock-lasts.md).
-- [many-keys-row-inherits](bugs/many-keys-row-inherits.md).
-- [stale-insert-adds-up](bugs/stale-insert-adds-up.md) and [stale-insert-merges-by-column](bugs/stale-insert-merges-by-column.md).
-- [retyped-total-adds-up](bugs/retyped-total-adds-up.md), which has no cure.
+- [many-keys-clock-lasts](bugs/fixed/many-keys-clock-lasts.md), which is what is left of [lifted-clock-lasts](bugs/fixed/lifted-clock-lasts.md).
+- [many-keys-row-inherits](bugs/fixed/many-keys-row-inherits.md).
+- [stale-insert-adds-up](bugs/fixed/stale-insert-adds-up.md) and [stale-insert-merges-by-column](bugs/fixed/stale-insert-merges-by-column.md).
+- [retyped-total-adds-up](bugs/fixed/retyped-total-adds-up.md), which has no cure.
 
 Honest work on a row that only a thief had inserted goes with that row, as docs/guarantees.md has always said.
 

@@ -25,7 +25,7 @@ It **releases** the copy when its owner says so: it first stops vouching for the
 
 | option | result |
 | --- | --- |
-| any member that says so for a whole wait (caf34bae) | [one liar destroys a photo](bugs/liar-frees-leavers-last-copy.md) |
+| any member that says so for a whole wait (caf34bae) | [one liar destroys a photo](bugs/fixed/liar-frees-leavers-last-copy.md) |
 | any two members | a stolen coordinator enrols two puppets |
 | keep each value on N devices | most devices are away, and an absent author looks like a lost one. A hub must count absent copies, or push every photo to phones. Argued, and not built |
 | a key that the owner names, or a founder who can act alone (chosen) | that founder could revoke everyone anyway |
@@ -68,7 +68,7 @@ The revoker's poll and its lock, the two countdowns of the automatic hand-over, 
 - **"The keeper has erased it" was at first not enough if the device's own rows named the value.** But a revoked device hears of no later deletion, and so could never have been wiped.
 - **A revoked device cannot hand over to a keeper that was enrolled after the revocation.** Going by the keeper's credentials was tried, but a member shows those to no revoked device. That takes an export.
 - **One late erasure in a test was the test's.** It took the removal of one file to mean that the sweep was over, and a sweep removes its files in any order. With 60 ms between removals it failed 5 runs of 12, and none once it waited for the sweep.
-- **Another was [the product's](bugs/idle-leaver-never-revisits.md).** It showed in 9 of some 150 runs on a busy disk, and in every run once each fsync was delayed by 0.1 to 0.9 s.
+- **Another was [the product's](bugs/fixed/idle-leaver-never-revisits.md).** It showed in 9 of some 150 runs on a busy disk, and in every run once each fsync was delayed by 0.1 to 0.9 s.
 
 ## The searches
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three bugs could not be fixed by a device alone: [rollback-unnoticed](bugs/rollback-unnoticed.md), [untraced-keeper-goes-unasked](bugs/untraced-keeper-goes-unasked.md) and [root-not-after-group](bugs/root-not-after-group.md).
+Three bugs could not be fixed by a device alone: [rollback-unnoticed](bugs/fixed/rollback-unnoticed.md), [untraced-keeper-goes-unasked](bugs/fixed/untraced-keeper-goes-unasked.md) and [root-not-after-group](bugs/fixed/root-not-after-group.md).
 In each, two histories give the device the same bytes. But the client that would be misled knows what it has written, and is not on the device's disk.
 
 ## The rule

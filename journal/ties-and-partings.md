@@ -19,7 +19,7 @@ A *parting* says that a life was hidden when its key was used again, and by whic
 | The fold goes on judging every life by dropped constraints | Must leave out the deletes that came after the drop, so it is a second fold. Not built |
 | An insert ends the hidden lives for good | Revoking a thief would not bring back what its cascade removed |
 | The parting holds once any constraint above the table is lost | An unrelated migration between a theft and its revocation would strand the honest row. Not built |
-| The parting names its constraints, and holds once one is lost. Whoever drops one overrules the partings from lives that show | Built. It [hid lives that had come back](bugs/late-parting-hides-shown-life.md) whenever the insert had not reached that device |
+| The parting names its constraints, and holds once one is lost. Whoever drops one overrules the partings from lives that show | Built. It [hid lives that had come back](bugs/fixed/late-parting-hides-shown-life.md) whenever the insert had not reached that device |
 | **The parting names its constraints, and those go on judging that one life** | Chosen. Package conflict already works out single lives under any catalog |
 
 **A wrong guess.** Any later value of a named life first made that life a leader. So an update of a row could excuse a hidden life, and add its count. Two of 400 stories of

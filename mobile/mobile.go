@@ -61,12 +61,12 @@ type Options struct {
 	// however long that takes, as it does for a copy that Open detects or a damaged log, unless AcceptOldDisk is set.
 	//
 	// tidewatch.Options says what each gains, why it is off and when to turn it on. See
-	// journal/bugs/old-disk-answers-when-cut-off.md.
+	// journal/bugs/fixed/old-disk-answers-when-cut-off.md.
 	Copied, AcceptOldDisk bool
 	// GiveUpLostWork is for founders.
 	//
 	// tidewatch.Options.GiveUpLostWork says what this gains, why it is off and when to turn it on. See
-	// journal/bugs/old-disk-flag-cancels-marked-work.md.
+	// journal/bugs/fixed/old-disk-flag-cancels-marked-work.md.
 	GiveUpLostWork bool
 	// Stale lets a restarted phone work while it catches up: it reads what it holds
 	// at once, and Execute waits only until a write cannot fork its chain.

@@ -121,7 +121,7 @@ func parseSource(source string) (dir string, o tidewatch.Options, err error) {
 		case name == "offline" && (last == "on" || last == "off"):
 			o.Offline = last == "on"
 		// tidewatch.Options.AcceptOldDisk says what this gains, why it is off and when to turn it on. See
-		// journal/bugs/old-disk-answers-when-cut-off.md.
+		// journal/bugs/fixed/old-disk-answers-when-cut-off.md.
 		case name == "accept_old_disk" && (last == "on" || last == "off"):
 			o.AcceptOldDisk = last == "on"
 		default:

@@ -330,10 +330,10 @@ func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) 
 type submitRequest struct {
 	File []byte `json:"file"`
 	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
-	// it to preview a change. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	// it to preview a change. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
 	DryRun bool `json:"dry_run"`
 	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
-	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	// reading what would be cancelled. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
 	Force bool `json:"force"`
 }
 

@@ -53,7 +53,7 @@ That app must list the API's address in signIn({ apis }).`,
 }
 
 // With this flag a page keeps its address and its sign-in across restarts, and works through a forwarded port. It is off because another
-// user who has had the port can steal the link. Set it on a machine with no other users. See journal/bugs/squatters-script-stays.md.
+// user who has had the port can steal the link. Set it on a machine with no other users. See journal/bugs/fixed/squatters-script-stays.md.
 func fixedPortFlag(cmd *cobra.Command, isSet *bool) {
 	cmd.Flags().BoolVar(isSet, "fixed-port", false, "link to the port of serve --api; only on a machine with no other users")
 }

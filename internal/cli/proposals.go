@@ -186,7 +186,7 @@ groups. Run submit --dry-run on a device that you trust, and then add --force he
 	cmd.Flags().BoolVarP(&o.yes, "yes", "y", false, "do not ask")
 	cmd.Flags().StringVar(&o.replica, "replica", "", "the `folder` of a replica to try the proposal out on")
 	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
-	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	// reading what would be cancelled. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
 	cmd.Flags().BoolVar(&o.force, "force", false, "sign even if the replica warns of the proposal, or there is no replica")
 	return cmd
 }
@@ -276,10 +276,10 @@ seen, and a proposal that names operations which this replica lacks.`,
 		}),
 	}
 	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
-	// it to preview a change. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	// it to preview a change. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
 	cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change, whoever has signed so far")
 	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
-	// reading what would be cancelled. The gain was not measured. See journal/bugs/backdated-proposal.md.
+	// reading what would be cancelled. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
 	cmd.Flags().BoolVar(&force, "force", false, "submit it in spite of the dry run's warning")
 	return cmd
 }

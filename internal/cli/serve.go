@@ -58,7 +58,7 @@ peers on the local network.`,
 	flags.StringVar(&f.db, "db", "", "the id of the database to fetch, if the folder holds none")
 	flags.StringArrayVar(&f.options.Peers, "peer", nil, "a peer: HOST:PORT, KEY@HOST:PORT or a multiaddr; may be repeated")
 	flags.StringArrayVar(&f.options.Follow, "follow", nil, "follow only this `group` and the root, of those that the grants cover; may be repeated")
-	// tidewatch.Options.Copied says what this gains, why it is off and when to turn it on. See journal/bugs/rollback-unnoticed.md.
+	// tidewatch.Options.Copied says what this gains, why it is off and when to turn it on. See journal/bugs/fixed/rollback-unnoticed.md.
 	flags.BoolVar(&f.options.Copied, "restored", false, "the folder is from a snapshot of the whole disk, so catch up with its peers before answering")
 	// tidewatch.Options.NoDiscovery says what this gains, why it is off and when to turn it on. See
 	// journal/peer-selection.md.

@@ -65,7 +65,7 @@ func (f *importedFile) end(report apitype.ImportReport) {
 }
 
 // warning says where the file's writer lacks operations that the log lacks too, or is empty. A working
-// replica waits for nothing on such a word, so its owner has to hear it: see journal/bugs/working-hub-passes-on-part.md.
+// replica waits for nothing on such a word, so its owner has to hear it: see journal/bugs/fixed/working-hub-passes-on-part.md.
 func (f *importedFile) warning() string {
 	if f.head == nil {
 		return ""

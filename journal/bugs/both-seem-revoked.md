@@ -4,7 +4,7 @@
 
 **How it showed.** Both were revoked, and each has heard only of the withdrawal of its own revocation. Linked to each other alone, neither gets anything.
 
-**Cause.** This is what is left of [withdrawn-meets-newcomer](withdrawn-meets-newcomer.md), with the three cases that it lists. A device shows its credentials to no key that it knows as revoked.
+**Cause.** This is what is left of [withdrawn-meets-newcomer](fixed/withdrawn-meets-newcomer.md), with the three cases that it lists. A device shows its credentials to no key that it knows as revoked.
 
 **What was tried.** A device that was once revoked itself went first, and so did one that was shown a live superior's revocation or withdrawal that it lacked. The two then synced, and so did a device
 whose reinstatement could not be judged. But a key that was still revoked got the same credentials, with operations from after its revocation, which is promised never to happen. It could have had them under a fresh key.

@@ -8,7 +8,7 @@
 With 400,000 inserts they took 6 s. Inserts with ends do nearly as well, and did before there were sources. It ends with the revocation.
 
 **Cause.** Such an insert can change which earlier ones count, so the fold totals each counter again from the row's history. A sponsor's share counted rows, and not that work.
-The fix of [same-move-doubles-counters](same-move-doubles-counters.md) added the way in by sources.
+The fix of [same-move-doubles-counters](fixed/same-move-doubles-counters.md) added the way in by sources.
 
 **What was tried.** The repeated inserts are now found once for the row, and no longer once for each counter. That was built, and lowers only the constant.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** In a test of the lobby alone. A handshake outlasts each hostile call with a chance of 63 in 64: about one in 23 outlasts 200 calls, and practically none outlasts 2,000. A device that is still to join fares the same against any neighbour.
 
-**Cause.** This is what is left of [neighbour-fills-lobby](neighbour-fills-lobby.md). A knock proves only that the caller has read the genesis, which a revoked device has too, and credentials come only after the handshake.
+**Cause.** This is what is left of [neighbour-fills-lobby](fixed/neighbour-fills-lobby.md). A knock proves only that the caller has read the genesis, which a revoked device has too, and credentials come only after the handshake.
 
 **What was tried.** That entry's random choice and knock, which turned a certain refusal into a chance. Credentials in the first packet would go to a listener that has proved nothing yet.
 A handshake for which the listener keeps no state until the caller's last message would need no lobby, and is another protocol.

@@ -4,7 +4,7 @@
 
 **How it showed.** Nobody lies. Over five hops in a line the last replica has the write after 46 s.
 
-**Cause.** This is what is left of [cancelled-hops](cancelled-hops.md). A replica fetches the whole cancelled past before it can judge the descendant, and offers nothing until it has. Each hop takes about nine seconds.
+**Cause.** This is what is left of [cancelled-hops](fixed/cancelled-hops.md). A replica fetches the whole cancelled past before it can judge the descendant, and offers nothing until it has. Each hop takes about nine seconds.
 
 **Fix.** None. A trace of one hop shows 18 MB of full forms taking 7 s on a lossy link of 50 Mbit/s, in seven answers, and 2 s of admitting. Three changes were built, each on top of the last.
 

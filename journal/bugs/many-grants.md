@@ -18,4 +18,4 @@ Opening a ledger with 450,000 grants still takes 0.7 s on one processor. Five si
 
 **Cost.** The authority's state is in memory twice while such a barrier is worked out.
 
-**Attempts to break it.** An independent check took out the use of the copy, and saw the first and the last of those three tests fail. Ledgers with and without copies were compared after every operation of 400 random histories, with aborts and with offers that came true late or never. Verdicts, marks, accounts and heads were compared, and a false mark was found, which is fixed as [copy-keeps-false-mark](copy-keeps-false-mark.md).
+**Attempts to break it.** An independent check took out the use of the copy, and saw the first and the last of those three tests fail. Ledgers with and without copies were compared after every operation of 400 random histories, with aborts and with offers that came true late or never. Verdicts, marks, accounts and heads were compared, and a false mark was found, which is fixed as [copy-keeps-false-mark](fixed/copy-keeps-false-mark.md).

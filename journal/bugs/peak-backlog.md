@@ -42,6 +42,6 @@ in internal/sync/names/names_test.go, each fail without one of the three. The si
 **Cost.** An entry takes one more byte in a large database. The scratch file may take about 1 GiB, and is read and written, without an fsync, under the step's lock. The simulator charges no time for that.
 A save that must take all that is held at once, as after a failed one, brings it all back into memory, at about 2 KB an operation.
 
-**Attempts to break it.** An independent check ran a full disk and a crash, which showed [held-pages-keep-the-disk](held-pages-keep-the-disk.md), and a page that cannot be read when its child comes,
+**Attempts to break it.** An independent check ran a full disk and a crash, which showed [held-pages-keep-the-disk](fixed/held-pages-keep-the-disk.md), and a page that cannot be read when its child comes,
 which gives an error and no verdict (`TestAChildOfAnUnreadablePageIsNotInvalid`). With a frontier of two heads and everything held paged out, 233 seeds of chaos passed, with their crashes, failed writes and checks of
 acknowledgements. A repair and a drop were only read: both close the history, and nothing in the window is acknowledged. A liar adds to the file only by valid operations, and only up to its limit.

@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**How it showed.** The fix of [old-price](old-price.md) caused it. docs/schema.md promises that a raise holds for the grants that exist. A volunteer whom an offline coordinator had enrolled keeps 4 MB after a raise to 8 MB. So does one enrolled while a proposal collects its signatures.
+**How it showed.** The fix of [old-price](fixed/old-price.md) caused it. docs/schema.md promises that a raise holds for the grants that exist. A volunteer whom an offline coordinator had enrolled keeps 4 MB after a raise to 8 MB. So does one enrolled while a proposal collects its signatures.
 
 **Cause.** A raise reaches a grant that was paid for at the old price only if it lists that grant's operation.
 

@@ -17,7 +17,7 @@ Waiting does not help, since no later operation tells the histories apart: each 
 The only way out is a fact from outside the set, given to every device. The id of a new database is such a fact.
 
 **What was weighed for rules 3.** A succession could cancel the founders' operations that are concurrent with it, and that no rival succession follows. That would pass the test below. But the thief need only sign S′, which `founders change` does for it, and an honest founder's offline work would be cancelled. So it was not built.
-A [part of that rule](held-back-proposal.md) does hold against fewer keys than a threshold. An alert on such an operation would tell of the harm, and not end it.
+A [part of that rule](fixed/held-back-proposal.md) does hold against fewer keys than a threshold. An alert on such an operation would tell of the harm, and not end it.
 
 **Test.** `TestBugRetiredFoundersCannotGrant`, in internal/core/ledger.
 

@@ -2,7 +2,7 @@
 
 **Status:** open in any database that began under rules 1, and fixed in the others.
 
-**How it showed.** While [grant-ladder](grant-ladder.md) was being fixed. Each of 1,000 branches of a revoked coordinator's key enrols a puppet. A second revoked coordinator of that group revokes those grants, and a volunteer's write names that revocation. All are valid, and are stored.
+**How it showed.** While [grant-ladder](fixed/grant-ladder.md) was being fixed. Each of 1,000 branches of a revoked coordinator's key enrols a puppet. A second revoked coordinator of that group revokes those grants, and a volunteer's write names that revocation. All are valid, and are stored.
 The second key pays about 220 bytes of its allowance for each branch. The branches are cancelled, and change no table.
 
 **Cause.** A revocation has as parents the operations that made its grants, and those in its cut, and the parent rule exempts them. An honest superior needs that in order to end a key's cancelled grants, wherever they were made, so that none comes back to life.
@@ -10,7 +10,7 @@ The second key pays about 220 bytes of its allowance for each branch. The branch
 **Fix.** Under rules 2, the revocations and withdrawals on one branch of a key with an allowance may name 16 branches of any other key, in all. See [named-branches.md](../named-branches.md).
 Rules 1 are frozen, and a liar can write under them in any database that began so. There the bound is still the revoker's allowance: 4,000 branches of 1 MB in the root of the flood schema for groups.
 
-**What was tried first.** It was worse than first reported, since revocations could be stacked without paying: that is fixed as [revocation-ladder](revocation-ladder.md). For the rest, two rules were built. Each makes the test below pass, and each was taken out.
+**What was tried first.** It was worse than first reported, since revocations could be stacked without paying: that is fixed as [revocation-ladder](fixed/revocation-ladder.md). For the rest, two rules were built. Each makes the test below pass, and each was taken out.
 
 - No exemption for the operation that made a revoked grant.
 - An exemption only if the revoker outranks the forker, who could bring those branches in by cuts anyway.

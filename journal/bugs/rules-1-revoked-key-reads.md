@@ -12,7 +12,7 @@
 
 **Proof.** In one history the phone has been revoked in the group, by a device that the coordinator cannot reach. In the other it is an honest member. The coordinator holds the same operations in both, and the phone says the same.
 In the second the two are honest and linked, so the phone must have the root within 30 s. So it gets the root in the first too. Waiting for a hub breaks that promise for every group that is out of a hub's reach. No later rule helps, since the revoker may run the first release, and write nothing in the root.
-[shown-grant-outlasts-revocation](shown-grant-outlasts-revocation.md) has the designs that were tried. A renewal that has not heard of such a revocation lets the key back in for the same reason: no verdict in the root may depend on a group.
+[shown-grant-outlasts-revocation](fixed/shown-grant-outlasts-revocation.md) has the designs that were tried. A renewal that has not heard of such a revocation lets the key back in for the same reason: no verdict in the root may depend on a group.
 
 **After [the standard raise](../standard-raise.md).** No build makes such a grant any more, but one that is not renewed is still revoked in its group alone.
 Left to try: a revoker who can write in the root first renews the grant there, and revokes both in one save. That would narrow the bug to what the first release has revoked.

@@ -11,7 +11,7 @@
 **Fix.** None is possible for a revocation that was made under rules 1. Raising the rules and renewing the group ends it for later revocations.
 
 **Proof.** The grant and its revocation are both in the south, which the north's inviter may not read. So the inviter holds the same operations whether the key was revoked there or is new, and the thief says what a new device would.
-A new device must be admitted, even with no hub in reach. [ticket-readmits-unused-key](ticket-readmits-unused-key.md) has the designs that were tried.
+A new device must be admitted, even with no hub in reach. [ticket-readmits-unused-key](fixed/ticket-readmits-unused-key.md) has the designs that were tried.
 
 **After [the standard raise](../standard-raise.md).** No build makes such a grant any more, but one that is not renewed is still revoked in its group alone.
 Left to try: a revoker who can write in the root first renews the grant there, and revokes both in one save. That would narrow the bug to what the first release has revoked.

@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**Found by.** An independent try at breaking the fix of [twin-starves-on-slow-line](twin-starves-on-slow-line.md), on real processes. d1b82ab3 does the same.
+**Found by.** An independent try at breaking the fix of [twin-starves-on-slow-line](fixed/twin-starves-on-slow-line.md), on real processes. d1b82ab3 does the same.
 
 **How it showed.** A folder had one write of 500 kB for a hub, on a line of 20 kB a second, while its idle copy ran. After 120 s the hub lacked it (P8). With the copy stopped it took 26 s.
 Such a write of the hub's had not reached the folder after 80 s either. Nothing is lost.

@@ -2,5 +2,5 @@
 
 package fakeclock
 
-// Go 1.26's race detector can crash under a fake clock. See journal/bugs/race-detector-crashes-in-bubble.md.
+// Go 1.26's race detector can crash under a fake clock. See journal/bugs/fixed/race-detector-crashes-in-bubble.md.
 const isRaceBuild = true

@@ -74,26 +74,41 @@ func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	}
 }
 
-func TestTheJournalAccountsForEveryBug(t *testing.T) {
-	files, err := fs.Glob(project, "journal/bugs/*.md")
+// bugsIn returns the slugs of the bugs in a folder of the journal, and checks that its index leads to each.
+func bugsIn(t *testing.T, folder string) []string {
+	files, err := fs.Glob(project, folder+"/*.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	index := read(t, "journal/bugs/README.md")
-	var open []string
+	index := read(t, folder+"/README.md")
+	var slugs []string
 	for _, file := range files {
 		slug := strings.TrimSuffix(path.Base(file), ".md")
 		if slug == "README" {
 			continue
 		}
 		if !strings.Contains(index, "("+slug+".md)") {
-			t.Errorf("journal/bugs/README.md does not lead to %s", slug)
+			t.Errorf("%s/README.md does not lead to %s", folder, slug)
 		}
-		if strings.Contains(read(t, file), "**Status:** open") {
-			open = append(open, slug)
+		slugs = append(slugs, slug)
+	}
+	slices.Sort(slugs)
+	return slugs
+}
+
+func TestTheJournalAccountsForEveryBug(t *testing.T) {
+	const isOpen = "**Status:** open"
+	open := bugsIn(t, "journal/bugs")
+	for _, slug := range open {
+		if !strings.Contains(read(t, "journal/bugs/"+slug+".md"), isOpen) {
+			t.Errorf("%s is not open: move its file and its line to journal/bugs/fixed", slug)
 		}
 	}
-	slices.Sort(open)
+	for _, slug := range bugsIn(t, "journal/bugs/fixed") {
+		if strings.Contains(read(t, "journal/bugs/fixed/"+slug+".md"), isOpen) {
+			t.Errorf("%s is open: move its file and its line to journal/bugs", slug)
+		}
+	}
 	if marked := markedBugs(t); !slices.Equal(open, marked) {
 		t.Errorf("the journal calls these open\n\t%v\nand the tests that are expected to fail show\n\t%v", open, marked)
 	}

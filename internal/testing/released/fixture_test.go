@@ -110,7 +110,7 @@ func readFixture(path string) *fixture {
 	}
 }
 
-// dropWrongAnswer forgets the one recorded answer that shows a bug of its release: journal/bugs/deleted-row-history-differs.md.
+// dropWrongAnswer forgets the one recorded answer that shows a bug of its release: journal/bugs/fixed/deleted-row-history-differs.md.
 func (f *fixture) dropWrongAnswer(path string) {
 	for i, d := range f.Devices {
 		if strings.Contains(path, "d1b82ab3-plain") && d.Name == "killed" {
