@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/transport"
+)
+
+// forgetClosedLinks makes room in the engine if it is full. A link that the mesh has
+// closed lingers for a moment, and its slot may have been given to another by then.
+func (n *Node) forgetClosedLinks(now time.Time) {
+	if len(n.links) < limit.Links {
+		return
+	}
+	for id, link := range n.links {
+		if link.Err() != nil {
+			n.forget(now, id)
+		}
+	}
+}
+
+// forget ends a link, as far as the engine is concerned.
+func (n *Node) forget(now time.Time, id engine.LinkID) {
+	if n.links[id] != nil {
+		n.noteAcks(now, n.engine.Peers())
+		n.catchUp.hear(n.linkedPeers())
+		// An idle replica reviews no peers, so it may be long since this one was noted.
+		if k := n.links[id].Peer(); !n.peers.seen[k].IsZero() {
+			n.peers.seen[k] = now
+		}
+		delete(n.links, id)
+		n.peers.changed = true
+		n.engine.Disconnect(now, id)
+	}
+}
+
+// An outgoing is a frame that the engine has made for a link.
+type outgoing struct {
+	link  *transport.Link
+	frame []byte
+}
+
+// send writes to the links without the step's lock. Each write may wake another process, which may then get this one's processor.
+func (n *Node) send(now time.Time) {
+	frames := n.outgoing[:0]
+	queued := func(id engine.LinkID) int { return n.links[id].Queued() }
+	for _, out := range n.engine.Flush(now, queued) {
+		link := n.links[out.Link]
+		if link == nil {
+			continue
+		}
+		link.Earn(out.Earned)
+		if out.Drop == nil {
+			frames = append(frames, outgoing{link, out.Frame})
+			continue
+		}
+		if engine.IsOtherBuild(out.Drop) {
+			n.otherBuild.meet(now, link.Peer(), out.Drop, n.logger)
+			time.AfterFunc(greetingTime, func() { link.Close(out.Drop) })
+		} else {
+			link.Close(out.Drop)
+		}
+		if errors.Is(out.Drop, engine.ErrMisbehaved) && n.mesh != nil {
+			n.mesh.Ban(link.Peer(), limit.BanTime)
+		}
+		n.forget(now, out.Link)
+	}
+	n.aside(func() {
+		for _, out := range frames {
+			out.link.SendCopy(out.frame)
+		}
+	})
+	clear(frames)
+	n.outgoing = frames
+}
