@@ -109,6 +109,15 @@ func (h *History) Split(ctx context.Context, groups []int) error {
 	return makers.Wait()
 }
 
+// Partitions reads the operations of the root and of some groups, by the partition's name.
+func (h *History) Partitions(groups []int) (map[string][]*op.Op, error) {
+	wanted := map[string][]*op.Op{"": nil}
+	for _, group := range groups {
+		wanted[flood.GroupName(group)] = nil
+	}
+	return wanted, h.readPartitions(wanted)
+}
+
 // readPartitions fills in the operations of each partition that the map has.
 func (h *History) readPartitions(wanted map[string][]*op.Op) (err error) {
 	s, err := openStore(h.folder)

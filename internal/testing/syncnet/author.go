@@ -132,6 +132,9 @@ func inParallel(count int, do func(i int)) {
 // signed has operations that are known to be well signed, by id.
 var signed sync.Map
 
+// Vouch spares Verify the check of an operation.
+func Vouch(v op.Verified) { signed.Store(v.Op().ID, v) }
+
 // Verify is op.VerifyAll, but checks each operation only once for all replicas.
 func Verify(ops []*op.Op) []op.Verified {
 	results := make([]op.Verified, len(ops))

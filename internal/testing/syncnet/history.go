@@ -78,6 +78,18 @@ func NewHistory(db op.ID, ops ...op.Verified) *History {
 	return h
 }
 
+// Clone returns a history with the same operations, which changes apart from h. It has none of h's settings.
+func (h *History) Clone() *History {
+	clone := NewHistory(h.db)
+	clone.entries, clone.chains = slices.Clone(h.entries), slices.Clone(h.chains)
+	clone.byID, clone.byChain, clone.heads = maps.Clone(h.byID), maps.Clone(h.byChain), maps.Clone(h.heads)
+	for i := range clone.chains {
+		c := &clone.chains[i]
+		c.bySeq, c.tips = slices.Clip(c.bySeq), slices.Clone(c.tips)
+	}
+	return clone
+}
+
 // Add adds operations as an import would. Their parents must be held, and named in them.
 func (h *History) Add(ops ...op.Verified) {
 	for _, v := range ops {
