@@ -35,7 +35,8 @@ type conflictWatch struct {
 	// isUnexamined says that there has been no question yet, so any disturbance may concern a change that was recalled.
 	isUnexamined bool
 	// due has the lines that are found, and wait until the reader has been told of their position.
-	due []dueLine
+	due    []dueLine
+	writes writeReader
 }
 
 // A dueLine gets its status when it is told, since its operation may be cancelled while it waits.
@@ -137,7 +138,7 @@ func (w *conflictWatch) read(s *replica.Snapshot, p oplog.Pos) error {
 	e := log.Entry(p)
 	isOwn := log.KeyOf(e.Author) == w.source.Key()
 	isFetched := !ledger.IsWrittenHere(e.Mark) // It need not have seen what precedes it in the log.
-	return visitWrites(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
+	return w.writes.visit(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
 		row, timeMs := watchedRow{table.ID, string(c.Key)}, at.Time+c.Lift
 		if isOwn && c.Verb != op.Delete {
 			own := &watchedChange{ID: conflict.ID{Op: e.ID, Place: at.Place}, pos: p, row: row, latestMs: timeMs}

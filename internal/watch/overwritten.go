@@ -35,6 +35,7 @@ type overwriteWatch struct {
 	// hasSuspects is false if none of the changes is suspected.
 	hasSuspects  bool
 	disturbances tables.Disturbances // as of the last scan
+	writes       writeReader
 	ancestry     oplog.Ancestry
 	pasts        tables.KnownPasts
 }
@@ -89,7 +90,7 @@ func (w *overwriteWatch) scan(s *replica.Snapshot, tips func() []oplog.Pos) erro
 			isFetched := !ledger.IsWrittenHere(e.Mark) // It need not have seen what precedes it in the log.
 			err = w.readOwn(s, p, isFetched)
 		case len(w.changes) > 0 && !s.View().Cancelled.Has(p):
-			err = visitWrites(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) { w.compare(log, table, c, at) })
+			err = w.writes.visit(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) { w.compare(log, table, c, at) })
 		}
 		if err != nil {
 			return err
@@ -167,7 +168,7 @@ func (w *overwriteWatch) readOwn(s *replica.Snapshot, p oplog.Pos, isSuspect boo
 		w.runs++
 	}
 	w.tips[e.Author] = p
-	return visitWrites(s.Log(), s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
+	return w.writes.visit(s.Log(), s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) {
 		if c.Tie != nil {
 			return
 		}

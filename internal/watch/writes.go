@@ -25,16 +25,19 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 	return slices.Compact(own)
 }
 
-// visitWrites visits the row changes of the operation at p, but for a marker. Each stamp has the operation's time.
-func visitWrites(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
+// A writeReader reads operations' row changes, and keeps its memory from one operation to the next.
+type writeReader struct{ room [2]op.RawChange }
+
+// visit visits the row changes of the operation at p, but for a marker. Each stamp has the operation's time.
+func (r *writeReader) visit(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
 	if !log.Entry(p).Kind.MayHaveRows() {
 		return log.Err()
 	}
-	record, err := log.Read(p)
+	record, err := log.SkimAt(p)
 	if err != nil {
 		return err
 	}
-	timeMs, changes, err := op.SplitRows(record.Seq, record.Rest)
+	timeMs, changes, err := op.AppendSplit(r.room[:0], record.Seq, record.Rest)
 	if err != nil {
 		return err
 	}

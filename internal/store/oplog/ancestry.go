@@ -110,7 +110,11 @@ func (a *Ancestry) sweep(log *Reader, later, earlier Pos) bool {
 	var parents []Pos
 	swept := earlier
 	for p, record := range log.Skim(earlier+1, later) {
-		parents, _ = record.LatestParents(parents, record.ParentCount)
+		// Soon nearly every operation is a descendant, and then so is its latest parent.
+		parents, _ = record.LatestParents(parents, 1)
+		if len(parents) > 0 && parents[0] >= earlier && !isDescendant(parents[0]) {
+			parents, _ = record.LatestParents(parents, record.ParentCount)
+		}
 		if swept = p; slices.ContainsFunc(parents, isDescendant) {
 			descendants[(p-first)/64] |= 1 << (p % 64)
 		}

@@ -238,21 +238,30 @@ var frameBuffers = sync.Pool{New: func() any { return new([frameBytes]byte) }}
 
 // Read returns the record at p.
 func (r *Reader) Read(p Pos) (Record, error) {
-	offset, err := r.frameOf(p)
+	s, err := r.SkimAt(p)
 	if err != nil {
 		return Record{}, err
 	}
+	return r.withParents(nil, &s)
+}
+
+// SkimAt is Read for a caller that needs few of the parents, or none. At the peak rate they are most of a Read's cost.
+func (r *Reader) SkimAt(p Pos) (Skimmed, error) {
+	offset, err := r.frameOf(p)
+	if err != nil {
+		return Skimmed{}, err
+	}
 	if f := r.frameInMemory(offset); f != nil {
-		return r.decode(nil, f.record(p), p, f)
+		return r.skim(f.record(p), p, f)
 	}
 	buf := frameBuffers.Get().(*[frameBytes]byte)
 	defer frameBuffers.Put(buf)
 	from := frameReader{file: r.log, end: r.end, spare: buf[:0]}
 	f, err := from.frame(offset)
 	if err != nil {
-		return Record{}, r.fail(err)
+		return Skimmed{}, r.fail(err)
 	}
-	return r.decode(nil, bytes.Clone(f.record(p)), p, f)
+	return r.skim(bytes.Clone(f.record(p)), p, f)
 }
 
 // Peek is Read for one who goes through the log in order, and is done with each
@@ -271,13 +280,26 @@ func (l *Log) Peek(spare []Pos, p Pos) (Record, error) {
 	if err != nil {
 		return Record{}, l.fail(err)
 	}
-	return l.decode(spare, f.record(p), p, f)
+	s, err := l.skim(f.record(p), p, f)
+	if err != nil {
+		return Record{}, err
+	}
+	return l.withParents(spare, &s)
 }
 
-func (r *Reader) decode(spare []Pos, b []byte, p Pos, f frame) (Record, error) {
-	s, err := redecodeRecord(spare, b, p, f.received())
+func (r *Reader) skim(b []byte, p Pos, f frame) (Skimmed, error) {
+	s, err := skimRecord(b, p, f.received())
 	if err != nil {
-		return Record{}, r.fail(fmt.Errorf("record %d: %w", p, err))
+		return Skimmed{}, r.fail(fmt.Errorf("record %d: %w", p, err))
+	}
+	return s.Skimmed, nil
+}
+
+// withParents decodes all of a record's parents, in the memory of spare.
+func (r *Reader) withParents(spare []Pos, s *Skimmed) (Record, error) {
+	var ok bool
+	if s.Parents, ok = s.LatestParents(spare, s.ParentCount); !ok {
+		return Record{}, r.fail(fmt.Errorf("record %d has bad parents", s.pos))
 	}
 	return s.Record, nil
 }
@@ -306,11 +328,7 @@ func (r *Reader) Assemble(p Pos, record Record) (*op.Op, error) {
 func (r *Reader) Scan(from, to Pos) iter.Seq2[Pos, Record] {
 	return func(yield func(Pos, Record) bool) {
 		for p, s := range r.Skim(from, to) {
-			var ok bool
-			if s.Parents, ok = s.LatestParents(nil, s.ParentCount); !ok {
-				r.fail(fmt.Errorf("record %d has bad parents", p))
-			}
-			if !ok || !yield(p, s.Record) {
+			if record, err := r.withParents(nil, &s); err != nil || !yield(p, record) {
 				return
 			}
 		}
@@ -343,11 +361,7 @@ func (r *Reader) Skim(from, to Pos) iter.Seq2[Pos, Skimmed] {
 				if p < next {
 					continue
 				}
-				s, err := skimRecord(b, p, f.received())
-				if err != nil {
-					r.fail(fmt.Errorf("record %d: %w", p, err))
-				}
-				if err != nil || !yield(p, s.Skimmed) || p == to {
+				if s, err := r.skim(b, p, f); err != nil || !yield(p, s) || p == to {
 					return
 				}
 			}

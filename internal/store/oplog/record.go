@@ -89,17 +89,12 @@ func appendRecord(b []byte, r *Record, parents *parentList, o *op.Op, flags uint
 
 // decodeRecord reads the record at position p. The result aliases b.
 func decodeRecord(b []byte, p Pos, received int64) (stored, error) {
-	return redecodeRecord(nil, b, p, received)
-}
-
-// redecodeRecord uses the memory of spare for the parents.
-func redecodeRecord(spare []Pos, b []byte, p Pos, received int64) (stored, error) {
 	s, err := skimRecord(b, p, received)
 	if err != nil {
 		return s, err
 	}
 	var ok bool
-	if s.Parents, ok = s.LatestParents(spare, s.ParentCount); !ok {
+	if s.Parents, ok = s.LatestParents(nil, s.ParentCount); !ok {
 		err = errors.New("bad parents")
 	}
 	return s, err

@@ -74,7 +74,7 @@ func (s *search) picks(p Pos) (bool, error) {
 	if s.table == nil || !e.Kind.MayHaveRows() {
 		return s.table == nil, nil
 	}
-	record, err := s.log.Read(p)
+	record, err := s.log.SkimAt(p)
 	if err != nil {
 		return false, err
 	}

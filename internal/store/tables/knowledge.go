@@ -99,7 +99,7 @@ func (s *conflictSource) mergesOf(chain chainName) map[int64][]Pos {
 
 // timeOf is an operation's time, by its author's clock.
 func (s *conflictSource) timeOf(p Pos) (timeMs int64) {
-	record, err := s.fold.log.Read(p)
+	record, err := s.fold.log.SkimAt(p)
 	if err == nil {
 		timeMs, _, err = op.SplitRows(record.Seq, record.Rest)
 	}
