@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/check/local"
+	"tidewatch.example/tidewatch/check/netns"
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/story"
 )
@@ -96,6 +97,25 @@ func TestStories(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+// Phones behind NAT, on hubs that lie and fail. The test runs itself again in a network namespace.
+func TestPhones(t *testing.T) {
+	if !wantsLongTests() {
+		t.Skip("this test is long; set LONG_TESTS=1 to run it, as .ci/run does")
+	}
+	t.Parallel()
+	if netns.IsIsolated() {
+		play(t, story.Phones, program(t))
+		return
+	}
+	ran, err := netns.IsolateWith(t.Context(), t.Output(), "-test.run=^TestPhones$")
+	if !ran {
+		t.Skip("a network namespace needs root, unshare, ip and tc")
+	}
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func play(t *testing.T, s story.Story, binary string) {

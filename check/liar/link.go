@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -45,6 +44,11 @@ type link struct {
 // A behaviour decides what a link does after each of the replica's messages. The link's lock is held.
 type behaviour interface {
 	react(l *link, tag byte, fields wire.Reader)
+}
+
+// A noteHearer is a behaviour that also answers notes. The link's lock is held.
+type noteHearer interface {
+	hear(l *link, note wire.Reader)
 }
 
 // received is what a replica has let the liar read.
@@ -109,9 +113,7 @@ func dial(ctx context.Context, self wire.Key, world *app.World, to Target, b beh
 
 // connect opens the link's stream, and neither sends nor reads anything.
 func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b behaviour) (*link, error) {
-	identity, _ := crypto.UnmarshalEd25519PrivateKey(self.PrivateKey) // The length is right.
-	h, err := libp2p.New(libp2p.Identity(identity), libp2p.Transport(tcp.NewTCPTransport), libp2p.NoListenAddrs,
-		libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))
+	h, err := newHost(self)
 	if err != nil {
 		return nil, err
 	}
@@ -119,12 +121,24 @@ func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b 
 	if to.Summon != nil {
 		open = awaitStream
 	}
-	stream, err := open(ctx, h, protocol.ID("/tidewatch/link/1/"+world.DB.String()), to)
+	stream, err := open(ctx, h, linkProtocol(world.DB), to)
 	if err != nil {
 		h.Close()
 		return nil, fmt.Errorf("linking to %s: %w", to.Listen, err)
 	}
 	stream.SetDeadline(time.Now().Add(linkTimeout))
+	return newLink(h, stream, world, b), nil
+}
+
+func newHost(self wire.Key) (host.Host, error) {
+	identity, _ := crypto.UnmarshalEd25519PrivateKey(self.PrivateKey) // The length is right.
+	return libp2p.New(libp2p.Identity(identity), libp2p.Transport(tcp.NewTCPTransport), libp2p.NoListenAddrs,
+		libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))
+}
+
+func linkProtocol(db wire.ID) protocol.ID { return protocol.ID("/tidewatch/link/1/" + db.String()) }
+
+func newLink(h host.Host, stream network.Stream, world *app.World, b behaviour) *link {
 	return &link{
 		host:      h,
 		stream:    stream,
@@ -134,7 +148,7 @@ func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b 
 		sender:    sender{history: &world.History, numbers: map[wire.ID]int{}},
 		behaviour: b,
 		received:  received{counts: map[byte]int{}, ancestors: map[wire.ID]bool{}},
-	}, nil
+	}
 }
 
 func openStream(ctx context.Context, h host.Host, name protocol.ID, to Target) (network.Stream, error) {
@@ -143,7 +157,7 @@ func openStream(ctx context.Context, h host.Host, name protocol.ID, to Target) (
 	if err != nil {
 		return nil, err
 	}
-	addr, err := multiaddr.NewMultiaddr("/ip4/" + strings.Replace(to.Listen, ":", "/tcp/", 1))
+	addr, err := tcpAddr(to.Listen)
 	if err != nil {
 		return nil, err
 	}
@@ -221,8 +235,8 @@ func (l *link) listen() {
 		if tap, ok := l.behaviour.(*Tap); ok && isNote {
 			l.locked(func() { tap.heard.Bytes = append(tap.heard.Bytes, frame.Rest...) })
 		}
-		if trader, ok := l.behaviour.(*Trader); ok && isNote {
-			l.locked(func() { trader.hear(l, *frame) })
+		if hearer, ok := l.behaviour.(noteHearer); ok && isNote {
+			l.locked(func() { hearer.hear(l, *frame) })
 		}
 		for !isNote && len(frame.Rest) > 0 {
 			if l.handle(frame) {

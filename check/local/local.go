@@ -124,9 +124,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		if r.Discovery {
 			// Each replica is told of one other, and has to find the rest.
 			self, next := r.lan.hosts[i], r.lan.hosts[(i+1)%r.Replicas]
-			c.Host = &agent.Host{IP: self.ip, Enter: self.enter()}
-			c.Listen = self.ip + ":7400"
-			c.Peers = []string{next.ip + ":7400"}
+			c.Host = &agent.Host{IP: self.IP, Enter: self.Enter()}
+			c.Listen = self.IP + ":7400"
+			c.Peers = []string{next.IP + ":7400"}
 		}
 		if r.Mutation != nil && r.Mutation.proxy != nil {
 			c.Tamper = func(honest http.RoundTripper) http.RoundTripper { return &proxy{honest: honest, lie: r.Mutation.proxy} }

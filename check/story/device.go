@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewatch.example/tidewatch/check/netns"
 	"tidewatch.example/tidewatch/check/replica"
 )
 
@@ -20,6 +21,8 @@ type device struct {
 	*replica.Process
 	name, key string
 	folder    replica.Folder
+	// host, if set, is the device's own network namespace. The device then runs with discovery.
+	host *netns.Host
 }
 
 // run runs a command other than serve, and returns what it printed.
@@ -32,13 +35,18 @@ func (d *device) run(args ...string) string {
 // launch starts the replica, which may then be catching up.
 func (d *device) launch(flags ...string) {
 	args := append([]string{"--no-discovery", "--listen", "127.0.0.1:0"}, flags...)
+	var wrapper []string
+	if d.host != nil {
+		args = append([]string{"--listen", d.host.IP + peerPort, "--api", d.host.IP + ":0"}, flags...)
+		wrapper = d.host.Enter()
+	}
 	if d.db != "" {
 		args = append(args, "--db", d.db)
 	}
-	log, err := os.Create(d.folder.Dir + ".log")
+	log, err := os.OpenFile(d.folder.Dir+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	must(err)
 	defer log.Close()
-	d.Process, err = d.folder.Serve(d.ctx, replica.Options{Args: args, Log: log})
+	d.Process, err = d.folder.Serve(d.ctx, replica.Options{Args: args, Wrapper: wrapper, Log: log})
 	if err != nil {
 		logged, _ := os.ReadFile(log.Name())
 		must(fmt.Errorf("%s does not start: %w: %s", d.name, err, logged[max(0, len(logged)-300):]))

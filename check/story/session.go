@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -158,17 +156,11 @@ func (h *household) judge(d *diarist) (owed []int) {
 }
 
 func (h *household) keep(diarists []*diarist) {
-	if h.Out == "" {
-		return
-	}
 	record := map[string][]visit{}
 	for _, d := range diarists {
 		record[d.name] = d.visits
 	}
-	data, err := json.Marshal(record)
-	must(err)
-	must(os.MkdirAll(h.Out, 0o700))
-	must(os.WriteFile(filepath.Join(h.Out, "sessions.json"), data, 0o600))
+	h.keepRecord("sessions.json", record)
 }
 
 // sessionsUnderLoad has two diarists stay at a phone and one wander, while the phone's disk goes back twice with no peer in reach.

@@ -53,10 +53,9 @@ func (story Story) run(ctx context.Context, setting Setting, timeout time.Durati
 		return err
 	}
 	s := &stage{Setting: setting, binary: setting.Binary, dir: dir}
-	var cancel context.CancelFunc
-	s.ctx, cancel = context.WithTimeout(ctx, timeout)
+	s.ctx, s.end = context.WithTimeout(ctx, timeout)
 	defer func() {
-		cancel()
+		s.end()
 		for _, d := range s.devices {
 			d.kill()
 		}
@@ -79,7 +78,8 @@ const (
 type stage struct {
 	Setting
 	ctx     context.Context
-	binary  string // that new devices run
+	end     context.CancelFunc // cancels ctx
+	binary  string             // that new devices run
 	dir     string
 	db      string
 	devices []*device

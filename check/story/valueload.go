@@ -3,12 +3,9 @@ package story
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -221,7 +218,7 @@ func valuesUnderLoad(s *stage) {
 	for _, c := range clients {
 		c.stop()
 	}
-	room.keep(s.Out)
+	s.keepRecord("values.json", room.exchanges)
 	for _, p := range at {
 		p.judge()
 	}
@@ -229,18 +226,6 @@ func valuesUnderLoad(s *stage) {
 	for _, d := range devices {
 		at[d].judgeTheEnd(d != phone)
 	}
-}
-
-// keep writes the record into a folder, if there is one.
-func (room *darkroom) keep(dir string) {
-	if dir == "" {
-		return
-	}
-	data, err := json.Marshal(room.exchanges)
-	must(err)
-	must(os.MkdirAll(dir, 0o700))
-	must(os.WriteFile(filepath.Join(dir, "values.json"), data, 0o600))
-	fmt.Printf("recorded %d calls about %d values\n", len(room.exchanges), len(room.shots))
 }
 
 func (p *photographer) mayRead(s *shot) bool { return p.scope == "*" || p.scope == s.group }

@@ -24,6 +24,7 @@ import (
 	"tidewatch.example/tidewatch/check/judge"
 	"tidewatch.example/tidewatch/check/liar"
 	"tidewatch.example/tidewatch/check/local"
+	"tidewatch.example/tidewatch/check/netns"
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/story"
 )
@@ -34,6 +35,7 @@ const usage = `usage:
   tidewatch-check eclipses [flags]    have liars try to keep a replica from catching up, by each tactic in turn
   tidewatch-check stories [flags]     act out cases in which two features meet, each with a few replicas
   tidewatch-check values [flags]      the same for erasable values and encrypted folders, also under load and faults
+  tidewatch-check phones [flags]      the same for phones behind NAT, on hubs that lie and fail; needs root
   tidewatch-check machine [flags]     be one of several machines, with faults from outside
   tidewatch-check judge FOLDER...     judge the records of a run, one folder for each replica
   tidewatch-check mutations [flags]   plant bugs from outside, and see each caught
@@ -50,6 +52,7 @@ func main() {
 		"eclipses":  eclipses,
 		"stories":   stories,
 		"values":    values,
+		"phones":    phones,
 		"machine":   machine,
 		"judge":     judgeFolders,
 		"mutations": mutations,
@@ -126,7 +129,7 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 }
 
 func scenarios(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	if ran, err := local.Isolate(ctx); ran {
+	if ran, err := netns.Isolate(ctx); ran {
 		return err
 	}
 	c := local.Config{Log: os.Stderr, Hold: time.Second, Scenarios: local.ScenarioNames(), Size: local.Whole}
@@ -186,6 +189,13 @@ func values(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	return play(ctx, flags, args, story.Values)
 }
 
+func phones(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	if ran, err := netns.Isolate(ctx); ran {
+		return err
+	}
+	return play(ctx, flags, args, []story.Story{story.Phones})
+}
+
 // play plays some stories, a few at a time, and prints a line for each.
 func play(ctx context.Context, flags *flag.FlagSet, args []string, list []story.Story) error {
 	var c local.Config
@@ -236,7 +246,7 @@ func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.
 		return err
 	}
 	if c.Discovery {
-		if ran, err := local.Isolate(ctx); ran {
+		if ran, err := netns.Isolate(ctx); ran {
 			cleanUp()
 			return err
 		}
