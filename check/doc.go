@@ -1,11 +1,11 @@
 // Package check tests Tidewatch's promises from outside. It was written from the
 // project's documents, without reading the engine, and imports none of it.
-// README.md says how to run the check, and docs/promises.md has its results.
+// README.md says how to run the check, and check/promises.md has its results.
 //
 // Each package imports only those above it:
 //
 //	replica  the binary and its HTTP API
-//	wire     operations, signatures and export files, from docs/protocol.md
+//	wire     operations, signatures and export files, from docs/protocol/README.md
 //	history  depths and catalogs, for the headers of the checker's own operations
 //	app      the schema, transactions and queries that the clients use
 //	model    what the tables and the state hash must be

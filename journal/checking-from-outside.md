@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **The problem.** The engine's tests share its authors' assumptions. The promises needed a check that knows only the documents and the
-binary. [check/README.md](../check/README.md) says how it works, and [docs/promises.md](../docs/promises.md) has the result. This is why it looks as it does. The options that lost were reasoned about, and not built.
+binary. [check/README.md](../check/README.md) says how it works, and [docs/promises.md](../check/promises.md) has the result. This is why it looks as it does. The options that lost were reasoned about, and not built.
 
 ## Knowing what a read should have been
 
@@ -163,7 +163,7 @@ The planted bug for this rule only rewrote `synced`. It now makes reads `stale`,
 
 ## After the work on cost
 
-`SEED=211 check/all` ran at ad493553, on a share of 8 cores at a load average of 70 to 120, and had 129,522 writes answered. [docs/promises.md](../docs/promises.md) has the three runs that did not hold.
+`SEED=211 check/all` ran at ad493553, on a share of 8 cores at a load average of 70 to 120, and had 129,522 writes answered. [docs/promises.md](../check/promises.md) has the three runs that did not hold.
 `restores` and `upgrade`, which had failed at 6107a1cc with other seeds, held. The runs that destroy disks lost 33 operations of which no other disk had a copy.
 
 To tell a slower build from a starved one, `floods` and `eclipse` were each run once more, with the same binary and seed, and free to use any core. That does not undo the misses.
@@ -334,7 +334,7 @@ Before that, seed 7101 with groups broke `full-disk`, because the judge did not 
 
 The manual had these when 4376b9f1 was released. Each promise's result then is in that commit's docs/promises.md.
 
-By the 56 bugs that are open now and the runs below, of the [142 promises](../docs/promise-list.md), **37 are broken,** 53 held, 50 held as far as they were checked, and 2 were not checked from outside.
+By the 56 bugs that are open now and the runs below, of the [142 promises](../check/promises.md), **37 are broken,** 53 held, 50 held as far as they were checked, and 2 were not checked from outside.
 
 Each row was run once, with every replica its own process. Unless a row says otherwise, `run` had `-replicas 4 -rate 30 -deliveries 1`, and `scenarios` had `-replicas 3 -rate 20`.
 

@@ -1,6 +1,6 @@
 # What the check found in the first engine
 
-These are the results of [the independent check](../docs/promises.md) up to d6dcb6e, before the operation format, the peer protocol and the store were
+These are the results of [the independent check](../check/promises.md) up to d6dcb6e, before the operation format, the peer protocol and the store were
 replaced. None of them speaks for the present code. The commands are as they were then: `trials`, `sieges` and `plants` are now `scenarios`, `eclipses`
 and `mutations`.
 

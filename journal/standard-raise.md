@@ -4,7 +4,7 @@
 So every build carried three writers. The oldest was 1,700 lines, and each later fix needed a refusal for the numbers that lacked it.
 
 **The rule.** A build writes only under its own rules, and raises an old database by itself. The raise is one operation that is a function of the database's id, signed by a key that anyone can derive.
-[The protocol](../docs/protocol.md#the-standard-raise) has its fields. It bars nothing, so a liar gains nothing by sending it.
+[The protocol](../docs/protocol/README.md#the-standard-raise) has its fields. It bars nothing, so a liar gains nothing by sending it.
 
 | option | product lines deleted | offline devices' unsent writes | verdict |
 | --- | --- | --- | --- |

@@ -1,5 +1,5 @@
 // Package liar attacks a replica through its peer port and its import, with
-// operations and messages that it builds from docs/protocol.md, on stock
+// operations and messages that it builds from docs/protocol/README.md, on stock
 // go-libp2p. Each attack has new keys, which the replica grants, and comes with
 // valid operations that are built and sent in the same way: a replica that shows
 // those has understood the liar, and refused the rest on its merits.

@@ -1,5 +1,5 @@
 // Package model works out what a replica must show, from the sections "Liveness",
-// "Admission" and "Tables and the state hash" of docs/protocol.md. It knows only
+// "Admission" and "Tables and the state hash" of docs/protocol/README.md. It knows only
 // the app's schema and its changes, and folds every operation as if it were valid.
 // Of the conflicts, it lists only those of the kind copied.
 package model

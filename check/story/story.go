@@ -1,5 +1,5 @@
 // Package story acts out, with a few replicas, the kinds of request and fault in which two features meet. Each story founds a
-// database of its own, and names the promises of docs/promise-list.md that it tests. The stories use only the command line and
+// database of its own, and names the promises of check/promises.md that it tests. The stories use only the command line and
 // the HTTP API, but for what the first release would have signed.
 package story
 
@@ -20,7 +20,7 @@ import (
 // A Story puts some promises to the test.
 type Story struct {
 	Name     string
-	Promises []int // by their numbers in docs/promise-list.md
+	Promises []int // by their numbers in check/promises.md
 	play     func(*stage)
 }
 

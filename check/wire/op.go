@@ -1,4 +1,4 @@
-// Package wire is the checker's own reading of docs/protocol.md: operations,
+// Package wire is the checker's own reading of docs/protocol/README.md: operations,
 // their signatures, and the export file. The encoder checks nothing, so that a
 // liar can use it. The decoder is for what replicas have stored, and refuses
 // bytes that do not encode back to themselves.

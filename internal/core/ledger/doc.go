@@ -1,5 +1,5 @@
 // Package ledger decides which operations are valid, which are live and which are wanted.
-// docs/protocol.md specifies all three. Package author writes new ones, through a Desk.
+// docs/protocol/README.md specifies all three. Package author writes new ones, through a Desk.
 //
 // Validity depends on an operation's own causal past and never changes. Check gives that
 // verdict (check.go, cost.go, parents.go), and only what passes reaches the log, through

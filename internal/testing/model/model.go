@@ -2,7 +2,7 @@
 // operations means: which are valid, which are live, and what the tables show.
 // Tests compare the engine with it. It is never linked into the product.
 //
-// It follows docs/protocol.md sentence by sentence, keeps nothing between one
+// It follows docs/protocol/README.md sentence by sentence, keeps nothing between one
 // view and the next, and shares only the codec (op) and the schema language
 // (schema) with the engine. Keep it that way: it is useful only for as long as
 // it can be checked by reading.
