@@ -1,7 +1,6 @@
 package history
 
 import (
-	"math/bits"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
@@ -73,7 +72,7 @@ func wordOf(i Index) uint64 { return uint64(i / 64) }
 
 // lowest is the first operation of a word that is among some bits.
 func lowest(word bitmap.Word[Index], among uint64) Index {
-	return word.First + Index(bits.TrailingZeros64(among))
+	return word.First + Index(bitmap.LowestBit(among))
 }
 
 // add takes the next operation. Its depth is given only if it is ordinary in the present era.

@@ -2,6 +2,7 @@ package bitmap
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
 )
 
@@ -22,7 +23,16 @@ const WordBytes = 16
 func (w Word[N]) Last() N { return w.First + N(bits.Len64(w.Bits)-1) }
 
 // Lowest is the least number in a word that is not zero.
-func (w Word[N]) Lowest() N { return w.First + N(bits.TrailingZeros64(w.Bits)) }
+func (w Word[N]) Lowest() N { return w.First + N(LowestBit(w.Bits)) }
+
+// LowestBit is bits.TrailingZeros64 of a word that is not zero, for the loops over an operation's parents.
+// On amd64 that compiles to BSF, which AMD's processors run from microcode: a loop is then half as fast.
+func LowestBit(word uint64) int {
+	if runtime.GOARCH == "amd64" {
+		return bits.OnesCount64(^word&(word-1)) & 63
+	}
+	return bits.TrailingZeros64(word) & 63
+}
 
 // Last is the greatest number in the set, or zero.
 func (s Sparse[N]) Last() N {
@@ -71,7 +81,7 @@ func (s Sparse[N]) AppendTo(numbers []N) []N {
 		room := (*[64]N)(numbers[at : at+64])
 		var count uint
 		for left := word.Bits; left != 0; left &= left - 1 {
-			room[count%64] = word.First + N(bits.TrailingZeros64(left))
+			room[count%64] = word.First + N(LowestBit(left))
 			count++
 		}
 		numbers = numbers[:at+int(count)]
@@ -131,7 +141,7 @@ func (s *Sorter[N]) AddShifted(word Word[N], shifts *[64]int32) {
 	first, usedLines := word.First-s.first, s.usedLines
 	var far uint64
 	for left := word.Bits; left != 0; left &= left - 1 {
-		bit := bits.TrailingZeros64(left) & 63
+		bit := LowestBit(left)
 		place := first + N(bit) + N(shifts[bit])
 		if place >= 64*sortedWords {
 			far |= 1 << bit

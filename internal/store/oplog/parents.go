@@ -58,10 +58,10 @@ type wordDigits [64 + 1]byte
 // spellWord writes the gaps between the parents in a word, and returns how many digits those take.
 func spellWord(room *wordDigits, parents uint64, stamps *[64]stamp) (digits int, all stamp) {
 	left := bits.Reverse64(parents)
-	last := bits.TrailingZeros64(left) & 63
+	last := bitmap.LowestBit(left)
 	all = stamps[63-last]
 	for left &= left - 1; left != 0; left &= left - 1 {
-		next := bits.TrailingZeros64(left) & 63
+		next := bitmap.LowestBit(left)
 		gap := (next - last - 1) & 63
 		*(*[2]byte)(room[digits&63:]) = shortGaps[gap]
 		digits += (gap + 120) >> 6 // 1 below 8, and otherwise 2
