@@ -3,7 +3,7 @@ info:
   title: Tidewatch
   version: "1"
   description: >-
-    The HTTP API of one replica. api.md, beside this file, says what each call promises. A request with an unknown
+    The HTTP API of one replica. api.md, beside this file, has the conventions, the limits, and the calls that read and write rows. A request with an unknown
     field is refused, and answers may gain fields. Where an answer is a stream, x-item is the shape of each line of
     JSON in it, or of each event's data. Every answer has the header Tidewatch-Session, which a client should send back. Go's profiler, under /debug/pprof/, is not described here.
 servers:
@@ -56,6 +56,32 @@ paths:
     get:
       operationId: changes
       summary: Follow operations as they become visible, or their status changes.
+      description: |
+        A bare position works too, if you give one less than the last that you saw, since several lines can share a position. But a position names other operations once a group has been dropped, the log has been cut, or the folder has been restored.
+        If the position may be from before that, the stream begins earlier, where the two logs surely agree. A restored folder begins at 0, for good, so use bookmarks to be spared the repeats.
+        A bookmark from before such an event is `not_found`, and so is a position beyond the log's end. Then begin again from 0.
+
+        An earlier operation gets another line in three cases.
+
+        **Its status has changed,** by a revocation, a withdrawal, a suspension or a new policy. This is how a writer hears that its write was cancelled.
+        The line follows the barrier's line, and has the barrier's position. With groups, a barrier may take effect only when an operation that it marks arrives, and the line then follows that operation's.
+        A replay gives the present status of every earlier operation that has changed since `after`, even if it has changed back.
+
+        **It is this device's, and a concurrent write has beaten it.** The line follows whichever of the two writes came later, or the operation that made the winner count:
+
+            {"position": 820, "op": OP, "author": KEY, "status": "live", "overwritten": true, "by": OP, "resume": BOOKMARK}
+
+        The winner's author had not seen this write, and was the first to give a column another value, recount a counter, delete the row, enter the row's key again after a cascade, or take a `UNIQUE` value for another row.
+        The rest of the write still stands. A row that a foreign key hides gets no such line, but [`tidewatch_hidden`](schema.md#when-two-devices-clash) lists it.
+        A replay goes by the present statuses and schema, so it names no cancelled winner, and tells nothing of a dropped table or column.
+
+        **It is this device's, and is now a [conflict](schema.md#conflicts).** The line has the conflict's id and kind:
+
+            {"position": 824, "op": OP, "author": KEY, "status": "live", "conflict": "OP.0", "kind": "stranded", "resume": BOOKMARK}
+
+        That line follows the operation that causes the conflict, though other lines may come between. Its status is `cancelled` if the write has been cancelled meanwhile. A replay has the line once it has caught up, and only if the conflict is still listed. A stream may also tell of a conflict that was listed before the stream began.
+
+        For the last two cases, the replica watches this device's last 2,048 row changes.
       parameters:
         - {name: after, in: query, schema: {type: string, pattern: "^[0-9]+(-[0-9a-f]{16})?$"}, description: "A position or a bookmark. The default is now."}
       responses:
@@ -73,6 +99,18 @@ paths:
     post:
       operationId: openStream
       summary: Open one connection for any number of subscriptions.
+      description: |
+        A browser opens only six connections to one host, so a page puts all its subscriptions on one. This call opens a stream of JSON
+        lines, of which the first is `{"stream": STREAM}`. `POST /v1/streams/STREAM` opens and closes subscriptions on it, under numbers that the client picks:
+
+            {"open": [{"id": 1, "query": {"sql": "..."}}, {"id": 2, "fates": {"after": 812}}], "close": [0]}
+
+        Each later line is `{"id", "event", "data"}`. A `query` has the events of `/v1/subscribe`. `fates` follows this device's own writes: its
+        events have `{"changes": [...], "after": 840, "resume": BOOKMARK}`, with those lines of `/v1/changes` that concern them, and the position to resume from.
+        To resume from the bookmark instead, which is safer, open `"fates": {"resume": BOOKMARK}`.
+        An `error` event ends one subscription, and a stream's 4,097th gets `too_large`. When the connection ends, all do.
+
+        **Heartbeats.** With `Accept: */*; heartbeat=true`, this stream and those of `/v1/subscribe` and `/v1/changes` also carry an empty line every 10 seconds. A longer silence means that the connection is dead.
       responses:
         "200":
           description: The stream's id, and then its subscriptions' events.
@@ -99,6 +137,9 @@ paths:
     post:
       operationId: grant
       summary: Give roles to devices.
+      description: |
+        With `"replaces": KEY`, the device inherits that key's identity, and nothing is revoked. That is `forbidden` unless the role is [`REPLACEABLE`](schema.md#replaceable-roles) or the founders make the grant.
+        A later grant or top-up [repeats the identity](protocol/writers.md#identities), or else has a `warning`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/GrantRequest"}}}
@@ -110,6 +151,11 @@ paths:
     post:
       operationId: settle
       summary: Apply or dismiss a conflict that tidewatch_conflicts lists.
+      description: |
+        Settles a [conflict](schema.md#conflicts), which a query of `tidewatch_conflicts` finds. The part of its id before the dot may be a prefix. `decision` is `apply` or `dismiss`.
+        `row` is the primary key of the row that a stranded or barred write is applied to, if that is not the write's own. `set` replaces values of such a write or of a hidden row, but no counter.
+
+        A conflict that this replica does not list, such as a settled conflict, is `not_found`. So is a missing row, unless the write is an insert. A restore that would take another row's `UNIQUE` value is `constraint`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SettleRequest"}}}
@@ -121,6 +167,17 @@ paths:
     post:
       operationId: topUp
       summary: Give a device another allowance.
+      description: |
+        Gives a device another allowance, by granting it again each role that has an allowance. This device pays for that from its own.
+
+        A role that a thief gave must not outlast the thief. So a top-up renews only the roles that the device was enrolled with, or has from this device or the founders, and that this device could grant.
+        The answer has a `"warning"` that names any other role, and who gave it. If the device should have that role, grant it yourself. If nothing is left to renew, the answer is `forbidden`.
+
+        The device's *enrolment* is its first grant to have arrived here. If that grant is neither this device's nor the founders', and an unrelated grant would lead to other roles, either may be a thief's. The answer is then `constraint`.
+        Give `"role"` to renew just that role, with `"scope"` if the device has the role in several scopes.
+
+        With `{"group": "north"}` in place of a key, it [renews that group's grants from rules 1](upgrading.md#grants-that-were-made-under-rules-1). The dry run lists them in `grants`, with the status `renewed` and their first granters.
+        The answer is `catching_up` unless this device is synced in the group, and `"op"` is null if nothing is left to renew.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/TopUpRequest"}}}
@@ -132,6 +189,11 @@ paths:
     get:
       operationId: named
       summary: Find the devices that bear a name.
+      description: |
+        A name is a claim, and a thief can give anyone's name to a device of its own. So calls take only keys. GET finds the devices with a name or a first name, and `GET /v1/names?keys=KEY,KEY` goes the other way.
+
+        `asked` is true if the device chose the name when it joined, or if a replacement handed on a name that the replacer had not chosen. `partial` is true if this replica lacks a group that it manages, where another device may bear the name. The command line asks before it acts on such a name.
+        It acts without asking only if the name fits one device, this device chose the name, and the named device holds a live grant. If that device has ever been revoked, the grant must be from this device.
       parameters:
         - {name: name, in: query, schema: {type: string}}
         - {name: keys, in: query, schema: {type: string}, description: "Instead of a name: keys, with commas between them."}
@@ -141,6 +203,9 @@ paths:
     post:
       operationId: rename
       summary: Give a device a name, or correct it.
+      description: |
+        A grant may have a name, of up to 128 bytes, which POST gives or corrects. Whoever could make the grant may name its holder. `tidewatch_grants` has
+        the name as a column, and answers have `name` or `author_name` beside a key that has a name. That name comes only from the scope of the key's first grant, or from `*`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RenameRequest"}}}
@@ -162,6 +227,15 @@ paths:
     post:
       operationId: replace
       summary: Revoke a lost device, and issue a ticket for its successor.
+      description: |
+        Replaces a lost device in one step. It revokes the key, with any of the cuts above, and issues a ticket for the same roles and name. The roles are chosen as in a top-up, also by `role` and `scope`.
+        The key may be revoked already, if no successor has joined. Then `role` is needed if the key has held several.
+        The new device must join from a new folder: a key that has had a role gets `forbidden`. The first device to join voids this inviter's other tickets for the key. A ticket is also void while the key's revocation is withdrawn.
+
+        The device that joins inherits the lost key's identity, as by a grant with `replaces`. No row is written, so the cut can still be moved.
+        If any of the roles cannot hand on an identity, this answer and the join's have a `warning`, and the rows stay with the lost key.
+
+        A retry with the same `request_id` gets the first revocation and the same ticket.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ReplaceRequest"}}}
@@ -173,12 +247,29 @@ paths:
     get:
       operationId: tickets
       summary: List the tickets that this device has issued, newest first.
+      description: |
+        Lists this device's tickets, which are `open`, `used`, `expired` or `void`. DELETE voids a ticket, and the devices that have joined with it stay.
+        The list is in the inviter's folder, so restoring an older copy of the folder may bring a void ticket back, though never a use. A snapshot of a whole disk must be started with [`serve --restored`](operating.md#what-counts-as-a-restore). In a folder that is known for a copy, the tickets that were open are `void`.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Invites"}}}}
         default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: invite
       summary: Issue a ticket with which devices can join.
+      description: |
+        Issues a ticket, if this device could make that grant now. It saves no operation, and takes no `after`, `request_id` or `dry_run`. Only the role and the scope are needed.
+
+        | field | |
+        | --- | --- |
+        | `name` | the device's name, in a ticket for one device. Otherwise each device gets the name that it asks for |
+        | `uses` | how many devices may join, up to 1,000 |
+        | `seconds` | how long the ticket lasts: an hour by default, and at most 30 days |
+        | `addrs` | where this replica can be reached. The default is where it listens |
+        | `qr` | if true, the answer has `qr`: the rows of a QR code, in which `1` is dark |
+        | `affords` | in the answer: how many such devices this device's allowance can pay for. It is absent if there is no limit |
+
+        A ticket for more devices than that, less the places on this device's other open tickets for the role, gives `allowance_spent`, and the message has the number. So does a join, if the allowance has been spent since.
+        The grant, when it is made, bears the time of the ticket.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/InviteRequest"}}}
@@ -190,6 +281,15 @@ paths:
     post:
       operationId: join
       summary: Redeem a ticket for this device.
+      description: |
+        Call `/v1/join` on the new device, which was started with the ticket's database id. The inviter makes the grant, and the two start to sync.
+        The device has all that the inviter had once `op` is visible. `addrs` is optional, and replaces the ticket's addresses. The same device may repeat the call, and gets the same `op`.
+
+        | error | |
+        | --- | --- |
+        | 403 `ticket_wrong`, `ticket_used`, `ticket_void`, `ticket_expired` | The ticket does not work |
+        | `forbidden` | This folder's key has been revoked. The ticket stays good |
+        | `timeout`; `catching_up` | The inviter cannot be reached; or cannot answer yet |
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/JoinRequest"}}}
@@ -201,6 +301,10 @@ paths:
     post:
       operationId: accept
       summary: Let this device use the grants that an operation has made for it.
+      description: |
+        Lets this device use the grants that an operation has made for it. Work under a grant is cancelled if its granter proves to be a thief, so a device uses only grants that it has accepted.
+        A device accepts some grants by itself: its first grant, a ticket's, a grant from the founders, any that its key has used, and any from the granter of one of those that brings no new identity. It also keeps the grants that it held under the first release.
+        Any other grant raises the alert `unaccepted_grant`, which has the `op`, and a write that needs the grant is refused with a message that names it. An acceptance is saved in this folder, and no peer learns of it.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AcceptRequest"}}}
@@ -212,6 +316,58 @@ paths:
     post:
       operationId: revoke
       summary: End a key's grants, and cancel what it did beyond a cut.
+      description: |
+        Ends every grant of that key which this device outranks. What the key did beyond the cut is cancelled, and so is all that
+        was done under grants that the cancelled operations made. Choose the cut with exactly one of these. A request with none gives `bad_request`.
+
+        | | keeps |
+        | --- | --- |
+        | `"tips": [OP]` | those operations and what precedes them on their chains, and nothing else |
+        | `"keep_through": OP` or a list | those operations of the key's, and all that the key had written before them |
+        | `"since": "2027-01-04T14:00:00Z"` | what this replica had received by then, by its own clock. A time that is over a minute in the future is refused. There is a `warning` if damage has destroyed the times of receipt |
+        | `"keep_none": true` | nothing |
+        | `"keep_all": true` | all that is here now, as for someone who is leaving. It is refused if some of the key's work is cancelled already: choose one of the next two |
+        | `"keep_live": true` | all that is here now, except the work that a revocation has cancelled and no other work builds on. That work then stays cancelled even if the earlier revocation is withdrawn, so there is a `warning` |
+        | `"keep_cancelled": true` | all that is here now. Cancelled work stays cancelled only for as long as the earlier revocation or policy change cancels it |
+
+        Every cut is first turned into tips, and a dry run gives them. So a program that asks its user should sign with `tips`: what is signed is then what was shown.
+
+        A suspended grant's work comes back only if a tip is some of it. `disputed` lists the first 1,000 operations. To learn `linked`, a dry run waits up to 5 s for a linked device if the cut keeps all, and 1 s otherwise.
+
+        `since` signs at once even if some operations are disputed, or a thief could put off its revocation by back-dating. The answer lists their ids as `disputed`, and this device has the alert `disputed_cut` for as long as that revocation stands.
+
+        **Moving a cut.** With `"move": true`, the new cut replaces the cuts of the key's standing revocations, and so can keep more. The new revocation and the withdrawals of the old are saved together, so the key is never let back in.
+        If the schema has had an erasable column, `keep_all`, `keep_live` and `keep_cancelled` give a `warning` that the device [may have the last copy of a value](members.md#a-device-that-is-leaving), unless `abandon_values` is true. Go on with `POST /v1/hand-overs`.
+
+        A move to the same place confirms a disputed cut. With `move`, `keep_all` keeps cancelled work too, and `keep_live` revives nothing. No peer passes cancelled work on, so first import an export of the device that has it. A proposal cannot move a cut.
+        A move leaves alone any live grant, such as one that the key has been given since, and all the work under that. If this device has a standing revocation of the key, every other revoker's goes on standing: withdraw that one to overrule it. A live grant, or another's tighter cut, gives a `warning`.
+
+        **Partial revocations.** A revocation is refused with `forbidden` if this device cannot make all of it. With `"partial": true` the device does what it can, and the answer has a `warning`.
+
+        | this device | with `partial` |
+        | --- | --- |
+        | does not follow, or has not fetched again, a group in which the key could write | It ends the grants that it knows of in the root and in its own groups. A grant in the root then keeps no work in the other groups, until a device that follows them moves the cut. `keep_all` is still refused |
+        | could revoke grants in a group that it does not follow or has never fetched, in a database that began under rules 1. Any key may have a grant there | The same. Revoke the key from a device that follows the group too |
+        | lacks work that a standing revocation of the key keeps in a group, and the cut is `keep_all`, `keep_live` or `keep_cancelled` | It cancels that work. Any other cut does so with a `warning` |
+        | would have to bring back suspended work in order to keep the work under a top-up, and the cut is `keep_all` | It keeps neither. `keep_live` does so with a `warning` |
+        | has too little allowance to name all the key's revoked and cancelled grants | It ends the live grants. Someone of higher rank must revoke the key too |
+
+        **`keep_through` with groups.** A key has a chain in each partition. Where `keep_through` names nothing, it keeps what the key had written there before a named operation, and in the root also what a named operation descends from.
+        Neither the order of arrival nor a thief's clock bears on that. The call is refused with `constraint` if this replica cannot tell what came before:
+
+        | because | what to do |
+        | --- | --- |
+        | some of the earlier work in a group has not reached this replica | sync, or revoke from a device that follows all the key's groups. A write that is cancelled already never arrives: then name the last honest operation in each group in which the key still has a grant |
+        | an operation in a partition with none named neither leads back to those that are named nor precedes them. It is a thief's, or one that the device had lost in a restore | if it is honest, name it too |
+        | the key has forked, and the cut would cancel a branch that its device passed over by a guess: it continued an operation that it had no record of writing, as after any restore. That branch may be writes that its backup lacked | if the cancelled branch is the honest one, name its last operation instead. Name both to keep both |
+
+        With `"cancel_unordered": true` that work is cancelled instead, and the answer has a `"warning"`. So a thief cannot put off its revocation. `since`, `keep_none` and `keep_live` are never refused in this way.
+
+        **Rare cases.**
+
+        - If the grants do not fit in one revocation, or need different cuts, several revocations are saved together.
+        - A cut holds four branches in each partition. Of a key with more, `since` keeps the four that reached this replica first, and `keep_all` brings back nothing that the suspension has cancelled. The answer has a `warning`.
+        - Of a key that has written in thousands of groups, a cut keeps the groups in which the key wrote first. The answer has a `warning`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}
@@ -223,6 +379,8 @@ paths:
     delete:
       operationId: withdraw
       summary: Withdraw a revocation.
+      description: |
+        Withdraws a revocation → `{"op": OP}`. `dry_run`, `request_id` and `after`, which may be repeated, go in the URL's query.
       parameters:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
         - {name: dry_run, in: query, schema: {type: boolean}}
@@ -242,6 +400,10 @@ paths:
     post:
       operationId: migrate
       summary: Change the schema to this whole new text.
+      description: |
+        GET answers `{"schema": "CREATE TABLE ..."}`. POST takes the whole new schema in the same form, works out the difference,
+        and refuses what is unsafe with the reason (see [schema.md](schema.md)). `op` is null if nothing differs.
+        The text that GET gives begins with a comment that names its versions. If the schema has changed since, an edit of that text gets `constraint`, and so undoes no later change. A program that drops comments can send the unedited text as `based_on` instead.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MigrateRequest"}}}
@@ -253,6 +415,8 @@ paths:
     get:
       operationId: catalog
       summary: Outline the schema's tables and roles.
+      description: |
+        The schema's outline, for programs that work on any database. A type is `INTEGER`, `REAL`, `TEXT`, `BLOB`, `COUNTER`, or `ANY` for a column such as a `DATETIME`, which holds whatever it is given.
       responses:
         "200": {$ref: "#/components/responses/Catalog"}
         default: {$ref: "#/components/responses/Failure"}
@@ -261,6 +425,8 @@ paths:
     post:
       operationId: changeFounders
       summary: Retire some founders, and add at least as many.
+      description: |
+        Retires some founders and adds at least as many, by their whole keys. It cancels nothing. It answers `constraint` while a key to be retired holds a live grant, and so does the submission of such a proposal.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/FoundersRequest"}}}
@@ -272,6 +438,16 @@ paths:
     post:
       operationId: propose
       summary: Draft an action that several founders must sign. It saves nothing.
+      description: |
+        Where acting as the founder takes several keys, the other calls answer `forbidden`. Instead, propose exactly one of `grants`, `revoke`, `withdraw`, `schema` and `founders`.
+
+        1. **Draft.** Any member may draft a proposal, but a new policy must be drafted on a device that follows every group. The file is signed by the drafter, if that is a founder.
+           Drafting saves nothing, except merges if a schema change could not otherwise descend from all that is here. A device with no grant for those merges answers `too_large`, until some member has written.
+        2. **Sign.** The other founders add their signatures with `tidewatch cosign`, which needs only their keys and no network. For a schema change, or a revocation with marks, it wants a replica or `--force`.
+        3. **Submit.** Anyone sends `{"file": BASE64}` to `/v1/proposals/submit`, and gets `{"op": OP}`. Signatures by keys that are not founders' are dropped.
+
+        A proposal is one operation, and has a `"warning"` if the action does not fit in one. Submit it, and propose the same again until the warning no longer asks for that. This happens if a new policy forbids more than 16,384 cancelled writes,
+        if a raised allowance must reach as many grants, or if a key has more grants than one revocation can end. Cancelled grants count too, since a withdrawal could bring them back.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ProposeRequest"}}}
@@ -283,6 +459,21 @@ paths:
     post:
       operationId: submit
       summary: Save a proposal that enough founders have signed.
+      description: |
+        What a proposal does depends on its parents and its `marks`, each a `{"group", "author", "seq", "op"}`, and its drafter chose those. So each founder should first see
+        `{"file": BASE64, "dry_run": true}` on a replica that they trust, which needs no signatures. That has a `"warning"`, and submitting gives `constraint` unless `"force": true` is given, if:
+
+        - a new policy would cancel anything here, as it does if its drafter was out of date, or forbidden writes have been made since;
+        - a revocation or a withdrawal would cancel work here, and descends from none of that work. So it is if a leaver has written since the draft, or if all that a thief did is in groups;
+        - a revocation or a withdrawal would cancel work that it does not descend from, by another key, unless it ends that key's membership;
+        - a grant would be revoked at once, since the key's like grant has been revoked since the draft;
+        - a schema change was drafted without another that is here;
+        - a row that is here fails the change's new `CHECK` or expression, or has a value for its new `UNIQUE`;
+        - it is a new policy, or [a change that depends on the rows](schema.md#changing-a-schema) of a partitioned table, and this device does not follow every group;
+        - it marks an operation that is not here. Until that operation comes, a revocation spares more than it seems to, and a policy does nothing in that group.
+
+        The dry run also warns if a schema change `spares` a write that is not here, which its drafter may have signed in advance. That stops `cosign`, but not `submit`.
+        If the drafter is honest, the write is cancelled work that only some devices hold. Try the proposal out on such a device, or draft it on your own replica.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}}
@@ -294,6 +485,18 @@ paths:
     get:
       operationId: op
       summary: Say where an operation stands here.
+      description: |
+        | field | |
+        | --- | --- |
+        | `kind` | `rows`, `grants`, `revocation`, `withdrawal`, `schema`, `merge`, `genesis` or `proof` |
+        | `status` | `live`; `cancelled`, and `reason` says by what; or `waiting`, which is saved here and not visible yet |
+        | `time_ms`, `received_ms` | the time that the author claims, which may be anything; and when this replica saved the operation |
+        | `acked_by` | the peers that have told this replica that they fsynced the operation, whether or not they are still linked |
+
+        While a restored or damaged folder waits, the call gets `catching_up`. With `?stale=true` it answers by what the folder holds.
+
+        For this device's own writes, `acked_by` is remembered across restarts, though a crash may forget the last ten seconds. A peer that fetches an operation which it had acknowledged has lost that operation, and is
+        left out from there on until it acknowledges again.
       parameters:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
         - {name: stale, in: query, schema: {type: boolean}}
@@ -305,6 +508,15 @@ paths:
     get:
       operationId: explain
       summary: Say what an operation did, and by whose authority.
+      description: |
+        The answer is that of `GET /v1/ops/OP`, and:
+
+        | field | |
+        | --- | --- |
+        | `changes` | `[{"table", "verb", "row": [primary key], "sets": [{"column", "value", "add"}]}]`. A change with `"marker": true` writes nothing: it is a copy of the write that the operation settles. An update with no `sets` is a [tie](glossary.md) |
+        | `grants`, `revokes`, `cut`, `marks`, `spares`, `withdraws`, `schema`, `founders`, `threshold` | the bodies of the other kinds |
+        | `chains` | for each grant that it uses: that grant, the one it was made under, and so on up to the founders' |
+        | `by` | the revocation, withdrawal or schema change that `reason` speaks of |
       parameters:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
         - {name: stale, in: query, schema: {type: boolean}}
@@ -316,6 +528,10 @@ paths:
     get:
       operationId: log
       summary: List operations, newest first.
+      description: |
+        Newest first. Every filter is optional. `row` is a primary key as a JSON list, and needs `table`. `limit` is 50 by default
+        and at most 1,000. Pass `next` as `before` for the following page, until it is 0. One call looks at about a million
+        operations at most, so a page may be short, or empty, without being the last.
       parameters:
         - {name: author, in: query, schema: {$ref: "#/components/schemas/Prefix"}}
         - {name: table, in: query, schema: {type: string}}
@@ -331,6 +547,10 @@ paths:
     get:
       operationId: history
       summary: List a row's writes, with those that lost or were cancelled.
+      description: |
+        The last 1,000 writes to a row, in order of precedence, with those that were cancelled or lost to a concurrent write. A set has
+        `won` if it is the column's value, or an addition that counts toward it. An insert or a delete has `won` if it decides whether
+        the row exists.
       parameters:
         - {name: table, in: query, required: true, schema: {type: string}}
         - {name: row, in: query, required: true, schema: {type: string}, description: "A primary key, as a JSON list."}
@@ -350,6 +570,20 @@ paths:
     post:
       operationId: export
       summary: Get the operations that a replica with these holdings lacks.
+      description: |
+        Export answers with [a file of operations](protocol/export.md). With no body the file has all of them. To get only what
+        another replica lacks, send that replica's holdings, `{"heads": [OP], "tips": [{"author", "seq", "op"}], "checkpoints": [OP]}`.
+        Each list is optional. The export leaves out the named operations that the exporter has, and their ancestors, and nothing else.
+        So it always has all that the other lacks, forked branches included, and may have some that it does not lack.
+
+        `GET /v1/holdings` gives the tips, or the newest 46,000 of them, and a few thousand checkpoints: earlier operations, which keep the file
+        small when the exporter lacks the tips. Heads, as in `/v1/status`, are shorter, but those that the exporter does not have tell it nothing.
+
+        Holdings also have the device's `key`, and up to 256 KiB of `credentials`: the operations that made its grants. In a database with groups, the file then has only the root and the groups that the key's live grants cover. For a former member the file ends at the revocation.
+        A key is refused if neither this replica nor the credentials show a grant. Without `key` the file has every group that is held.
+
+        `missing_values` has the [tags](protocol/links.md#erasable-values) of the values that the device lacks, and the file brings those too.
+        A whole export fails with `catching_up` if the device has lost one of its own values, and any export breaks off at a damaged value. With `"without_lost_values": true` it succeeds, and the file lists them.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}
       responses:
@@ -364,6 +598,18 @@ paths:
     post:
       operationId: import
       summary: Check and save the operations in a file.
+      description: |
+        The body is an exported file, of any size. Each operation is checked like one from a peer, but a cancelled one is kept even if
+        nothing live descends from it, so that a backup gives back all that it holds. They may come in any order, so long as
+        those that wait for a parent fit in 64 MiB. It works while catching up, and in a folder that holds no database yet.
+
+        The answer is one JSON object a line: any number of `progress` lines, and then a `result`.
+
+        The result has a `warning` if the file's writer says that it lacks operations, and this replica lacks them too. `values` counts the erasable values that were new here, and `values_skipped` those that this device has erased or that a quota kept out.
+        The latter fail the import with `allowance_spent`. The `warning` also counts the values that the rows name and that the replica still lacks.
+
+        A failure before the first line is an ordinary error, unless something has been saved. Any other failure is an `error` in the last line. What was saved
+        before the failure stays saved, and importing the file again is harmless.
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -380,6 +626,14 @@ paths:
     post:
       operationId: exportSQLite
       summary: Get the tables as a plain SQLite database.
+      description: |
+        Answers with a plain SQLite database of the tables as they are now, with their indexes, views and triggers. A few things cannot be exported as they are:
+
+        - A generated column or an index may [give NULL in place of failing](schema.md#generated-columns-and-indexes) on some row, which a plain SQLite could not hold. The same goes for `instr` or a trim of two long values, on which a plain SQLite could take many minutes.
+          The column is then written as an ordinary column with its values, and the index is made partial, to leave out just those rows. Mend or delete the rows, and the next export is whole.
+        - A view or a trigger that [fails after a merge](schema.md#views-and-triggers-after-a-merge) is left out.
+
+        The file then has a table `tidewatch_omitted (name, reason, sql)`, which lists each such thing with its definition. It also lists each erasable column, since the file has only handles, and each view that needs a replica's own functions. That table's row `tidewatch_groups` says which groups are not followed or not synced, if any.
       responses:
         "200":
           description: The database's file.
@@ -392,6 +646,14 @@ paths:
     post:
       operationId: importCSV
       summary: Insert the rows of a CSV file, if every one passes.
+      description: |
+        The body is [a CSV file](files.md#csv). Every row is tried against the constraints and the policies, and
+        none is saved unless all pass. With `update`, a row whose key the table has is updated, and with `recount` too, the counters are new counts. It answers as import does.
+
+        `unchanged` counts the rows that the table had just so already, or that its schema ignores. `notes`, in the form of `problems`, says what was passed over or may be a mistake.
+
+        Up to about 5,000 rows are one operation, and more are several. If one of those then fails, as when the allowance runs out, the error says at which line to carry on.
+        For a table that points at itself, whose rows are saved parents first, it says to import the file again with `update`.
       parameters:
         - {name: table, in: query, required: true, schema: {type: string}}
         - {name: update, in: query, description: Update the rows whose keys the table has., schema: {type: boolean}}
@@ -413,6 +675,11 @@ paths:
     post:
       operationId: verify
       summary: Check the whole history again.
+      description: |
+        Tests the log's checksums, gives every operation to an empty replica as a peer would, recomputes the state hash from nothing,
+        and checks the tables' rows against it, and each index against its table. That needs about as much free disk as the replica takes. It answers as import does.
+
+        If it finds a damaged file, the replica goes on to repair it.
       responses:
         "200":
           description: Progress, and then the result.
@@ -426,6 +693,20 @@ paths:
     get:
       operationId: status
       summary: Describe the replica and its peers.
+      description: |
+        | field | |
+        | --- | --- |
+        | `position`, `cancelled`, `heads`, `state_hash` | These are of one moment. The hash covers the schema, the live grants and every row. `heads` has the heads of each followed partition by itself |
+        | `waiting` | The operations that are saved and still not visible, after the call has given the tables a second |
+        | `synced` | True while the replica is level with a linked member, and is not known to lack anything: see [catching up](api.md#catching-up). So it is false with no peers. Queries, metrics and `sync` go by the same |
+        | `limited_by`, `lag_ms` | While the replica is not keeping up: `processor`, `disk` or `link`, and about how late it takes operations in. It goes on saving local writes, and shows other devices' writes at least every 10 seconds |
+        | `home` | Anyone above a role can give a device a further grant, so an app should go by `home`. If it is missing and the device has grants in several scopes, ask the owner |
+        | `allowance` | The bytes that this device may still write, and what one top-up gives, or null if it has no limit. A role that can revoke also has `reserve`, the part of `left` that only revocations may spend |
+        | `writers` | The five devices that have spent most in the last minute or two, and then in all |
+        | `alerts` | What [someone should look at](operating.md#alerts). Once more than 200 devices have written, this field and the two above may be 10 seconds old |
+        | `peers` | A peer's `rules` is the highest number that its build has. Its `refusal` is why it does not let this device read |
+        | `partitions` | With groups: the root, whose `group` is null, and each followed group. Replicas that follow different groups differ in `state_hash`, and agree on the hash of each partition that both follow |
+        | `values` | With [erasable values](values.md): those that are `held` and their `bytes`, the device's own that are `unshared`, those that are `missing` or `over_quota`, and their `traffic` in bytes in this run |
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Failure"}
@@ -434,6 +715,12 @@ paths:
     post:
       operationId: setNetwork
       summary: Leave the network or rejoin it, or say that the link is metered or the battery low.
+      description: |
+        Each field is optional, lasts until the replica is closed, and shows in the status. `paused` closes every link, as an app should on going into
+        the background. Reads and writes go on.
+
+        While `metered` or `battery_low` is true, the device leaves relaying to its peers as far as it can. It sends its own writes at once, and
+        receives everything as before. A peer that has no other source still gets other devices' writes from it, a moment later.
       requestBody:
         required: true
         content:
@@ -450,6 +737,19 @@ paths:
     post:
       operationId: checkSync
       summary: Ask whether the replica has what its peers had at some moment.
+      description: |
+        This is what `tidewatch sync` asks. Leave `since` out at first, and then repeat the call with the `since` that it gave. `done` is true once all of these hold:
+
+        - The replica is synced, and shows all that each linked member had at the first call.
+        - It is linked to, and has caught up with, each address in `peers`. Those must have been added already.
+        - Its own writes are acknowledged, except cancelled writes that no peer would take. If any linked member reads a write's group, the acknowledgement must have come on a present link, since an earlier peer may have lost its disk.
+        - No write of the device's is [missing after a repair](protocol/folder.md#repair).
+        - A peer has taken the device's [erasable values](values.md), and each linked member has said which of them it keeps. If only those are left, `unshared` counts them.
+
+        Once in each run, the call also erases the values that are due, and may wait up to 2 seconds for that.
+
+        `awaited` has the peers that the replica is still waiting for, and `unreached` has the addresses with no link.
+        A member stays awaited when its link ends, if it was linked at the first call or has since said that it has more. To go on without it, leave `since` out again.
       requestBody:
         required: true
         content:
@@ -487,6 +787,10 @@ paths:
     post:
       operationId: addPeer
       summary: Dial a peer, and keep redialling it.
+      description: |
+        `{"addr": "HOST:PORT"}`, `KEY@HOST:PORT` or a multiaddr is dialled, and redialled, until it is dropped. Once a member has answered there,
+        that goes on after a restart, until the member is revoked. A start does not wait for a member that has been away for ten minutes while others were not, and the addresses of the last 32 such members are kept.
+        DELETE closes a peer's link and forgets its address. The peer may still dial in.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PeerRequest"}}}
@@ -508,6 +812,9 @@ paths:
     post:
       operationId: putValue
       summary: Store an erasable value of up to 32 MiB.
+      description: |
+        The body is the value's bytes, as `curl --data-binary` sends them. A multipart form is refused. The answer is `{"handle": "tv1.…"}`, once they are on the disk. Leave out `group` for a table without groups.
+        A retry stores a second value, and whichever value no row names is erased in time. A device that is over its quota gets `allowance_spent`, and a schema with no `ERASABLE TEXT` column gives `bad_request`.
       parameters:
         - {name: group, in: query, description: The group of the row that will name the value., schema: {type: string}}
       requestBody:
@@ -525,6 +832,9 @@ paths:
     get:
       operationId: getValue
       summary: Get an erasable value, from a peer if need be.
+      description: |
+        Gives the bytes, as a download that a browser will neither run nor cache. It fetches them if need be. If no peer in reach gives them it fails with `timeout`, and a later call goes on from there.
+        A value that is not here, and that no row names, is `not_found`.
       parameters:
         - {name: handle, in: path, required: true, schema: {type: string}}
       responses:
@@ -539,6 +849,8 @@ paths:
     get:
       operationId: valueInfo
       summary: Say how much of an erasable value is here.
+      description: |
+        `info` fetches nothing. It gives `size`, how many bytes have been `received`, and whether all are `here`. For the device's own value, `sent` counts the bytes that a peer has taken, until the value is `shared`.
       parameters:
         - {name: handle, in: path, required: true, schema: {type: string}}
       responses:
@@ -553,6 +865,8 @@ paths:
     post:
       operationId: evictValue
       summary: Free the room of a value that was fetched on demand.
+      description: |
+        `evict` frees a value that was fetched on demand, and gives `constraint` for any other.
       parameters:
         - {name: handle, in: path, required: true, schema: {type: string}}
       responses:
@@ -563,6 +877,8 @@ paths:
     post:
       operationId: releaseValues
       summary: Hand over and delete the copies that this device need not keep.
+      description: |
+        It waits for as long as values are moving, and takes in `to` up to 32 keys of [trusted keepers](values.md#releasing-copies). The answer counts the copies that were `released`, and those that had to be `kept`.
       requestBody:
         content:
           application/json:
@@ -579,6 +895,8 @@ paths:
     post:
       operationId: askToHandOver
       summary: Have a revoked device that is linked hand over its values.
+      description: |
+        It waits for as long as values are moving, and takes in `to` up to 32 keys of [trusted keepers](values.md#releasing-copies). This device is trusted too. The answer has `may_wipe`, and otherwise a `reason`.
       requestBody:
         required: true
         content:
@@ -606,6 +924,8 @@ paths:
     post:
       operationId: wipe
       summary: Hand over what only this device has, delete its folder and stop.
+      description: |
+        It waits for as long as values are moving, and takes in `to` up to 32 keys of [trusted keepers](values.md#releasing-copies). It [fails with `constraint`](members.md#a-device-that-is-leaving), and deletes nothing, while the device may have an only copy. New values are refused meanwhile.
       requestBody:
         content:
           application/json:
@@ -623,6 +943,24 @@ paths:
     delete:
       operationId: dropGroup
       summary: Delete this device's copy of a group that it no longer follows, and release its values.
+      description: |
+        Deletes this device's copy of a group that it no longer follows, and frees the space. It [releases](values.md#releasing-copies) the group's values, and takes `to` and `abandon_values` in the URL's query.
+        The answer counts the values that were `released` and `kept`. Another call releases those that were kept.
+
+        | error | if |
+        | --- | --- |
+        | `not_found` | the device holds nothing of the group |
+        | `constraint` | the group is still followed, or the device has no grant left |
+        | `constraint` | no linked follower of the group confirms, within 5 seconds, that it has all that this device has there: the group's history, and the device's own writes even if they are cancelled. Earlier acknowledgements do not count |
+        | `catching_up` | a [repair](protocol/folder.md#repair) is under way |
+
+        The device takes back its acknowledgements in the group, so that it leaves `acked_by` on its linked peers at once, and on the others when they next link.
+
+        A peer can lie, so the device's own operations in the group are first written to `dropped.*.ops` in its folder. So are those of every writer who is not linked, and so has not heard of the drop. The file has all that came before those in the group. It is an export file, which any follower of the group can import.
+        If the device follows the group again, a write there gets `catching_up` until those are back, since it would fork the key. `--accept-old-disk` overrides that.
+
+        The replica restarts and copies all that it keeps, so it needs that much free space, and other calls get `catching_up` meanwhile. A crash leaves the group whole or gone.
+        **Positions start afresh:** an earlier bookmark is `not_found`, unless the log is the same up to there. Open `/v1/changes` again from 0.
       parameters:
         - {name: group, in: path, required: true, schema: {type: string}}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Keepers"}}
@@ -635,6 +973,12 @@ paths:
     post:
       operationId: newLogin
       summary: Make a code that signs a browser in, once.
+      description: |
+        `/console/` is the [web console](console.md). Its pages hold no data, and need no token. `/v1/logins` → `{"code"}` makes a code that
+        works once, within five minutes. `/login` trades `{"code"}` for `{"token"}`. The console does that when it is opened as
+        `/console/#code=CODE`, so that the token is never in a link. With `{"read_only": true}`, or if the caller has the read-only token, the code
+        is traded for a read-only token. Either token ends with the run, since any user of the machine can take the port afterwards.
+        If `--api` fixes the port, the answer also has `addr`, a second address of the API that is new in each run. Open the link there.
       requestBody:
         content: {application/json: {schema: {type: object, properties: {read_only: {type: boolean}}}}}
       responses:
@@ -645,6 +989,9 @@ paths:
     post:
       operationId: pageSecret
       summary: Get the secret with which an open page signs in again after a restart.
+      description: |
+        `POST /v1/logins/secret` → `{"secret"}` lets a page that stays open outlast a restart on the same address. The page must keep the secret in memory alone, and never send it. A 401 has the run's name in the header
+        `Tidewatch-Run`. The HMAC-SHA-256 of that name under the secret, in hex, is a login code throughout that run, for a token of the same kind. `signIn` does all this.
       requestBody:
         content: {application/json: {schema: {type: object}}}
       responses:
@@ -691,6 +1038,9 @@ paths:
     get:
       operationId: console
       summary: Load the web console.
+      description: |
+        `serve --app FOLDER` serves a [web app](apps.md) from `/`, to anyone. A path with no extension that names no file gets `index.html`.
+        `tidewatch app` prints its one-time link.
       security: []
       responses:
         "200":

@@ -7,7 +7,7 @@ This was the changelog until 4376b9f1. [CHANGELOG.md](../CHANGELOG.md) has what 
 This version only fixes bugs. [journal/bugs/](bugs/) has the account of each.
 
 **The log (9), the export file (7), tickets (`tw4`) and the peer protocol (7) have changed,** since operations have new fields and rules. A folder, an export or a ticket of an earlier version, or of a build in between, is refused untouched,
-and a link to such a build is closed with a warning. [Upgrades](../docs/operating.md#upgrades) says how to carry the rows over.
+and a link to such a build is closed with a warning. [Upgrades](../docs/upgrading.md) says how to carry the rows over.
 
 ### Restores, imports and catching up
 
@@ -112,7 +112,7 @@ This version only fixes bugs. [journal/bugs/](bugs/) has the account of each.
 
 **The operation format (4), the log (7), the export file (5), tickets (`tw3`) and the peer protocol (5) have all changed,** since the fixes change what operations mean.
 A folder, an export or a ticket of the second version, or of a build in between, is refused untouched, and a link to such a build is closed with a warning.
-[Upgrades](../docs/operating.md#upgrades) says how to carry the rows over.
+[Upgrades](../docs/upgrading.md) says how to carry the rows over.
 
 ### Formats, validity and the protocol
 

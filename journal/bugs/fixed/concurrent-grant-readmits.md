@@ -1,6 +1,6 @@
 # concurrent-grant-readmits: a top-up that had not heard of a revocation kept the key a member
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open under rules 1 and 2, which are frozen, and fixed under rules 3.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open under rules 1 and 2, which are frozen, and fixed under rules 3.
 
 **Found by.** [An independent check of membership](../../membership-checked.md).
 

@@ -1,6 +1,6 @@
 # concurrent-unique-hides-reserved-row: a member can hide a reserved row if a `UNIQUE` and a policy are added concurrently
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2.
 
 **Found by.** An independent check that attacked the fix of [sole-policy-hides-founders-row](sole-policy-hides-founders-row.md), on real processes. That fix left it, and did not cause it.
 

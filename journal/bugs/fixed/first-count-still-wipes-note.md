@@ -1,6 +1,6 @@
 # first-count-still-wipes-note: a first count clears a first note that it has not seen
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open. Rules 3 fix it, and rules 2 keep it.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open. Rules 3 fix it, and rules 2 keep it.
 
 **Found by.** An independent check of the fixes to the screens, in a real browser.
 

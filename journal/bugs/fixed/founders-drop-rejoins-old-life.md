@@ -1,6 +1,6 @@
 # founders-drop-rejoins-old-life: a constraint that several founders drop brings an old row's counts back into a new one
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open for an insert that has no partings, and otherwise fixed under rules 3.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open for an insert that has no partings, and otherwise fixed under rules 3.
 
 **Found by.** Reading, while lives were built.
 

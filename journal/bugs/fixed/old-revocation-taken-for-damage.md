@@ -12,6 +12,6 @@
 
 **Test.** `TestAFolderOfAnEarlierFormatIsRefusedUntouched` and `TestAnExportOfAnEarlierFormatIsRefusedAsSuch` in formats_test.go each have a new case, which fails without the fix.
 
-**Cost.** Such a folder is refused, and its rows must be [carried over](../../../docs/operating.md#upgrades).
+**Cost.** Such a folder is refused, and its rows must be [carried over](../../../docs/upgrading.md).
 
 **Attempts to break it.** An independent check gave this build a folder, an export and a peer of e51d6b9c, and the reverse, on real processes. Each was refused, and the log and tables were untouched, here also with a bit of the log's header flipped. An old log whose whole header is zeroed is still taken for a damaged one of this version.

@@ -12,6 +12,6 @@
 
 **Test.** `TestAFolderOfAnEarlierFormatIsRefusedUntouched` and `TestAnExportOfAnEarlierFormatIsRefusedAsSuch` each have a new case.
 
-**Cost.** An earlier folder is refused, and its rows must be [carried over](../../../docs/operating.md#upgrades).
+**Cost.** An earlier folder is refused, and its rows must be [carried over](../../../docs/upgrading.md).
 
 **Attempts to break it.** An independent check tried folders, exports and live peers of b834b71 and 7a117e8, in both directions. Each was refused, and nothing was lost.

@@ -1,6 +1,6 @@
 # returning-row-adds-up: a hidden row that returns is added to one that an offline device has entered under its key
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open under rules 2, and fixed under rules 3.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open under rules 2, and fixed under rules 3.
 
 **Found by.** A comparison of the documents with earlier ones.
 

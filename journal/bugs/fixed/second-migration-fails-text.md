@@ -1,6 +1,6 @@
 # second-migration-fails-text: an older trigger fails if two founders each make its table anew, and one then changes that again
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2.
 
 **Found by.** An independent check that attacked the fix of [twice-remade-fails-text](twice-remade-fails-text.md), on real processes. That fix left it, and did not cause it.
 

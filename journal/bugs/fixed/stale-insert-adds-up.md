@@ -1,6 +1,6 @@
 # stale-insert-adds-up: an insert under a deleted parent is added to a new row with its key, if that row's writer had not seen it
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2. An earlier fix caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2. An earlier fix caused worse bugs, and was taken out. This page is of foreign keys inside the primary key. For the others, see [stale-insert-merges-by-column](stale-insert-merges-by-column.md).
 
 **Found by.** The work on [live-thief-parts-retypers](live-thief-parts-retypers.md), which had widened it. That fix stays, since its bug lost deliveries.
 

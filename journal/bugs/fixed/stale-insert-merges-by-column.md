@@ -1,6 +1,6 @@
 # stale-insert-merges-by-column: an insert under a deleted parent is merged with a new row that has its key, if the foreign key is outside the primary key
 
-**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/operating.md#upgrades), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
+**Status:** fixed by [the standard raise](../../standard-raise.md), since no build writes under the earlier rules any more. What a release has already signed [keeps its meaning](../../../docs/upgrading.md), and the expected failure is gone. Until then the bug was open under rules 1, and fixed under rules 2. It is [stale-insert-adds-up](stale-insert-adds-up.md) for a row that can move.
 
 **Found by.** An attempt to fix that bug.
 
