@@ -406,14 +406,24 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 func (r *Run) inspect(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	metrics := make([]map[string]float64, len(r.Replicas))
 	_ = cluster.Each(r.Replicas, 64, func(i int, replica *cluster.Replica) error {
 		status, _ := replica.Status(ctx) // one that does not answer counts as having none
 		r.record.Replicas[i].Links = len(status.Peers)
+		return nil
+	})
+	r.record.Metrics = meanOfEach(r.metrics(ctx))
+}
+
+// metrics reads each replica's own. One that does not answer within a second has none.
+func (r *Run) metrics(ctx context.Context) []map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	metrics := make([]map[string]float64, len(r.Replicas))
+	_ = cluster.Each(r.Replicas, 64, func(i int, replica *cluster.Replica) error {
 		metrics[i], _ = replica.Metrics(ctx)
 		return nil
 	})
-	r.record.Metrics = meanOfEach(metrics)
+	return metrics
 }
 
 // meanOfEach averages each name over the maps that have it.
@@ -437,16 +447,21 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 		costs := make([]Costs, len(r.Replicas))
 		_ = cluster.Each(r.Replicas, 8, func(i int, replica *cluster.Replica) error {
 			costs[i].Usage, _ = replica.Usage() // only those that stay up count, and a crash is reported
+			costs[i].Queued = replica.Queued()
 			costs[i].Received, costs[i].Span = r.Received(ctx, replica), time.Since(r.Began)
 			return nil
 		})
+		for i, metrics := range r.metrics(ctx) {
+			costs[i].Saving = time.Duration(metrics["commit_seconds_total"] * float64(time.Second))
+		}
 		return costs
 	}
-	before, receivedBefore := read(), r.meanReceived()
+	receivedBefore := r.meanReceived()
 	var packets link.Stats
 	if r.link != nil {
 		packets = r.link.Stats()
 	}
+	before := read()
 	return func() {
 		if r.link != nil {
 			r.record.Link = new(r.link.Stats().Since(packets))
@@ -455,6 +470,7 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 		}
 		for i, c := range read() {
 			c.CPU, c.DiskWritten = c.CPU-before[i].CPU, c.DiskWritten-before[i].DiskWritten
+			c.Kernel, c.Queued, c.Saving = c.Kernel-before[i].Kernel, c.Queued-before[i].Queued, max(0, c.Saving-before[i].Saving)
 			c.Received, c.Span = c.Received-before[i].Received, c.Span-before[i].Span
 			r.record.Replicas[i].Costs = c
 		}

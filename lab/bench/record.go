@@ -84,6 +84,8 @@ const lagUnit = time.Millisecond
 type Costs struct {
 	cluster.Usage
 	Received int64
+	Queued   time.Duration // for a core
+	Saving   time.Duration // by its own count
 	Span     time.Duration
 }
 

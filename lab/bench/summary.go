@@ -283,6 +283,7 @@ func (s *Summary) bands() (bands []band) {
 func (s *Summary) reportLatencies(r *Result) {
 	l := s.latencies(s.measured(), steady, steady)
 	r.Set("p50_ms", l.All.Quantile(0.5))
+	r.Set("p90_ms", l.All.Quantile(0.9))
 	r.Set("p99_ms", l.All.Quantile(0.99))
 	r.Set("p999_ms", l.All.Quantile(0.999))
 	r.Set("max_ms", l.All.Quantile(1))
@@ -316,6 +317,7 @@ func (s *Summary) reportLatencies(r *Result) {
 	r.Set("pairs", l.All.total)
 	r.Set("pairs_missing", missing)
 	r.Set("sampled_one_write_in", s.sample(s.records[0].Common, 0).Every)
+	s.reportSpending(r, l)
 	r.Set("p50_by_second_ms", whole(l.windows(1, 0.5)))
 	r.Set("p99_by_second_ms", whole(l.windows(1, 0.99)))
 }

@@ -15,6 +15,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/lab/check"
+	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
@@ -120,6 +121,23 @@ func TestLatencyIsCorrectedForClocks(t *testing.T) {
 	}
 	if got := r.Get("pairs"); got != 800*3 {
 		t.Errorf("%v pairs for 800 measured writes and 3 other replicas", got)
+	}
+}
+
+func TestTheSlowestMachineIsNamedWithHowItSpentItsTime(t *testing.T) {
+	f := newFake()
+	for i := range f.records[1].Replicas {
+		r := &f.records[1].Replicas[i]
+		r.Costs = Costs{Usage: cluster.Usage{CPU: 3 * time.Second, Kernel: time.Second}, Queued: 2 * time.Second, Saving: time.Second, Span: 4 * time.Second}
+	}
+	slow := f.records[1].Replicas[0].Lags
+	for i := range slow {
+		slow[i] += 700
+	}
+	slowest := f.result(t).Get("slowest_machines").([]receiver)[0]
+	want := spending{Computing: 500, Kernel: 250, ForCore: 500, Saving: 250}
+	if slowest.Machine != 1 || math.Abs(float64(slowest.P99)-900) > 5 || slowest.spending != want {
+		t.Errorf("the slowest is %+v, want machine 1 with a p99 of 900 and %+v", slowest, want)
 	}
 }
 

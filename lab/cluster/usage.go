@@ -20,6 +20,7 @@ import (
 // Usage is what a process has cost since it started, by the kernel's count.
 type Usage struct {
 	CPU         time.Duration // user and system
+	Kernel      time.Duration // the system's part of that
 	DiskWritten int64         // bytes, in whole pages, as sent to the disk
 	Memory
 }
@@ -51,9 +52,24 @@ func ProcessUsage(pid int) (Usage, error) {
 	io, err3 := proc.IO()
 	return Usage{
 		CPU:         time.Duration(stat.CPUTime() * float64(time.Second)),
+		Kernel:      time.Duration(procfs.ProcStat{STime: stat.STime}.CPUTime() * float64(time.Second)),
 		DiskWritten: int64(io.WriteBytes),
 		Memory:      Memory{int64(status.VmHWM), int64(status.RssAnon), int64(status.RssFile + status.RssShmem)},
 	}, errors.Join(err1, err2, err3)
+}
+
+// Queued adds up how long the replica's threads have waited for a core. It is zero where the kernel does not count that.
+func (r *Replica) Queued() (total time.Duration) {
+	p := r.process.Load()
+	if p == nil {
+		return 0
+	}
+	threads, _ := procfs.AllThreads(p.cmd.Process.Pid)
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat() // a thread may end meanwhile
+		total += time.Duration(stat.WaitingNanoseconds)
+	}
+	return total
 }
 
 // WatchMemory samples the replica's memory until the result is called, which
