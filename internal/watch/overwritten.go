@@ -36,7 +36,8 @@ type overwriteWatch struct {
 	hasSuspects  bool
 	disturbances tables.Disturbances // as of the last scan
 	writes       writeReader
-	ancestry     oplog.Ancestry
+	trail        trail
+	ancestry     oplog.Ancestry // for what the trail does not cover
 	pasts        tables.KnownPasts
 }
 
@@ -84,12 +85,17 @@ func (w *overwriteWatch) scan(s *replica.Snapshot, tips func() []oplog.Pos) erro
 	}
 	log := s.Log()
 	for p, e := range log.Entries(w.scanned+1, s.Position()) {
-		var err error
+		isOwn := log.KeyOf(e.Author) == w.self
+		if !isOwn && len(w.changes) == 0 {
+			continue
+		}
+		err := w.trail.read(log, p, isOwn)
 		switch {
-		case log.KeyOf(e.Author) == w.self:
+		case err != nil:
+		case isOwn:
 			isFetched := !ledger.IsWrittenHere(e.Mark) // It need not have seen what precedes it in the log.
 			err = w.readOwn(s, p, isFetched)
-		case len(w.changes) > 0 && !s.View().Cancelled.Has(p):
+		case !s.View().Cancelled.Has(p):
 			err = w.writes.visit(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) { w.compare(log, table, c, at) })
 		}
 		if err != nil {
@@ -145,12 +151,19 @@ func (w *overwriteWatch) suspectUnseen(log *oplog.Reader, changes []*ownChange, 
 		switch {
 		case own.isSuspect || own.isSpent || own.timeMs > latestMs:
 		case seen != nil && seen.run == own.run && seen.chain == own.chain:
-		case w.ancestry.HasSeen(log, p, own.Pos):
+		case w.hasSeen(log, p, own.Pos):
 			seen = own
 		default:
 			w.suspect(own)
 		}
 	}
+}
+
+func (w *overwriteWatch) hasSeen(log *oplog.Reader, p, own oplog.Pos) bool {
+	if hasSeen, isKnown := w.trail.hasSeen(p, own); isKnown {
+		return hasSeen
+	}
+	return w.ancestry.HasSeen(log, p, own)
 }
 
 func (w *overwriteWatch) suspect(changes ...*ownChange) {
