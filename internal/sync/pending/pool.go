@@ -100,6 +100,7 @@ type Pool struct {
 	db *op.ID
 
 	// The rest is scratch space.
+	backlogged   []*Source // those that had more than a turn's worth queued when this round began
 	record       wire.Record
 	builder      builder
 	spares       spares
@@ -268,6 +269,13 @@ func (p *Pool) retry(now time.Time) {
 // round assembles queued arrivals. It takes a few from each link in turn, so that one link's
 // backlog does not delay another's live operations. It reports whether there were any.
 func (p *Pool) round(now time.Time) (found bool) {
+	p.backlogged = p.backlogged[:0]
+	for _, s := range p.sources {
+		if s.queue.len() > s.turn() {
+			p.backlogged = append(p.backlogged, s)
+		}
+	}
+	defer func() { clear(p.backlogged) }()
 	for idle := 0; idle < len(p.sources) && p.mayAssemble(); {
 		p.first = (p.first + 1) % len(p.sources)
 		s := p.takerOfTurn(p.sources[p.first])
@@ -291,12 +299,12 @@ func (p *Pool) round(now time.Time) (found bool) {
 }
 
 // takerOfTurn is the source whose arrivals are assembled in a link's turn, or nil. A link with no arrivals lends its turn to a link
-// that has brought what the lender lists. So a backlog has the turns of all the links that list it.
+// that has brought more than a turn's worth of what the lender lists. So a backlog has the turns of all the links that list it.
 func (p *Pool) takerOfTurn(s *Source) *Source {
 	if s.queue.len() > 0 {
 		return s
 	}
-	for _, other := range p.sources {
+	for _, other := range p.backlogged {
 		if other.queue.len() > 0 && other.queue.front().Op.Listed.Has(s.list.Link()) {
 			return other
 		}
