@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // An ack says that a peer has saved one of this device's operations, and with it all the
@@ -20,17 +21,26 @@ type ack struct {
 	index history.Index
 }
 
+// A mark says that a peer has saved all the operations in a scope up to an index, but for leftovers.
+type mark struct {
+	upTo  history.Index
+	scope wire.Scope
+}
+
+// mostMarks leaves room for every link, and for some peers whose links have closed.
+const mostMarks = limit.Links + 2*limit.AwaitedPeers
+
 // An ackBook remembers what peers have said that they saved, after their links have closed.
 //
 // For any operation it has each peer's last mark, which means something only in this run.
 // For the device's own it has each peer's latest ack on each branch, which can be saved.
-// It keeps about limit.AwaitedPeers of each, and at least one ack for each branch. A device that
+// It keeps up to mostMarks marks, about limit.AwaitedPeers acks, and at least one ack for each branch. A device that
 // follows every group may have a chain in each, so no work on one chain looks at the others' acks.
 type ackBook struct {
 	history *history.History
 	key     op.Key
 
-	marks    []engine.PeerStatus
+	marks    map[op.Key]mark
 	revivals uint64                   // the history's, when those were made
 	acks     map[history.Author][]ack // by chain, the oldest operation first
 
@@ -40,7 +50,7 @@ type ackBook struct {
 
 // newAckBook restores saved acks, but for those whose operation the log has lost.
 func newAckBook(h *history.History, own op.Key, saved []ack) *ackBook {
-	b := &ackBook{history: h, key: own, acks: map[history.Author][]ack{}}
+	b := &ackBook{history: h, key: own, marks: map[op.Key]mark{}, acks: map[history.Author][]ack{}}
 	for _, a := range saved {
 		if i := h.Find(a.Op); i != 0 {
 			b.add(a.Peer, i)
@@ -83,24 +93,20 @@ func (b *ackBook) ownTips(yield func(history.Index) bool) {
 // note takes in a peer's mark, and reports whether it acknowledges more of the device's own operations.
 func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 	b.dropStaleMarks()
-	at := slices.IndexFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == p.Key })
+	latest, last := mark{p.Acked, p.Scope}, b.marks[p.Key]
 	var noted history.Index // the peer's last mark has dealt with the operations up to here
-	switch {
-	case p.Acked == 0 || at >= 0 && p.Acked <= b.marks[at].Acked && p.Scope.Equal(b.marks[at].Scope):
-		return false
-	case at >= 0:
-		if b.marks[at].Scope.Equal(p.Scope) {
-			noted = b.marks[at].Acked
-		}
-		b.marks[at] = p
-	default:
-		b.addMark(p)
+	if last.scope.Equal(latest.scope) {
+		noted = last.upTo
 	}
+	if latest.upTo <= noted {
+		return false
+	}
+	b.setMark(p.Key, latest)
 	for tip := range b.ownTips {
 		if tip <= noted || !p.Scope.Has(b.history.PartitionOf(b.chainOf(tip))) {
 			continue
 		}
-		seq := b.coveredSeq(tip, func(i history.Index) bool { return b.marked(p, i) })
+		seq := b.coveredSeq(tip, func(i history.Index) bool { return b.marked(latest, i) })
 		if seq > 0 && b.add(p.Key, b.history.Ancestor(tip, seq)) {
 			news = true
 		}
@@ -110,10 +116,8 @@ func (b *ackBook) note(p engine.PeerStatus) (news bool) {
 
 // takeBack forgets what a peer has acknowledged and lacks, and reports whether any of that was the device's own.
 func (b *ackBook) takeBack(r engine.Retraction) (news bool) {
-	for i, m := range b.marks {
-		if m.Key == r.Peer && m.Scope.Has(r.Group) {
-			b.marks[i].Acked = min(m.Acked, max(r.From, 1)-1)
-		}
+	if m, isMarked := b.marks[r.Peer]; isMarked && m.scope.Has(r.Group) {
+		b.marks[r.Peer] = mark{min(m.upTo, max(r.From, 1)-1), m.scope}
 	}
 	isKept := func(i history.Index) bool { return i < r.From }
 	isLost := func(a ack) bool { return a.Peer == r.Peer && !isKept(a.index) }
@@ -137,34 +141,37 @@ func (b *ackBook) takeBack(r engine.Retraction) (news bool) {
 
 // forget takes back all that a peer has acknowledged. What its present link acknowledges counts again at the next call of note.
 func (b *ackBook) forget(peer op.Key) {
-	b.marks = slices.DeleteFunc(b.marks, func(m engine.PeerStatus) bool { return m.Key == peer })
+	delete(b.marks, peer)
 	for chain, acks := range b.acks {
 		b.acks[chain] = slices.DeleteFunc(acks, func(a ack) bool { return a.Peer == peer })
 	}
 }
 
 // marked reports whether a peer's mark covers an operation. Leftovers are never sent.
-func (b *ackBook) marked(p engine.PeerStatus, i history.Index) bool {
-	if i > p.Acked {
+func (b *ackBook) marked(m mark, i history.Index) bool {
+	if i > m.upTo {
 		return false
 	}
 	e := b.history.Entry(i)
-	return !e.Leftover && p.Scope.Has(b.history.PartitionOf(e.Author))
+	return !e.Leftover && m.scope.Has(b.history.PartitionOf(e.Author))
 }
 
 // dropStaleMarks forgets the marks if a leftover has come back to life, since they passed over it.
 func (b *ackBook) dropStaleMarks() {
 	if revivals := b.history.Revivals(); revivals != b.revivals {
-		b.marks, b.revivals = nil, revivals
+		clear(b.marks)
+		b.revivals = revivals
 	}
 }
 
-// addMark adds a new peer's mark, if need be in place of the earliest.
-func (b *ackBook) addMark(p engine.PeerStatus) {
-	b.marks = append(b.marks, p)
-	if len(b.marks) > limit.AwaitedPeers {
-		slices.SortFunc(b.marks, func(x, y engine.PeerStatus) int { return cmp.Compare(y.Acked, x.Acked) })
-		b.marks = b.marks[:limit.AwaitedPeers]
+// setMark forgets the earliest marks if there are too many. It forgets many at once, since it must sort them.
+func (b *ackBook) setMark(peer op.Key, m mark) {
+	if b.marks[peer] = m; len(b.marks) <= mostMarks {
+		return
+	}
+	byMark := func(x, y op.Key) int { return cmp.Or(cmp.Compare(b.marks[x].upTo, b.marks[y].upTo), x.Compare(y)) }
+	for _, k := range slices.SortedFunc(maps.Keys(b.marks), byMark)[:limit.AwaitedPeers] {
+		delete(b.marks, k)
 	}
 }
 
@@ -227,11 +234,12 @@ func (b *ackBook) coveredSeq(tip history.Index, covered func(history.Index) bool
 // peers lists those who have saved the operation at i, perhaps twice.
 func (b *ackBook) peers(i history.Index) (keys []op.Key) {
 	b.dropStaleMarks()
-	for _, m := range b.marks {
+	for peer, m := range b.marks {
 		if b.marked(m, i) {
-			keys = append(keys, m.Key)
+			keys = append(keys, peer)
 		}
 	}
+	slices.SortFunc(keys, op.Key.Compare)
 	for _, a := range b.acks[b.chainOf(i)] {
 		if b.covers(a.index, i) {
 			keys = append(keys, a.Peer)

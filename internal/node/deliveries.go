@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // deliveries keeps track of the peers that are delivering a backlog. It reads no clock.
@@ -26,8 +27,14 @@ type backlog struct {
 }
 
 // hasBroughtAll reports whether the replica has been level with a peer in the root, and in each of some groups that the peer lists.
+// The groups ascend.
 func hasBroughtAll(p engine.PeerStatus, groups []string) bool {
-	return isLevel(p) && !slices.ContainsFunc(groups, func(group string) bool { return p.Lists.Has(group) && !p.CaughtUpIn.Has(group) })
+	followed := wire.Scope{Groups: groups}
+	if !p.Lists.All { // A hub follows hundreds of groups, and most of its peers list one.
+		groups = p.Lists.Groups
+	}
+	isLacking := func(group string) bool { return !p.CaughtUpIn.Has(group) && followed.Has(group) }
+	return isLevel(p) && !slices.ContainsFunc(groups, isLacking)
 }
 
 func (d *deliveries) review(now time.Time, peers []engine.PeerStatus, groups []string) {

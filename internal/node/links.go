@@ -25,8 +25,9 @@ func (n *Node) forgetClosedLinks(now time.Time) {
 // forget ends a link, as far as the engine is concerned.
 func (n *Node) forget(now time.Time, id engine.LinkID) {
 	if n.links[id] != nil {
-		n.noteAcks(now, n.engine.Peers())
-		n.catchUp.hear(n.linkedPeers())
+		leaving := n.engine.PeersAmong(id)
+		n.noteAcks(now, leaving)
+		n.catchUp.hear(n.completed(leaving))
 		// An idle replica reviews no peers, so it may be long since this one was noted.
 		if k := n.links[id].Peer(); !n.peers.seen[k].IsZero() {
 			n.peers.seen[k] = now
@@ -45,6 +46,7 @@ type outgoing struct {
 
 // send writes to the links without the step's lock. Each write may wake another process, which may then get this one's processor.
 func (n *Node) send(now time.Time) {
+	n.engine.SetReliesOnHubs(n.mesh != nil && n.mesh.ReliesOnHubs())
 	frames := n.outgoing[:0]
 	queued := func(id engine.LinkID) int { return n.links[id].Queued() }
 	for _, out := range n.engine.Flush(now, queued) {

@@ -25,6 +25,9 @@ const peersFile = "peers.json"
 // lastSyncSaveGap is how far a kill can set back the time at which the replica was last synced.
 const lastSyncSaveGap = time.Minute
 
+// reviewGapPerLink keeps a hub's reviews of its peers to about a fiftieth of its time.
+const reviewGapPerLink = 150 * time.Microsecond
+
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
 	Keys    []op.Key             `json:"keys"`              // members it had links with, so it waits for them
@@ -177,6 +180,10 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if due := w.reviewed.Add(time.Second); n.syncing().isLevel() && !w.changed && !w.join.isFetching && now.Before(due) {
 		return due
 	}
+	// A review looks at every link, and among thousands some link always has news.
+	if due := w.reviewed.Add(time.Duration(len(n.links)) * reviewGapPerLink); len(n.links) > limit.StepLinks && was.waited && now.Before(due) {
+		return due
+	}
 	peers := n.linkedPeers()
 	w.changed, w.reviewed = false, now
 	n.noteAcks(now, peers)
@@ -203,6 +210,11 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 func (n *Node) linkedPeers() []engine.PeerStatus {
 	peers := n.engine.Peers()
 	n.members.noteOutsiders(peers)
+	return n.completed(peers)
+}
+
+// completed adds to the engine's account of some links what the node knows better.
+func (n *Node) completed(peers []engine.PeerStatus) []engine.PeerStatus {
 	for i := range peers {
 		p := &peers[i]
 		_, member := n.members.group(p.Key) // The engine may learn of a grant a step later.

@@ -55,6 +55,24 @@ var mechanisms = []mechanism{
 	{"entries are gathered", "engine", "TestEntriesAreGatheredAtALowRate",
 		"engine/serve.go", "return l.out.sentAt.Add(l.listDelay(now))", "return now"},
 
+	// Between hubs and phones.
+	{"one hub pushes, and the others stand by", "engine", "TestAPhoneGetsOneCopyInOneTripAndItsHubsShareTheWork",
+		"fetch/pusher.go", "r.pusher = r.choosePusher(last, hubs)", "_ = last"},
+	{"but all push while writes are few", "engine", "TestEveryHubPushesWhileWritesAreFew",
+		"fetch/pusher.go", "if now.Sub(r.busyAt) < limit.HubCopiesRest {", "if true {"},
+	{"a phone waits for its pusher before it pulls", "engine", "TestAPhoneGetsOneCopyInOneTripAndItsHubsShareTheWork",
+		"fetch/stripes.go", " || l.awaitsPusher())", ")"},
+	{"and leaves one that is late", "engine", "TestAPhoneLeavesAPusherThatWithholds",
+		"fetch/pusher.go", "last.lapses += share * share", "_ = share"},
+	{"a standby lists seldom", "engine", "TestAPhoneAndItsStandbysTradeFewFrames",
+		"engine/hubs.go", "if !l.feed.IsStandby() ||", "if true ||"},
+	{"and so does a phone to its hubs", "engine", "TestAPhoneAndItsStandbysTradeFewFrames",
+		"engine/leaf.go", "if l.isLazy() {", "if false {"},
+	{"unless no hub has listed an operation", "engine", "TestAPhoneHandsItsHubsTheWritesOfANeighbourThatHasNone",
+		"engine/hubs.go", "\te.unknownToHubs = i\n", ""},
+	{"the lists of one group share a lane", "feed", "TestTheListsOfOneGroupShareTheirRecords",
+		"feed/feed.go", "terms.IsSparse && !scope.All", "false && !scope.All"},
+
 	// Many cancelled operations.
 	{"a chain that cannot be kept aside is left off the list", "engine", "TestALongCancelledChainIsFetchedInTime",
 		"pending/aside.go", "\t\t\ts.noteOverflow(a)\n", ""},

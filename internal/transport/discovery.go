@@ -48,6 +48,7 @@ type discovery struct {
 	lost       atomic.Pointer[[]LostPeer]
 	hubs       *directory
 	dialling   atomic.Int32 // peers from an earlier run
+	isLeaf     atomic.Bool  // as of the last step
 	wasRefused atomic.Bool  // a reservation, of which the log warns only once
 
 	book       *peering.Book[Addr]
@@ -56,7 +57,6 @@ type discovery struct {
 	reserved   map[*Link]*reservation
 	reach      reachTest
 	isStarting bool // during the first step
-	isLeaf     bool // as of the last step
 	// shyUntil is when a device that is no leaf stops expecting to be one: see isShy.
 	shyUntil  time.Time
 	summoners []op.Key  // as of the last change of the cards
@@ -181,15 +181,14 @@ func (d *discovery) step() time.Duration {
 		peers = append(peers, p)
 	}
 	plan := d.book.Plan(now, interest, peers)
-	if isLeaf := interest.IsLeaf(peers); isLeaf != d.isLeaf {
-		d.isLeaf = isLeaf
+	if isLeaf := interest.IsLeaf(peers); d.isLeaf.Swap(isLeaf) != isLeaf {
 		d.mesh.log.Debug("whether nobody can call this device, so that it relies on its hubs", "leaf", isLeaf)
 	}
 	for _, c := range plan.Dial {
 		d.dial(c)
 	}
 	for _, l := range links {
-		if slices.Contains(plan.Drop, l.Peer()) || d.isLeaf && l.Relayed() && l.outbound && !d.mesh.isGiven(l.Peer()) {
+		if slices.Contains(plan.Drop, l.Peer()) || d.isLeaf.Load() && l.Relayed() && l.outbound && !d.mesh.isGiven(l.Peer()) {
 			l.dismiss()
 		}
 	}
@@ -249,7 +248,7 @@ func (d *discovery) reviewHubLinks(now time.Time, links []*Link) peering.Reach {
 // isShy reports whether the device should reserve no relay, and give out no address on the internet. That holds for a leaf. It holds
 // for a moment too on a device that may soon be one, since peers would go on dialling any address that it had given out.
 func (d *discovery) isShy(now time.Time, interest peering.Interest, links []*Link) bool {
-	if d.isLeaf || len(links) == 0 {
+	if d.isLeaf.Load() || len(links) == 0 {
 		d.shyUntil = now.Add(callbackTime)
 	}
 	mayBecomeLeaf := interest.HasPlacesForHubs() && interest.Reach != peering.Callable || !d.mesh.isMember(d.mesh.key)
@@ -299,7 +298,7 @@ func (d *discovery) dial(c peering.Candidate[Addr]) {
 		awaited = 1
 	}
 	addrs := c.Addrs
-	if d.isLeaf {
+	if d.isLeaf.Load() {
 		addrs = slices.DeleteFunc(slices.Clone(addrs), func(a Addr) bool { return isRelayed(a.multiaddr()) })
 	}
 	d.dialling.Add(awaited)
@@ -407,7 +406,7 @@ func (d *discovery) publishKnown() {
 func (d *discovery) keepRelays(now time.Time, interest peering.Interest, links []*Link) {
 	active, isShy := 0, d.isShy(now, interest, links)
 	for l, r := range d.reserved {
-		if d.isLeaf || !slices.Contains(links, l) || !r.failed.IsZero() && now.Sub(r.failed) > relayRetry {
+		if d.isLeaf.Load() || !slices.Contains(links, l) || !r.failed.IsZero() && now.Sub(r.failed) > relayRetry {
 			r.cancel()
 			delete(d.reserved, l)
 		} else if r.failed.IsZero() {

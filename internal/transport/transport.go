@@ -364,6 +364,9 @@ func (m *Mesh) Known() []Addr {
 	return slices.DeleteFunc(slices.Clone(known), func(a Addr) bool { return m.isDropped(a.Key) })
 }
 
+// ReliesOnHubs reports whether nobody can call the device, and it has a hub.
+func (m *Mesh) ReliesOnHubs() bool { return m.discovery != nil && m.discovery.isLeaf.Load() }
+
 // A LostPeer is a member that could once be reached, and has not been since.
 type LostPeer = peering.LostPeer[Addr]
 

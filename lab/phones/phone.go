@@ -91,6 +91,7 @@ func New(c Config) *Phone {
 	h.OnAdmit = func(o *op.Op, _ history.Arrival) { c.OnAdmit(o) }
 	p := &Phone{config: c, woken: make(chan struct{}, 1), wrote: make(chan struct{}, 1), history: h, links: map[engine.LinkID]*transport.Link{}}
 	p.engine = engine.New(engine.Config{Key: signer.Key(), Seed: signer.Seed(), Verify: syncnet.Verify, Notary: notary{h}}, unnarrowed{h})
+	p.engine.SetReliesOnHubs(true)
 	return p
 }
 

@@ -21,6 +21,7 @@ func (e *Engine) chokeLists(now time.Time) {
 	e.uplink.Interleaved = worthReading > 0 && e.isShort()
 	for _, l := range e.links {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
+		l.list.IsToHub = l.isToHub()
 		l.list.WithoutRelay = l.isStranded(now)
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
 		l.list.Partial = l.partial || l.isProbing() || seeksMore

@@ -31,6 +31,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.refusals = nil
 	e.observe(now)
 	e.promptAfter = e.young.LastBefore(now.Add(-limit.ListDelay))
+	e.pushableAfter = e.young.LastBefore(now.Add(-limit.PushAge))
 	e.chokeLists(now)
 	for _, l := range e.links {
 		l.review(now)
@@ -40,8 +41,8 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.uplink.Review(now)
 	e.reader.HearsAuthors = e.young.IsSmallNetwork()
 	e.reader.Pull(now)
-	if e.written != 0 && e.isLeaf(now) {
-		e.chooseLeafPushes(e.written)
+	if e.written != 0 {
+		e.chooseLeafPushes(now, e.written)
 	}
 	e.written = 0
 	e.flushes++
@@ -137,6 +138,9 @@ func (l *link) fill(now time.Time, queued int) {
 	asReader, asSender := l.inDebt(now)
 	l.sendRequests(now, queued, asSender)
 	l.list.AckDelay = 2 * l.engine.cadence.List // so that entries, which wait half as long, usually take it along
+	if l.isToHub() {
+		l.list.AckDelay = limit.HubListDelay
+	}
 	l.sendCredit(now)
 	if l.greeted() && !asReader {
 		l.tradeKeepers()

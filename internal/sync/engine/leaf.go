@@ -48,13 +48,22 @@ func (e *Engine) handOn(now time.Time, i dag.Index, listed missing.Links) {
 }
 
 // chooseLeafPushes picks the links for a write that a leaf pushes, at that index. They take turns, and
-// those that list promptly come first, since the others are leaves too.
-func (e *Engine) chooseLeafPushes(write dag.Index) {
+// those that list promptly come first, since the others are leaves too. The hubs that the device relies on all get it.
+func (e *Engine) chooseLeafPushes(now time.Time, write dag.Index) {
 	left := limit.LeafPushes
+	for _, l := range e.links {
+		if l.isToHub() && l.takesPushes() {
+			l.pushOwnTo = write
+			left--
+		}
+	}
+	if !e.isLeaf(now) {
+		return
+	}
 	for _, prompt := range []bool{true, false} {
 		for i := range e.links {
 			l := e.links[(i+e.flushes)%len(e.links)]
-			if left > 0 && l.promptness.Prompt() == prompt && l.takesPushes() {
+			if left > 0 && l.promptness.Prompt() == prompt && l.takesPushes() && !l.isToHub() {
 				l.pushOwnTo = write
 				left--
 			}
@@ -70,6 +79,9 @@ func (l *link) takesPushes() bool {
 // holdBack narrows the manner in which a leaf sends a live list. It reports whether to list anything now.
 func (l *link) holdBack(now time.Time, manner *feed.Manner) (due bool) {
 	e := l.engine
+	if l.isLazy() {
+		return l.holdBackLazily(now, manner)
+	}
 	if l.feed.CanScan() {
 		e.wakeBy(now.Add(limit.LeafDelay / 2))
 	}

@@ -25,6 +25,8 @@ type reading struct {
 	shared *names.View
 	// partial is set if the peer is a member who may follow only some of what this device does.
 	partial bool
+	// followsAll is set if the peer is a member who may follow every group, and this device does not.
+	followsAll bool
 	groupReading
 	believing
 
@@ -277,7 +279,7 @@ func (l *link) compareHeads(now time.Time) {
 	if h.Generation() != l.judgedIn {
 		strays = 0
 	}
-	sums := [2]uint64{l.quiet.Sum, l.readerSampler(l.shared).HeadsSum() + strays}
+	sums := [2]uint64{l.quiet.Sum, l.engine.feeds.HeadsSum(l.shared.Scope(), &l.salt) + strays}
 	l.quiet = nil
 	l.spendReads(now, openingReads/4)
 	if sums[0] != sums[1] && sums != l.unequal {

@@ -192,7 +192,7 @@ func (l *link) answerOpening(now time.Time) {
 		return
 	}
 	sampler := l.senderSampler()
-	terms := feed.Terms{View: sampler.View, Until: l.permit.until}
+	terms := feed.Terms{View: sampler.View, Until: l.permit.until, IsSparse: l.partial && len(l.permit.lost) == 0}
 	switch request := request.(type) {
 	case *wire.Locate:
 		l.out.add(sampler.Checkpoints(request, l.readable()))
@@ -286,6 +286,6 @@ func (l *link) sendQuiet(now time.Time) {
 		l.engine.wakeBy(due)
 		return
 	}
-	l.out.add(&wire.Quiet{Sum: l.senderSampler().HeadsSum()})
+	l.out.add(&wire.Quiet{Sum: l.engine.feeds.HeadsSum(l.permit.scope.Intersect(l.wants), &l.hello.Salt)})
 	l.quietSent = true
 }

@@ -125,7 +125,7 @@ func (l *link) serve(now time.Time, queued int) {
 		l.count(true)
 	}
 
-	heldBack := e.isLeaf(now) && l.feed.Levelled() // holdBack sets its own deadline
+	heldBack := l.isLeafTo(now) && l.feed.Levelled() || l.restsOnStandby(now) // each sets its own deadline
 	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
 	isAsked := l.owesAncestors() || l.wantLost != nil || l.confirm != nil || l.offered != nil
 	if !hasEntries && !l.feed.Owes() && !isAsked {
@@ -179,8 +179,8 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	case l.crowdedOutAt.IsZero():
 		l.crowdedOutAt = now
 	}
-	manner := feed.Manner{Leaf: e.isLeaf(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
-	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) {
+	manner := feed.Manner{Leaf: l.isLeafTo(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.restsOnStandby(now) {
 		return
 	}
 
@@ -218,7 +218,7 @@ func (l *link) relevel(now time.Time) {
 // many bytes as twenty entries, so a few wait for more, or for a frame that is going anyway.
 func (l *link) batchDue(now time.Time, leaf bool) time.Time {
 	switch {
-	case leaf || l.feed.Pressing() || l.feed.CanScan():
+	case leaf || l.feed.IsStandby() || l.feed.Pressing() || l.feed.CanScan():
 		return now
 	case l.out.size() > 0 || l.feed.Owes() || l.feed.Gathered() >= l.entriesPerFrame(now):
 		return now

@@ -84,6 +84,14 @@ func (e *Engine) Peers() []PeerStatus {
 	return peers
 }
 
+// PeersAmong describes one link, unless the Engine has forgotten it.
+func (e *Engine) PeersAmong(id LinkID) []PeerStatus {
+	if l := e.byID[id]; l != nil {
+		return []PeerStatus{l.status()}
+	}
+	return nil
+}
+
 // TakeNews reports whether, since the last call, a peer has begun or refused a list, or has
 // gained or lost a right. All else in a PeerStatus can wait for a little.
 func (e *Engine) TakeNews() bool {

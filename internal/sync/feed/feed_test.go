@@ -192,3 +192,73 @@ func TestARecordIsTheSameWhicheverListsHaveSentItBefore(t *testing.T) {
 		}
 	}
 }
+
+// countingHistory counts the records that are read.
+type countingHistory struct {
+	*syncnet.History
+	records int
+}
+
+func (h *countingHistory) Record(i dag.Index) (dag.Record, error) {
+	h.records++
+	return h.History.Record(i)
+}
+
+func TestTheListsOfOneGroupShareTheirRecords(t *testing.T) {
+	h := &countingHistory{History: syncnet.NewHistory(syncnet.DB, syncnet.Genesis)}
+	source, directory := &feed.Source{History: h, Young: new(push.Tracker)}, names.NewDirectory(h)
+	var latest [3]op.Verified
+	authors := []*syncnet.Author{syncnet.NewAuthor("a").In("north"), syncnet.NewAuthor("b").In("north"), syncnet.NewAuthor("c").In("south")}
+	write := func(rounds int) {
+		for n := range rounds * len(authors) {
+			who := n % len(authors)
+			latest[who] = authors[who].Next(latest[:who%2]...)
+			h.Add(latest[who])
+		}
+		directory.Update()
+		source.Observe(h.Len())
+	}
+	// answers lists what is new, and answers a pull of it.
+	answers := func(list *feed.Feed, first uint64) (frame []byte) {
+		list.Scan(now, 1<<20, 1<<20, feed.Manner{})
+		count := uint64(list.Gathered())
+		list.AppendBatch(nil)
+		list.OnPull(wire.Run{First: first, Count: count}, false)
+		for range count {
+			frame, _ = list.AppendAnswer(frame)
+		}
+		return frame
+	}
+	// Each pair is a list on the lane, and one that is not. The last pair begins later.
+	var pairs [][2]*feed.Feed
+	var listed []uint64
+	for _, rounds := range []int{0, 0, 0, 10} {
+		write(rounds)
+		for i, pair := range pairs {
+			answers(pair[0], listed[i])
+			answers(pair[1], listed[i])
+			listed[i] += uint64(2 * rounds)
+		}
+		var pair [2]*feed.Feed
+		for i := range pair {
+			pair[i] = feed.New(source, 0, wire.Salt{})
+			pair[i].Start(feed.Terms{View: directory.Within(wire.Scope{Groups: []string{"north"}}), From: h.Len() + 1, IsSparse: i == 0})
+		}
+		pair[1].Scan(now, 1<<20, 1<<20, feed.Manner{})
+		heads := uint64(pair[1].Gathered())
+		answers(pair[0], 0)
+		answers(pair[1], 0)
+		pairs, listed = append(pairs, pair), append(listed, heads)
+	}
+	write(20)
+	for i, pair := range pairs {
+		before := h.records
+		onLane := answers(pair[0], listed[i])
+		if read := h.records - before; (i == 1 || i == 2) && read > 0 {
+			t.Errorf("list %d made %d records of its own", i, read)
+		}
+		if alone := answers(pair[1], listed[i]); len(alone) == 0 || !slices.Equal(onLane, alone) {
+			t.Errorf("list %d has other records on a lane", i)
+		}
+	}
+}

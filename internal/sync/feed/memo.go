@@ -13,6 +13,7 @@ type memo struct {
 	newest  []description // by their distance back from the horizon
 	older   description   // of the last older operation that was asked about
 	records []byte        // the memory of the descriptions' records
+	heads   heads
 }
 
 // mostMemoBytes bounds memo.records.
@@ -22,13 +23,16 @@ const mostMemoBytes = 128 << 10
 type description struct {
 	dag.Entry            // zero until it has been read
 	listed    wire.Entry // zero until a feed has listed the operation
-	record    sharedRecord
+	// These are its records for the lists that skip nothing, and for those on some lane.
+	record, laneRecord sharedRecord
 }
 
 // Observe says that the history may have changed, and gives the last operation that may be listed or served.
 func (s *Source) Observe(horizon dag.Index) {
 	s.horizon = horizon
 	s.memo.newest, s.memo.records = s.memo.newest[:0], s.memo.records[:0]
+	s.memo.heads.isKnown = false
+	s.lanes.extend(s.History, horizon)
 }
 
 // Horizon is as Observe last said.

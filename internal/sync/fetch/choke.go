@@ -147,7 +147,7 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 func (r *Reader) contenders(line Line) (active, choked []*List) {
 	isBusy := r.total.ops > limit.LeafBusyRate
 	for _, l := range r.lists {
-		isRationed := line.Narrow && !l.WithoutRelay || line.Strained && !l.Dependent
+		isRationed := (line.Narrow && !l.WithoutRelay || line.Strained && !l.Dependent) && !l.IsToHub
 		contends := l.long || isBusy && isRationed && (l.view != nil || l.choked)
 		switch {
 		case !contends || l.Partial || l.Interleaved:

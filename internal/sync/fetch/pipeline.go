@@ -144,7 +144,9 @@ func (l *List) OnAnswer(now time.Time, full bool) (Delivery, error) {
 	if l.lacks(answered.entry) {
 		l.reader.pulled++
 	}
-	return l.delivery(answered.entry), nil
+	delivery := l.delivery(answered.entry)
+	l.noteFirstCopy(delivery, false)
+	return delivery, nil
 }
 
 // OnSkip takes that many pulls as answered with nothing.
@@ -179,5 +181,7 @@ func (l *List) OnPush(m *wire.Push) (Delivery, error) {
 		l.credit.awaited = entry + 1
 	}
 	l.pushed++
-	return l.delivery(entry), nil
+	delivery := l.delivery(entry)
+	l.noteFirstCopy(delivery, true)
+	return delivery, nil
 }

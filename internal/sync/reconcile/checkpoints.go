@@ -138,13 +138,3 @@ func StartFor(history dag.Reader, position uint64, end dag.Index) dag.Index {
 	}
 	return next - min(leadIn, limit.LeadIn, next-1)
 }
-
-// HeadsSum hashes the heads that are in view. Two replicas with one sum hold one history there.
-func (s Sampler) HeadsSum() (sum uint64) {
-	for _, head := range s.History.Heads() {
-		if e := s.History.Entry(head); s.View.Has(e.Author) {
-			sum += s.Salt.Hash(&e.ID)
-		}
-	}
-	return sum
-}

@@ -10,6 +10,8 @@ type Pushes struct {
 	Stripe Stripe
 	Young  bool // also those outside the stripe that have come few hops
 	Hints  bool // with each record, pushed or pulled, the hint for its signature
+	// Standby says that another link pushes everything. The sender then pushes only its own writes, and lists seldom.
+	Standby bool
 }
 
 // Circle is the number of places on the circle of ids. An id's place is its last byte, modulo Circle.
@@ -27,8 +29,8 @@ func NthStripe(n, count, copies int) Stripe {
 // Has reports whether an id is in the stripe.
 func (s Stripe) Has(id *op.ID) bool { return (id[len(id)-1]-s.First)%Circle < s.Width }
 
-// Young is encoded between the stripe's First and its Width, and Hints above them.
-const youngBit, hintsBit = Circle, 1 << 16
+// Young is encoded between the stripe's First and its Width, and Hints and Standby above them.
+const youngBit, hintsBit, standbyBit = Circle, 1 << 16, 1 << 17
 
 func (p Pushes) append(b []byte) []byte {
 	n := uint64(p.Stripe.Width)<<8 | uint64(p.Stripe.First)
@@ -38,10 +40,14 @@ func (p Pushes) append(b []byte) []byte {
 	if p.Hints {
 		n |= hintsBit
 	}
+	if p.Standby {
+		n |= standbyBit
+	}
 	return codec.AppendInt(b, n)
 }
 
 func (p *Pushes) read(r *codec.Reader) {
-	n := r.AtMost(2*hintsBit-1, "the pushes that are asked for")
-	*p = Pushes{Stripe: Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}, Young: n&youngBit != 0, Hints: n&hintsBit != 0}
+	n := r.AtMost(2*standbyBit-1, "the pushes that are asked for")
+	p.Stripe = Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}
+	p.Young, p.Hints, p.Standby = n&youngBit != 0, n&hintsBit != 0, n&standbyBit != 0
 }

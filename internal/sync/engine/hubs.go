@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/missing"
+)
+
+// A device that nobody can call relies on its hubs. One of them pushes it everything, and the others stand by (package fetch).
+// The hubs have thousands of such peers each, and pay for every frame. So the device is a leaf towards them, and a lazy one:
+// it pushes its own writes to each, lists at a leaf's pace what no hub has told it of, and lists all else seldom.
+// Towards its other peers, which are mostly on its own network, it is as any device. See journal/a-hub-at-peak.md.
+
+// SetReliesOnHubs says whether nobody can call the device, so that it has only hubs and its neighbours for peers.
+func (e *Engine) SetReliesOnHubs(relies bool) { e.reliesOnHubs = relies }
+
+// isToHub reports whether the peer is one of the hubs on which the device relies.
+func (l *link) isToHub() bool { return l.engine.reliesOnHubs && l.followsAll && l.kept.All }
+
+// isLeafTo reports whether the device spares the peer what the peer can have from others.
+func (l *link) isLeafTo(now time.Time) bool { return l.isToHub() || l.engine.isLeaf(now) }
+
+// noteOrigin takes in which links had listed an operation that has just been admitted.
+func (e *Engine) noteOrigin(i dag.Index, listed missing.Links) {
+	for _, l := range e.links {
+		if l.isToHub() && listed.Has(l.number) {
+			return
+		}
+	}
+	e.unknownToHubs = i
+}
+
+// isLazy reports whether the peer is a hub that can have all that is still to be listed from other hubs, and awaits nothing else.
+func (l *link) isLazy() bool {
+	return l.isToHub() && l.pushOwnTo == 0 && l.feed.HasListed(l.engine.unknownToHubs) && !l.owesStanding()
+}
+
+// holdBackLazily is holdBack for a lazy link. By the time that it lists an operation, the hub has nearly always listed that itself.
+func (l *link) holdBackLazily(now time.Time, manner *feed.Manner) (due bool) {
+	e := l.engine
+	manner.MayPush, manner.UpTo = false, min(e.young.LastBefore(now.Add(-limit.HubListDelay)), e.observed)
+	if l.feed.CanScan() {
+		e.wakeBy(now.Add(limit.HubListDelay))
+	}
+	return now.Sub(l.listedAt) >= limit.HubListDelay
+}
+
+// restsOnStandby reports whether the peer has another hub push it everything, and has been sent a frame too lately to be told more.
+func (l *link) restsOnStandby(now time.Time) bool {
+	due := l.out.sentAt.Add(limit.StandbyListDelay)
+	if !l.feed.IsStandby() || !l.feed.Levelled() || l.out.size() > 0 || l.feed.Owes() || !due.After(now) {
+		return false
+	}
+	if l.feed.CanScan() {
+		l.engine.wakeBy(due)
+	}
+	return true
+}

@@ -1,0 +1,154 @@
+package engine_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
+)
+
+// A hubNet is three hubs, and phones of one group that rely on all three.
+type hubNet struct {
+	*syncnet.Net
+	hubs, phones []*replica
+}
+
+func newHubNet(t *testing.T, path simnet.Path, phones int) *hubNet {
+	n := &hubNet{Net: syncnet.New(t, path)}
+	n.hubs = add(n.Net, 3)
+	line(n.Net, append(n.hubs, n.hubs[0])...)
+	for range phones {
+		n.Link(n.addPhone(), n.hubs...)
+	}
+	n.Run(2 * time.Second)
+	return n
+}
+
+func (n *hubNet) addPhone() *replica {
+	phone := n.Add()
+	phone.Author = phone.Author.In("north")
+	phone.Follow("north")
+	phone.Engine.SetReliesOnHubs(true)
+	n.phones = append(n.phones, phone)
+	access := history.Access{Member: true, Groups: []string{"north"}}
+	for _, r := range slices.Concat(n.hubs, n.phones) {
+		r.Allow(phone.Author.Key(), access)
+		phone.Allow(r.Author.Key(), access)
+	}
+	for _, hub := range n.hubs {
+		phone.Allow(hub.Author.Key(), history.Access{Member: true, All: true})
+	}
+	return phone
+}
+
+func (n *hubNet) load(rate float64, length time.Duration) []time.Duration {
+	return load(n.Net, rate, length, n.phones, n.phones)
+}
+
+func total(metric string, replicas []*replica) (sum int) {
+	for _, r := range replicas {
+		sum += r.Metric(metric)
+	}
+	return sum
+}
+
+// withhold has a hub push no record to any phone, and put off each answer for ever.
+func (n *hubNet) withhold(hub *replica) {
+	hub.Tamper = func(to *replica, m wire.Message) []wire.Message {
+		switch m.(type) {
+		case *wire.Push, *wire.Answer, *wire.Entries, *wire.Skip, *wire.Quiet:
+			if slices.Contains(n.phones, to) {
+				return nil
+			}
+		}
+		return []wire.Message{m}
+	}
+}
+
+func TestAPhoneGetsOneCopyInOneTripAndItsHubsShareTheWork(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, simnet.FieldPath, 24)
+	n.load(60, 2*time.Second)
+	admitted, duplicates := total("admitted", n.phones), total("duplicates", n.phones)
+	delays := n.load(60, 20*time.Second)
+	admitted, duplicates = total("admitted", n.phones)-admitted, total("duplicates", n.phones)-duplicates
+	atMost(t, "second copies", float64(duplicates)/float64(admitted), 0.1)
+	atMost(t, "the median", slices.Sorted(slices.Values(delays))[len(delays)/2], roundTrip*3/2)
+	atMost(t, "p99", p99(delays), 500*time.Millisecond)
+	for _, hub := range n.hubs {
+		atMost(t, "one hub's share of the pushes", float64(hub.Metric("pushed"))/float64(total("pushed", n.hubs)), 0.6)
+	}
+}
+
+func TestAPhoneAndItsStandbysTradeFewFrames(t *testing.T) {
+	t.Parallel()
+	const length = 10 * time.Second
+	n := newHubNet(t, syncnet.Lossless, 4)
+	reader, writers := n.phones[0], n.phones[1:]
+	load(n.Net, 30, 2*time.Second, writers, nil)
+	lists, fromReader := map[*replica]int{}, 0
+	reader.Spy = func(from *replica, m wire.Message) {
+		if _, is := m.(*wire.Entries); is {
+			lists[from]++
+		}
+	}
+	for _, hub := range n.hubs {
+		hub.Spy = func(from *replica, m wire.Message) {
+			switch m.(type) {
+			case *wire.Entries, *wire.Credit, *wire.Pull:
+				if from == reader {
+					fromReader++
+				}
+			}
+		}
+	}
+	load(n.Net, 30, length, writers, nil)
+	counts := []int{lists[n.hubs[0]], lists[n.hubs[1]], lists[n.hubs[2]]}
+	slices.Sort(counts)
+	atMost(t, "a standby's lists a second", float64(counts[1])/length.Seconds(), 4)
+	atMost(t, "the phone's messages to a hub a second", float64(fromReader)/3/length.Seconds(), 2)
+}
+
+func TestAPhoneLeavesAPusherThatWithholds(t *testing.T) {
+	t.Parallel()
+	delaysWith := func(liars int) (first, later []time.Duration) {
+		n := newHubNet(t, simnet.FieldPath, 24)
+		n.load(30, 3*time.Second)
+		for _, hub := range n.hubs[:liars] {
+			n.withhold(hub)
+		}
+		return n.load(30, 3*time.Second), n.load(30, 30*time.Second)
+	}
+	_, honest := delaysWith(0)
+	first, later := delaysWith(1)
+	atMost(t, "the worst delay when it begins to", slices.Max(first), 1500*time.Millisecond)
+	atMost(t, "the rise of the p99 afterwards", p99(later)-p99(honest), 150*time.Millisecond)
+}
+
+func TestEveryHubPushesWhileWritesAreFew(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, syncnet.Lossless, 12)
+	n.withhold(n.hubs[0])
+	for range 5 {
+		atMost(t, "a write's way", n.Spread(5*time.Second, n.phones[0].Write(), n.phones...), roundTrip+3*syncnet.Step)
+		n.Run(2 * time.Second)
+	}
+}
+
+func TestAPhoneHandsItsHubsTheWritesOfANeighbourThatHasNone(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, syncnet.Lossless, 4)
+	neighbour := n.addPhone()
+	neighbour.Engine.SetReliesOnHubs(false)
+	n.Link(neighbour, n.phones[0])
+	n.Run(2 * time.Second)
+	n.Poisson(30, n.Now().Add(10*time.Second), func() { n.phones[1].Write() })
+	for range 5 {
+		n.Run(time.Second)
+		atMost(t, "its write's way", n.Spread(5*time.Second, neighbour.Write(), n.phones...), 650*time.Millisecond)
+	}
+}

@@ -1,0 +1,86 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+)
+
+// This file deals the pushes of a reader that relies on its hubs.
+//
+// Every hub has every operation about as soon as the others do, so one is enough. That hub is the pusher, and pushes all that
+// it lists. The others stand by: they list seldom and push nothing. What a standby has listed and the pusher has not brought
+// within a grace is pulled, and counts as a lapse of the pusher's. The hub with the fewest lapses is the pusher.
+// While writes are few, second copies cost nothing, and every hub pushes. See journal/a-hub-at-peak.md.
+
+// hubChoice is the Reader's part in that.
+type hubChoice struct {
+	pusher *List // nil unless the other hubs stand by
+	// busyAt is when operations last came too fast for every hub to push them.
+	busyAt time.Time
+	// Since the last deal, so many operations have been admitted, and so many have had to be pulled from a standby.
+	dealtOps, lateOps int
+}
+
+// lapseMargin is how many more lapses than another hub the pusher may have. A deal in which every operation was late is one lapse.
+const lapseMargin = 0.5
+
+// dealToHubs is dealStripes for some hubs that keep up.
+func (r *Reader) dealToHubs(now time.Time, hubs []*List) {
+	if r.total.ops >= limit.HubCopiesRate || r.line.Thrifty || r.line.Narrow {
+		r.busyAt = now
+	}
+	last := r.pusher
+	r.pusher = nil
+	if now.Sub(r.busyAt) < limit.HubCopiesRest {
+		r.pusher = r.choosePusher(last, hubs)
+	}
+	for _, l := range hubs {
+		// The last pusher goes on for one more deal, since the next will not push what it has listed already.
+		if r.pusher == nil || l == r.pusher || l == last {
+			l.pushes = wire.Pushes{Stripe: wire.Stripe{Width: wire.Circle}}
+		} else {
+			l.pushes = wire.Pushes{Standby: true}
+		}
+	}
+}
+
+// choosePusher squares the share that was late, so that a hub which withholds falls far behind one that has lost a packet.
+// The salts break a tie, and so spread the readers evenly over the hubs.
+func (r *Reader) choosePusher(last *List, hubs []*List) *List {
+	if last != nil && r.lateOps > 0 {
+		share := float64(r.lateOps) / float64(max(r.dealtOps, r.lateOps))
+		last.lapses += share * share
+	}
+	best := slices.MinFunc(hubs, func(a, b *List) int {
+		return cmp.Or(cmp.Compare(a.lapses, b.lapses), cmp.Compare(a.salt[0], b.salt[0]))
+	})
+	if slices.Contains(hubs, last) && last.lapses < best.lapses+lapseMargin {
+		return last
+	}
+	return best
+}
+
+// firstLapses is what a new link starts with, so that a hub gains nothing by linking again.
+func (r *Reader) firstLapses() float64 {
+	if r.pusher == nil {
+		return 0
+	}
+	return r.pusher.lapses
+}
+
+// awaitsPusher reports whether what the link lists should come from another, which is the pusher.
+func (l *List) awaitsPusher() bool { return l.reader.pusher != nil && l.pushes.Stripe.Width == 0 }
+
+// noteFirstCopy takes in the first copy of an operation, which the link has pushed or has been asked for.
+func (l *List) noteFirstCopy(d Delivery, isPushed bool) {
+	if d.Op == nil || d.Op.Queued > 0 {
+		return
+	}
+	if isPushed && l == l.reader.pusher && !d.Op.Owed.Empty() || !isPushed && l.pushes.Standby {
+		l.reader.lateOps++
+	}
+}
