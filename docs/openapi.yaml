@@ -18,6 +18,12 @@ paths:
     post:
       operationId: execute
       summary: Save statements as one operation, which may write 10,000 rows and 1 MiB. The answer comes after the fsync.
+      description: |
+        Until the replica has caught up, a stale write that it lacks the right or the allowance for gets `catching_up`, since the grant may be on its way. So does a stale write or query that names an unknown table or column.
+
+        - If a request wrote nothing, its retry may lack `results`.
+        - A device that has lost its disk, or gone back to an earlier copy, knows the ids of the writes that it gets back, among its last 65,536 operations in each group. The retry of such a write gets its
+          `op` and `rows_affected`, and a `warning` in place of its `results`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ExecuteRequest"}}}
@@ -29,6 +35,10 @@ paths:
     post:
       operationId: query
       summary: Run a SELECT on one snapshot.
+      description: |
+        Building a view takes time for each operation in which the view differs from the present, and may take a minute at most. So the last two views are kept
+        for 30 seconds after their last queries, or until a grant, a verdict or the schema changes. One row needs no whole view: a `SELECT` from one table
+        with no subquery, whose `WHERE` has `column = value AND` for each column of the primary key, reads only the writes that bear on that row. That holds while the view has the present schema.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}
@@ -40,6 +50,12 @@ paths:
     post:
       operationId: subscribe
       summary: Follow a SELECT's answer.
+      description: |
+        Each event has the `synced`, `groups` and `unsynced_groups` of its answer. A change in those alone sends a `change` too, after about a second, with nothing added or removed.
+
+        A live query follows the rows, and not the clock: a query that asks for the time runs again only when something that it read has changed.
+        After each run a live query rests for four times as long as the shorter of its last two runs, so a scan of a large table uses a fifth of a core at most.
+        Up to eight live queries run at once, and no other query waits for them. Two of those turns are kept for queries that take under 50 ms.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}
@@ -513,7 +529,7 @@ paths:
 
         | field | |
         | --- | --- |
-        | `changes` | `[{"table", "verb", "row": [primary key], "sets": [{"column", "value", "add"}]}]`. A change with `"marker": true` writes nothing: it is a copy of the write that the operation settles. An update with no `sets` is a [tie](glossary.md) |
+        | `changes` | `[{"table", "verb", "row": [primary key], "sets": [{"column", "value", "add"}]}]`. A change with `"marker": true` writes nothing: it is a copy of the write that the operation settles. An update with no `sets` is a [tie](protocol/terms.md#tables) |
         | `grants`, `revokes`, `cut`, `marks`, `spares`, `withdraws`, `schema`, `founders`, `threshold` | the bodies of the other kinds |
         | `chains` | for each grant that it uses: that grant, the one it was made under, and so on up to the founders' |
         | `by` | the revocation, withdrawal or schema change that `reason` speaks of |
@@ -629,9 +645,9 @@ paths:
       description: |
         Answers with a plain SQLite database of the tables as they are now, with their indexes, views and triggers. A few things cannot be exported as they are:
 
-        - A generated column or an index may [give NULL in place of failing](schema.md#generated-columns-and-indexes) on some row, which a plain SQLite could not hold. The same goes for `instr` or a trim of two long values, on which a plain SQLite could take many minutes.
+        - A generated column or an index may [give NULL in place of failing](protocol/sql.md#generated-columns-and-indexes) on some row, which a plain SQLite could not hold. The same goes for `instr` or a trim of two long values, on which a plain SQLite could take many minutes.
           The column is then written as an ordinary column with its values, and the index is made partial, to leave out just those rows. Mend or delete the rows, and the next export is whole.
-        - A view or a trigger that [fails after a merge](schema.md#views-and-triggers-after-a-merge) is left out.
+        - A view or a trigger that [fails after a merge](protocol/sql.md#views-and-triggers-after-a-merge) is left out.
 
         The file then has a table `tidewatch_omitted (name, reason, sql)`, which lists each such thing with its definition. It also lists each erasable column, since the file has only handles, and each view that needs a replica's own functions. That table's row `tidewatch_groups` says which groups are not followed or not synced, if any.
       responses:

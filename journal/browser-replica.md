@@ -121,3 +121,20 @@ The Worker now allows itself ten failures in five minutes, of which two are kept
 
 Whoever names a founder has only its public key, and perhaps no replica. Remembering which peers came through a tunnel would protect only the laptop that they called.
 So a browser draws keys until ten chosen bits are zero, which takes a few tenths of a second, and other devices avoid such keys. One older key in 1,024 has the mark by chance, and the refusal says to make another.
+
+## As last measured
+
+The engine is about 60 MB, and downloads as about 9 MB with Brotli at its best (`-q 11 -w 24`), or 13 MB with gzip.
+
+`go test ./e2e/browser -run - -bench Join -benchtime 1x` has a browser join a group of 135,600 operations, root included, over loopback. Expect a phone to be slower.
+
+| three runs at fbdf0a4a, by WebSocket, on an idle 32-core EPYC | best | worst | the aim |
+| --- | --- | --- | --- |
+| operations a second | 5,160 | 4,040 | 4,000 |
+| a call's wait during the join, median | 27 ms | 33 ms | |
+| the same, p99 | 158 ms | 195 ms | |
+| the same, longest | 368 ms | 607 ms | 200 ms: **missed** |
+| the page's peak memory, of which a blank page takes about 160 | 373 MB | 385 MB | 250 MB: **missed** |
+| the memory that no other process shares, sampled | 255 MB | 262 MB | |
+| a later start, to the first rows | 1.3 s | 1.6 s | 2 s |
+| the same after a kill | 1.4 s | 1.5 s | |

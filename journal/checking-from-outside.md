@@ -471,7 +471,7 @@ The [benchmarks](../docs/benchmarks.md) go where this check does not, and have t
 - Six of 10,000 simulated runs were too slow with chains of large operations. Five on phones' links spent 31 to 72 s on anything but carrying first copies, which can itself take minutes. One on a faster link took 30.2 s in all.
 - In this check's own `own haste`, twelve members each feed a returning replica 1,500 valid writes a second. On a machine with a load average of 100 to 250, it took 350,000 of those in 35 s, and still lacked some of the honest 41,000.
   Beside it, ae9fc3f took 20 s once, and missed the 30 s once. On an idle machine of 32 cores, three runs each took 4.8, 6.8 and 20 s, against 3.8, 4.2 and 17 s for ae9fc3f. So such liars can keep a replica behind that is short of processor time (P8, P109). That is open as [hasty-liars-take-processor](bugs/hasty-liars-take-processor.md).
-- The 30 s are counted from when writes stop. While anyone writes, a bulk load under a role with an allowance is [paced](../docs/guarantees.md#how-much-it-can-slow-others-down), and can take minutes.
+- The 30 s are counted from when writes stop. While anyone writes, a bulk load under a role with an allowance is [paced](../SECURITY.md#how-much-it-can-slow-others-down), and can take minutes.
 
 ## The check of rules 4
 

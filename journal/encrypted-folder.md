@@ -68,3 +68,14 @@ That is 200 MB/s, where the processor's AES could do several GB/s. The library e
 With the padding, three replicas at 2,000 writes a second took 220, 221 and 197 µs plain, and 235, 233 and 210 encrypted, side by side.
 
 The first encrypted runs of `field` reported every write lost. The lab's checker had opened the log without the key. It now unlocks the folder, and the runs above passed its checks.
+
+## As last measured
+
+Encryption adds some processor time, and makes a start slower. These are three runs each on a busy x86 server. Any benchmark of [the lab](../docs/benchmarks.md) encrypts its replicas if `TIDEWATCH_PASSPHRASE_FILE` is set.
+
+| | plain | encrypted |
+| --- | --- | --- |
+| processor time for each operation, `bench field --nodes 3 --liars 0 --rate 2000 --history 20000` | 197 to 221 µs | 210 to 235 µs |
+| the same in a first download, `bench history --history 300000` | 64 to 70 µs | 74 to 86 µs |
+| a restart after that download | 0.5 to 1.2 s | 1.2 to 1.7 s |
+| unlocking | | 0.1 s and 64 MiB |

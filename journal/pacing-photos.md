@@ -55,3 +55,20 @@ Of the other twelve, eleven rise by less than a tenth, and one by 10.4%. The med
 
 Photos take only half of a lossy uplink, against 83% of the simulated one without loss. Each loss stops the requests for a round trip. More in flight would fill those gaps, with a queue that writes would wait in.
 Over loopback 32 MiB took 1.4 s, and 3,000 small values 3.6 s.
+
+## As last measured
+
+[`tidewatch-lab bench photos`](../docs/benchmarks.md#photos) sends a photo from one phone through a hub to another, over links of 750 kbit/s up, with a round trip of 100 ms and 2% loss.
+These are twelve runs with `--seconds 480`, on a busy x86 server, with the folders in memory.
+
+| | mean | range |
+| --- | --- | --- |
+| 3 MB to the hub, which is killed half way | 60 s | 58 to 63 |
+| from the hub to the second phone | 33 s | 31 to 34 |
+| the share of the uplink that photos take | 53% | 53 to 55 |
+| p90 of other writes, without photos | 210 ms | 203 to 219 |
+| p90 of other writes, beside photos | 265 ms | 258 to 273 |
+| p99 of other writes, without photos | 460 ms | 416 to 535 |
+| p99 of other writes, beside photos | 437 ms | 399 to 466 |
+
+On a server's disk, values [delay other writes just as little](last-copies-of-values.md#do-values-delay-writes). A phone's slower flash has not been measured.

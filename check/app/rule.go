@@ -69,7 +69,7 @@ func Union(a, b []*Rule) []*Rule {
 }
 
 // Allows reports whether the schema that is made of some rules and their pasts allows an amount.
-// See "Concurrent changes" in docs/schema.md.
+// See "Concurrent changes" in docs/protocol/sql.md.
 func Allows(rules []*Rule, amount int64) bool {
 	for _, r := range rules {
 		rules = Union(rules, r.Past)

@@ -5,30 +5,36 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 
 ## Open
 
-The list of [known issues](../../README.md#known-issues) says what each means for a user.
+### Someone reads or acts who must not
 
-- [both-seem-revoked](both-seem-revoked.md): two reinstated devices that each take the other for revoked do not sync until a third brings the news
-- [crowded-row-slows-writes](crowded-row-slows-writes.md): a liar who has inserted one row tens of thousands of times makes writes wait with each further insert
-- [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passes its trial though the device cannot pay for all of it
-- [first-pull-waits](first-pull-waits.md): a large rejoin over a lossy link often shows its first operation after more than five round trips
-- [forecast-misses-standby-grant](forecast-misses-standby-grant.md): a forecast calls writes cancelled that stay live
-- [former-member-floods-lobby](former-member-floods-lobby.md): a former member at an unknown member's own address can keep it from shaking hands
-- [gorm-cannot-drop-column](gorm-cannot-drop-column.md): GORM's `DropColumn` is refused, and its `TranslateError` translates nothing
-- [hasty-liars-take-processor](hasty-liars-take-processor.md): members who feed valid writes quickly keep a replica behind that is short of processor time
-- [heads-drain-allowance](heads-drain-allowance.md): a thief's heads spend an honest volunteer's allowance
-- [held-writes-show-late](held-writes-show-late.md): a verified write can wait up to a minute for room in the frontier
-- [hops-add-up](hops-add-up.md): 50,000 cancelled ancestors take over 30 s to cross more than three hops
-- [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out in a large table
-- [liars-quota-grows](liars-quota-grows.md): a lying member can have cancelled branches stored again and again, where once is promised
-- [many-grants](many-grants.md): with 1.8 million live grants a start takes 6 to 10 s
-- [membership-leaks](membership-leaks.md): every device learns each member's key, role and group
-- [old-key-taken-for-browser](old-key-taken-for-browser.md): one key in 1,024 from the first release is refused as a founder's
-- [peak-backlog](peak-backlog.md): a surge among 40,000 writers feeds its own backlog
-- [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): retiring a member on whom a thief had planted a grant has every replica store the thief's cancelled work
-- [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): a raise of an allowance misses a paid grant that its drafter did not hold
-- [retired-founders-still-act](retired-founders-still-act.md): a threshold of retired founders can still act
-- [revocations-carry-branches](revocations-carry-branches.md): a second stolen key that can revoke carries in a thousand branches with each revocation
-- [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): under rules 1, a follower that has missed a revocation in its group serves the root to the revoked key
-- [rules-1-ticket-readmits](rules-1-ticket-readmits.md): under rules 1, another group's ticket admits a revoked key
-- [slow-seeds](slow-seeds.md): on slow links, thieves' devices get most of the uplink, and honest replicas take minutes to converge
-- [twin-starves-large-write](twin-starves-large-write.md): while a folder and its copy both run, a write that takes over 18 s to cross does not arrive
+- [retired-founders-still-act](retired-founders-still-act.md): Whoever holds a whole threshold of any earlier set of founders' keys can still act as the founders, by leaving the succession out of its past. Destroy retired keys.
+- [rules-1-revoked-key-reads](rules-1-revoked-key-reads.md): If a grant was made in a group under rules 1, a member who has not heard of its revocation there goes on serving shared rows to the revoked key, and a renewal that has not heard of it lets the key back in. After the upgrade, [renew the group](../../docs/upgrading.md#grants-that-were-made-under-rules-1).
+- [rules-1-ticket-readmits](rules-1-ticket-readmits.md): A key whose grant from rules 1 was revoked before its group was renewed can join another group, if it gets a ticket for that one.
+- [membership-leaks](membership-leaks.md): Every device learns the key, role and group of every member. A device that was once revoked shows its own grants even to a revoked key, and any device shows them to a thief that it dials under a fresh key. A stolen coordinator can add twice its allowance to its group.
+
+### Converging late, and stalls
+
+- [peak-backlog](peak-backlog.md): With 40,000 writers, a replica that a surge has put over 150,000 operations or a minute behind does not recover while the load lasts. Each write then needs dozens of extra operations to name its parents, which feeds the backlog. At the peak rate, a stall or a network split can also take minutes to heal, or never heal on machines with no time to spare.
+- [crowded-row-slows-writes](crowded-row-slows-writes.md): A member who has inserted one row tens of thousands of times can make other writes wait with each further insert, for a second or more if the row has many counters. The member's [share](../../SECURITY.md#how-much-it-can-slow-others-down) limits how often, unless a separately enrolled key made the earlier inserts. Members who keep crafting such changes can also keep a replica that is short of processor time from catching up within 30 s.
+- [held-writes-show-late](held-writes-show-late.md): A verified write can take 8 s to show while thousands of lagging devices write at the peak rate, or while a lying member with dozens of keys floods a replica. It can take a minute if its author never pauses, or if the liar has thousands of keys and claims a backlog.
+- [slow-seeds](slow-seeds.md): About one simulated run in nine with slow links and thieves takes over 30 s to converge, and some take minutes. Only a part of the delay is shown to be unavoidable.
+- [former-member-floods-lobby](former-member-floods-lobby.md): A former member can keep a new member from connecting to a replica that does not know the new member yet. That takes thousands of calls a second, from the new member's own IP address.
+- [many-grants](many-grants.md): A start reads every live grant. If a stolen key with no allowance has made 1.8 million grants, a start takes 6 to 10 s until the key is revoked, and a write waits about half a second during the revocation.
+- [both-seem-revoked](both-seem-revoked.md): Two devices that thieves had revoked, and that are reinstated, may each take the other for revoked. They sync only once a third device brings the news.
+- [hasty-liars-take-processor](hasty-liars-take-processor.md): Twelve members who write quickly can keep a slow replica with one honest peer behind for about a minute, if the honest backlog is the work of very few separately enrolled members.
+- [hops-add-up](hops-add-up.md): A write with 50,000 cancelled ancestors takes about nine seconds for each hop, so replicas that are four hops apart take over 30 s to converge.
+- [twin-starves-large-write](twin-starves-large-write.md): While a folder and its copy both run with one key, a write that takes over 18 s to cross their link does not arrive. Stop one of them.
+- [first-pull-waits](first-pull-waits.md): If one of its first packets is lost, a meeting takes over five round trips to bring its first operation.
+- [forecast-misses-standby-grant](forecast-misses-standby-grant.md): If a standby grant opens a key's fifth branch, a replica can prepare for the wrong verdicts, and writes then wait while it corrects them.
+
+### Other promises
+
+- [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): Once some 300,000 rows have been removed or replaced, `tidewatch_conflicts` can time out. For removed rows each try gets further, until a restart or a revocation.
+- [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): If a thief gives an honest member a grant, and that member is later revoked, every replica stores the thief's cancelled work from before the grant.
+- [liars-quota-grows](liars-quota-grows.md): A lying member can make a peer store [its quota](../../SECURITY.md#what-it-can-cost) of a revoked key's cancelled branches again and again, after ever longer waits. If the revoked key could grant, there is no quota.
+- [heads-drain-allowance](heads-drain-allowance.md): A thief who keeps thousands of concurrent operations in being can spend an honest writer's allowance. The writer gets `allowance_spent`, and needs a top-up.
+- [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): Raising a role's allowance misses the grants that an offline coordinator has made meanwhile. Run the statement again to reach them.
+- [old-key-taken-for-browser](old-key-taken-for-browser.md): About one key in 1,024 that the first release made is taken for a browser's, and refused as a new founder's. Make another key with `tidewatch id` in a new folder.
+- [revocations-carry-branches](revocations-carry-branches.md): In a database that began under rules 1, two stolen coordinators can have every device store thousands of cancelled branches of 1 MB each. An upgrade does not end that.
+- [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): A CSV file that costs more than the device's allowance passes `--dry-run`. The import then saves a part, and names the line at which it stopped.
+- [gorm-cannot-drop-column](gorm-cannot-drop-column.md): GORM's `DropColumn` is refused, so run `ALTER TABLE ... DROP COLUMN`. Its `TranslateError` does nothing, so match `tidewatch.ErrConstraint`.

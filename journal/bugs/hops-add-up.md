@@ -21,7 +21,7 @@ charges nothing for signatures or validation, and a sixth hop would miss again.
 Shorter forms were then tried, by compressing each part of an answer with DEFLATE. The five hops took 31 s in place of 46, with no charge for compressing. That still misses, and would change the wire, so it was not kept.
 
 **Why no fix is possible.** Take two histories. In one the write is valid. In the other a liar offers the first replica the same operations, and withholds the last ancestor. Until that replica has its verdict,
-every replica has seen just the same in both. In the second, [the guarantees](../../docs/guarantees.md#what-it-can-cost) let only the liar's own peer store the ancestors, and an operation can be validated only against a stored past.
+every replica has seen just the same in both. In the second, [the guarantees](../../SECURITY.md#what-it-can-cost) let only the liar's own peer store the ancestors, and an operation can be validated only against a stored past.
 So the next replica cannot begin to validate until the first has ended, and likewise at each hop. Each takes at least the processor time for all the ancestors, which is 5 s for 50,000 at 100 µs.
 Any cure gives up the bound on how far a liar's operations spread, or makes the write invalid.
 

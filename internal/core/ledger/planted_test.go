@@ -14,7 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
-// These tests attack the table of ranks in docs/guarantees.md with grants that a thief plants on others.
+// These tests attack the table of ranks in SECURITY.md with grants that a thief plants on others.
 
 var ranks = []string{"steward", "lead", "coordinator", "volunteer", "observer"}
 

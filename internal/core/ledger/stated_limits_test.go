@@ -14,7 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 )
 
-// These tests hold what is safe about some of the limits in docs/guarantees.md: nothing is erased, and whoever is affected is told.
+// These tests hold what is safe about some of the limits in SECURITY.md: nothing is erased, and whoever is affected is told.
 
 func wantAlert(t *testing.T, r *ledgertest.Replica, on op.Key, kind string, about op.Key) {
 	t.Helper()

@@ -401,7 +401,7 @@ func (p *replay) transaction(o oracle, number int, tx transaction, outcomes []ou
 		theirs := p.ask(o, sql, ours)
 		if isIgnoredFailure(sql, *ours, theirs) {
 			p.totals.add("schemas given up, as OR IGNORE skipped a row on which SQLite's generated column fails")
-			p.Skip("this difference is in docs/schema.md")
+			p.Skip("this difference is in docs/protocol/sql.md")
 		}
 		if ours.err != nil && (theirs.err == nil || !isSameError(ours.err, theirs.err)) {
 			return p.skip(number, ours, theirs.err == nil)
@@ -444,7 +444,7 @@ func isIgnoredFailure(sql string, ours, theirs outcome) bool {
 	return ours.err == nil && isMalformed && strings.Contains(sql, " OR IGNORE ") && strings.Contains(sql, "NULL")
 }
 
-// isMiscounted recognises the other, which is in docs/schema.md too. After INSERT OR REPLACE, SQLite's count of
+// isMiscounted recognises the other, which is in docs/protocol/sql.md too. After INSERT OR REPLACE, SQLite's count of
 // broken deferred keys can be too high, and it refuses a commit in which its own check finds none.
 func isMiscounted(o oracle, statements []string, theirs outcome) bool {
 	isRefused := theirs.err != nil && strings.Contains(theirs.err.Error(), "FOREIGN KEY")
