@@ -100,6 +100,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [changing-groups.md](changing-groups.md): gaining, losing, hiding and dropping a group
 - [link-cost.md](link-cost.md): what a frame costs on each transport
 - [where-the-delay-goes.md](where-the-delay-goes.md): the second round of pulls, lost packets, and when to show
+- [where-the-time-goes.md](where-the-time-goes.md): 1,000 replicas stage by stage, beside the limit, and why the last are last
 - [when-to-relay.md](when-to-relay.md): relaying after validation, against after the signature alone
 - [falling-behind.md](falling-behind.md): why releasing 100 starved replicas collapsed 1,000, and showing few heads as the cure
 - [recovery.md](recovery.md): what kept real processes from recovering, and liars against stripes and the frontier
