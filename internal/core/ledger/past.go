@@ -20,6 +20,8 @@ type Past struct {
 	at, from []Pos
 	// prefix, unless it is zero, takes the place of from, and stands for the operations up to it.
 	prefix Pos
+	// endsAtPrefix says that the prefix takes the place of at too.
+	endsAtPrefix bool
 
 	atVersions, fromVersions versionSet
 
@@ -71,6 +73,9 @@ func (l *Ledger) PrefixView(length Pos) (*Past, error) {
 	return p, err
 }
 
+// EndAtPrefix leaves the later operations out of a PrefixView, which then has just what showed when the log had that length.
+func (p *Past) EndAtPrefix() { p.endsAtPrefix, p.atVersions = true, p.fromVersions }
+
 // TurningPoints lists, ascending, the operations after a position whose coming could change the
 // verdicts on earlier ones. They are the barriers, those that fit the mark of an earlier barrier, and the makers of standby grants.
 func (l *Ledger) TurningPoints(after Pos) []Pos {
@@ -108,6 +113,9 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	if err != nil {
 		return View{}, fmt.Errorf("finding a past version: %w", err)
 	}
+	if p.endsAtPrefix {
+		notAt = notFrom
+	}
 	s := p.source
 	s.unseen = notAt.Intersect(notFrom)
 	if p.prefix != 0 {
@@ -130,7 +138,7 @@ func (p *Past) View(ctx context.Context) (View, error) {
 	v.setVerdicts(p.authority.Verdicts(), p.authority, j, false)
 	v.Cancelled, v.costs = v.Cancelled.Union(notAt), new(viewCosts)
 	v.absent, v.hidden = notAt, bitmap.Set{}.With(hidden, nil)
-	if len(p.at) > 0 {
+	if len(p.at) > 0 || p.endsAtPrefix {
 		v.Catalog = s.schemas.under(p.atVersions)
 	}
 	if err := s.failure(); err != nil {

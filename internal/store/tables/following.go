@@ -72,6 +72,7 @@ func (f *fold) removeRows(keys []string) {
 			t.null(values, row)
 			f.db.exec(deleteRow{t}, primary...)
 			f.hash.note(t.partitionOf(primary), t.element(values, &f.buf), false)
+			f.changed.note(t, key)
 			f.unsaved++
 		}
 		f.rows.trim(f.options.CacheBytes)

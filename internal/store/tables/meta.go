@@ -98,6 +98,7 @@ func (f *fold) saveSums() {
 func (f *fold) clearHash() {
 	f.db.script(`DELETE FROM _tw_sums`)
 	f.hash, f.savedSums = rowHash{}, nil
+	f.changed.forget()
 }
 
 func (f *fold) loadSums() error {

@@ -48,7 +48,7 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 		return err
 	}
 	f.rows.open(s.states, f.options)
-	f.view = s.view
+	f.view, f.changed = s.view, s.changed.fork()
 	if s.Catalog != nil {
 		f.describe(s.Catalog)
 		return sandbox.FeedFullTexts(f.db.conn.Conn, s.Catalog)

@@ -136,6 +136,7 @@ func (t *Tables) AdvanceFrom(r *Speculation, log *oplog.Reader, v ledger.View, f
 	if t.fold.db.ok(r.fold.db.err) {
 		t.store.Adopt(r.conn)
 		r.fold.workers.stop()
+		r.fold.changed = t.fold.changed.adopting(&r.fold.changed)
 		t.fold, t.flushed, r.conn = r.fold, false, nil
 		t.rowIDs = append(r.rowIDs.later(), t.rowIDs...)
 	}
