@@ -119,6 +119,7 @@ func (s *server) readRoutes() []route {
 		{"POST /v1/query", s.query},
 		{"POST /v1/subscribe", s.subscribe},
 		{"GET /v1/changes", bodiless(s.changes)},
+		{"GET /v1/rows", bodiless(s.rows)},
 		{"POST /v1/streams", s.openShared},
 		{"POST /v1/streams/{stream}", call(s.editShared)},
 

@@ -133,7 +133,7 @@ key or its name.`,
 	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, topUpAction), direct(g, renewAction), acceptCommand(g), direct(g, renameAction), ticketsCommand(g), direct(g, revokeAction), direct(g, recutAction), direct(g, unrevokeAction), replaceCommand(g),
 		foundersCommand(g), proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
-	group("Files:", exportCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g), wipeCommand(g), encryptCommand(g), passphraseCommand(g))
+	group("Files:", exportCommand(g), rowsCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g), wipeCommand(g), encryptCommand(g), passphraseCommand(g))
 	root.AddCommand(versionCommand(g))
 	return root
 }

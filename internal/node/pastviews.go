@@ -17,6 +17,8 @@ type pastViews struct {
 	life context.Context
 	busy *sync.WaitGroup // the node's, which counts each view that is kept
 
+	rewinding sync.Mutex // is held while a view is built for a stream of rows
+
 	mu   sync.Mutex
 	kept []*keptView // the one that was used last comes last
 }

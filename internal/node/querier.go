@@ -124,22 +124,29 @@ func (q *Query) timedOn(ctx context.Context, snapshot *replica.Snapshot) (result
 
 // beginPast begins the view that q asks for.
 func (r *querier) beginPast(ctx context.Context, q *Query) (*replica.PastView, error) {
-	var past *ledger.Past
-	latest, err := onceShown(r.locks, r.projector, func() (*replica.Snapshot, error) {
+	latest, past, err := r.beginView(func() (*ledger.Past, error) {
 		named, err := r.replica.Positions(slices.Concat(q.At, q.From))
 		if err != nil {
 			return nil, err
 		}
-		if past, err = r.replica.Ledger.PastView(named[:len(q.At):len(q.At)], named[len(q.At):]); err != nil {
-			return nil, err
-		}
-		r.locks.step.Unlock()
-		defer r.locks.step.Lock()
-		return r.projector.flush()
+		return r.replica.Ledger.PastView(named[:len(q.At):len(q.At)], named[len(q.At):])
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer latest.Release()
 	return latest.Past(ctx, past)
+}
+
+// beginView runs begin between saves, and also gives the flushed snapshot of that moment, which the caller releases.
+func (r *querier) beginView(begin func() (*ledger.Past, error)) (latest *replica.Snapshot, past *ledger.Past, err error) {
+	latest, err = onceShown(r.locks, r.projector, func() (_ *replica.Snapshot, err error) {
+		if past, err = begin(); err != nil {
+			return nil, err
+		}
+		r.locks.step.Unlock()
+		defer r.locks.step.Lock()
+		return r.projector.flush()
+	})
+	return latest, past, err
 }

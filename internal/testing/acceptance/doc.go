@@ -6,6 +6,7 @@
 //	groups   who follows and reads which group
 //	members  tickets, renewals and the founders' proposals
 //	catchup  first downloads, restores, repairs, drops and files
+//	copying  streams of rows, and the copies that are built from them
 //	cost     what an operation allocates
 package acceptance
 
