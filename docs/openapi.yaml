@@ -111,6 +111,22 @@ paths:
               x-item: {$ref: "#/components/schemas/Change"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/rows:
+    get:
+      operationId: rows
+      summary: Follow the rows that appear, change and vanish, for a copy elsewhere.
+      parameters:
+        - {name: table, in: query, schema: {type: array, items: {type: string}}, description: "The default is all of the app's tables."}
+        - {name: after, in: query, schema: {type: string}, description: "The `resume` of a mark. By default the stream begins with all rows."}
+      responses:
+        "200":
+          description: An open stream. If it fails, its last line is a Failure.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/RowEvent"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/streams:
     post:
       operationId: openStream
@@ -1903,6 +1919,26 @@ components:
       type: object
       required: [table, verb, row, sets]
       description: A RowChange is what an operation did to one row.
+    RowEvent:
+      properties:
+        kind: {type: string, enum: [reset, resumed, create, drop, insert, update, delete, mark]}
+        table: {allOf: [{$ref: '#/components/schemas/Table'}], description: '`table` comes with each event that concerns one.'}
+        rows: {items: {items: {$ref: '#/components/schemas/Value'}, type: array}, type: array, description: '`rows` has whole rows, in the order of the table''s columns.'}
+        keys: {items: {items: {$ref: '#/components/schemas/Value'}, type: array}, type: array, description: '`keys` has primary keys, in the order of the table''s key.'}
+        mark: {$ref: '#/components/schemas/RowMark'}
+      type: object
+      required: [kind]
+      description: A RowEvent is one step of a stream of rows.
+    RowMark:
+      properties:
+        resume: {type: string, description: '`resume` is what a later stream takes, to go on from here.'}
+        position: {type: integer, format: int64, description: '`position` counts the operations that were visible.'}
+        synced: {type: boolean, description: '`synced`, `groups` and `unsynced_groups` say what the tables cover, as they do in a query''s answer.'}
+        groups: {items: {type: string}, type: array}
+        unsynced_groups: {items: {type: string}, type: array}
+      type: object
+      required: [resume, position, synced]
+      description: A RowMark is a point at which a copy equals the replica's tables.
     RowSet:
       properties:
         column: {type: string}

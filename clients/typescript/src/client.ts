@@ -1,6 +1,7 @@
 import { TidewatchError } from "./errors.js";
 import { decode, decodeColumns, encode, type Params, type Value } from "./json.js";
 import { FateQueue, LiveAnswer, shaped } from "./live.js";
+import { followRows, type RowEvent, type RowOptions } from "./rows.js";
 import { read, SharedStream } from "./shared.js";
 import { asBlob, backOff, type Connection, failure, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
@@ -138,6 +139,15 @@ export class Tidewatch {
         seen.set(change.op, news);
       }
     });
+  }
+
+  /**
+   * Yields the rows that appear, change and vanish, from whatever cause. A copy that takes the events in order equals the tables at each `mark`.
+   * After a broken connection it yields `resumed`, or `reset` if there has been no mark, and goes on from the last mark.
+   * It fails with `not_found` if the replica cannot resume from there. Then begin again without `after`.
+   */
+  rows(options: RowOptions = {}): AsyncGenerator<RowEvent, void> {
+    return followRows(this.#transport, options);
   }
 
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */

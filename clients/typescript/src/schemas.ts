@@ -852,6 +852,32 @@ export interface components {
             /** `marker` says that the change writes nothing: it is a copy of the one that its operation settles. */
             marker?: boolean;
         };
+        /** A RowEvent is one step of a stream of rows. */
+        RowEvent: {
+            /** @enum {string} */
+            kind: "reset" | "resumed" | "create" | "drop" | "insert" | "update" | "delete" | "mark";
+            /** `table` comes with each event that concerns one. */
+            table?: components["schemas"]["Table"];
+            /** `rows` has whole rows, in the order of the table's columns. */
+            rows?: components["schemas"]["Value"][][];
+            /** `keys` has primary keys, in the order of the table's key. */
+            keys?: components["schemas"]["Value"][][];
+            mark?: components["schemas"]["RowMark"];
+        };
+        /** A RowMark is a point at which a copy equals the replica's tables. */
+        RowMark: {
+            /** `resume` is what a later stream takes, to go on from here. */
+            resume: string;
+            /**
+             * Format: int64
+             * `position` counts the operations that were visible.
+             */
+            position: number;
+            /** `synced`, `groups` and `unsynced_groups` say what the tables cover, as they do in a query's answer. */
+            synced: boolean;
+            groups?: string[];
+            unsynced_groups?: string[];
+        };
         /** A RowSet is what a write did to one column. */
         RowSet: {
             column: string;

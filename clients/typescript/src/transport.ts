@@ -22,7 +22,7 @@ export interface Connection {
 export interface Request {
   method: "GET" | "POST" | "DELETE";
   path: string;
-  query?: Record<string, string | number | boolean | undefined>;
+  query?: Record<string, string | string[] | number | boolean | undefined>;
   body?: object;
   signal?: AbortSignal;
   /** The call stores something, so a failure must say whether it may have. */
@@ -130,7 +130,7 @@ export class Transport {
     const { url: base, token, fetch: send = fetch } = this.#connection;
     const url = new URL(path, typeof base === "string" ? base : await exchange.wait(async () => base()));
     for (const [name, value] of Object.entries(query)) {
-      if (value !== undefined) url.searchParams.set(name, String(value));
+      for (const each of [value ?? []].flat()) url.searchParams.append(name, String(each));
     }
     const session = this.session.token;
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", Accept: accept, ...(session && { [sessionHeader]: session }) };

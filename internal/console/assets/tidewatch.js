@@ -377,7 +377,7 @@ var Transport = class {
     const { url: base, token: token2, fetch: send = fetch } = this.#connection;
     const url = new URL(path, typeof base === "string" ? base : await exchange.wait(async () => base()));
     for (const [name, value] of Object.entries(query)) {
-      if (value !== void 0) url.searchParams.set(name, String(value));
+      for (const each of [value ?? []].flat()) url.searchParams.append(name, String(each));
     }
     const session = this.session.token;
     const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json", Accept: accept, ...session && { [sessionHeader]: session } };
@@ -454,6 +454,24 @@ var Transport = class {
     }
   }
 };
+
+// src/rows.ts
+function eventOf({ table, rows, keys, ...rest }) {
+  if (!table) return rest;
+  const columns = table.columns.map((column) => column.name);
+  return { ...rest, table, ...rows && { rows: shaped(columns, rows) }, ...keys && { keys: shaped(table.key, keys) } };
+}
+function followRows(transport, { tables, after, signal }) {
+  const next = () => ({ method: "GET", path: "/v1/rows", query: { table: tables, after }, signal });
+  return transport.follow(next, async function* (lines) {
+    for await (const text of lines) {
+      const line = decode(text);
+      if (line.error) throw failure(line);
+      after = line.mark?.resume ?? after;
+      yield eventOf(line);
+    }
+  });
+}
 
 // src/shared.ts
 var Link = class {
@@ -718,6 +736,14 @@ var Tidewatch = class {
         seen.set(change.op, news);
       }
     });
+  }
+  /**
+   * Yields the rows that appear, change and vanish, from whatever cause. A copy that takes the events in order equals the tables at each `mark`.
+   * After a broken connection it yields `resumed`, or `reset` if there has been no mark, and goes on from the last mark.
+   * It fails with `not_found` if the replica cannot resume from there. Then begin again without `after`.
+   */
+  rows(options = {}) {
+    return followRows(this.#transport, options);
   }
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
   async conflicts(options) {
