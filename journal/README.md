@@ -64,6 +64,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [conflicts-and-settlements.md](conflicts-and-settlements.md): conflicts and settlements
 - [lives.md](lives.md): lives: keeping apart the rows that one key has had
 - [cost-of-rules-4.md](cost-of-rules-4.md): twenty replicas at peak, before and after rules 4
+- [a-stream-of-rows.md](a-stream-of-rows.md): a true copy elsewhere, from the fold's keys and a rewound copy of the tables
 - [asking-the-fold.md](asking-the-fold.md): who has overwritten whom, without a second merge
 - [purges-in-hindsight.md](purges-in-hindsight.md): a dropped constraint keeps nothing that a thief had hidden
 - [adjustments.md](adjustments.md): changes that no person asked for, and why they beat nobody

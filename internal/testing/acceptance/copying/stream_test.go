@@ -196,3 +196,17 @@ func TestAnOldDiskGivesNoStream(t *testing.T) {
 		acceptance.WantCode(t, tidewatch.ErrCatchingUp, newReader(t).open(phone))
 	})
 }
+
+// The fold then starts its copy from nothing, and so meets none of the later rows.
+func TestAStreamResumesFromNearTheStartOfTheLog(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		db := acceptance.Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`)
+		exec(t, db, `INSERT INTO t VALUES (0)`)
+		r := following(t, db)
+		for id := range 30 {
+			exec(t, db, `INSERT INTO t VALUES (? + 1)`, id)
+		}
+		must(0, r.open(db))
+		r.catchUp(db)
+	})
+}
