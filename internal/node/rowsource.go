@@ -39,7 +39,7 @@ func (s rowSource) Query(ctx context.Context, snapshot *replica.Snapshot, st san
 }
 
 func (s rowSource) Rewound(ctx context.Context, length replica.Pos) (rewound *replica.Snapshot, err error) {
-	r := s.node.querier
+	r := &s.node.querier
 	r.past.rewinding.Lock()
 	defer r.past.rewinding.Unlock()
 	if err := ctx.Err(); err != nil {
