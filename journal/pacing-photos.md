@@ -58,7 +58,7 @@ Over loopback 32 MiB took 1.4 s, and 3,000 small values 3.6 s.
 
 ## As last measured
 
-[`tidewatch-lab bench photos`](../docs/benchmarks.md#photos) sends a photo from one phone through a hub to another, over links of 750 kbit/s up, with a round trip of 100 ms and 2% loss.
+[`tidewatch-lab bench photos`](../lab/README.md#photos) sends a photo from one phone through a hub to another, over links of 750 kbit/s up, with a round trip of 100 ms and 2% loss.
 These are twelve runs with `--seconds 480`, on a busy x86 server, with the folders in memory.
 
 | | mean | range |

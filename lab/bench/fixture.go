@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package bench holds the benchmarks, which docs/benchmarks.md describes.
+// Package bench holds the benchmarks, which lab/README.md describes.
 package bench
 
 import (

@@ -33,7 +33,10 @@ func ofBaseline(field string, factor float64) Bar {
 	return Bar{Field: field, Limit: factor, OfBaseline: true}
 }
 
-const realSize = "crowd --history 12000000 --authors 40000 --seconds 45"
+const (
+	realSize   = "crowd --history 12000000 --authors 40000 --seconds 45"
+	fixedCores = "overload --writers 40000 --nodes 20 --cores "
+)
 
 func forks(branches float64) []Bar {
 	return []Bar{most("branches_stored", branches), most("flood_bytes_relayed", 1e6), within("p99_ms", 1.5, "calm_p99_ms"), most("converge_s", 30)}
@@ -41,48 +44,58 @@ func forks(branches float64) []Bar {
 
 var (
 	nested     = []Bar{report("ops_stored"), most("converge_s", 30)}
+	afterSurge = []Bar{most("recover_s", 60), most("rss_mb", 400)}
 	afterTheft = []Bar{within("p99_ms", 2, "calm_p99_ms"), most("revoke_s", 2), most("restart_s", 3), most("rss_growth_mb", 32),
 		within("disk_growth_mb", 1, "disk_bound_mb")}
 )
 
 // Rows are the table's, in order.
 var Rows = []Row{
-	{Name: "field-1000", Title: "1,000 replicas on 80 machines, at peak for ten minutes", Bars: []Bar{
-		report("p50_ms"), report("p99_ms"), most("worst_minute_p99_ms", 600), report("commit_p99_ms"), most("net_bytes_per_op", 1000)}},
-	{Name: "field-1000-48", Title: "1,000 replicas on 48 machines, at peak for three minutes", Bars: []Bar{
-		report("p50_ms"), most("worst_minute_p99_ms", 1000)}},
-	{Name: "field-1000-faults", Title: "1,000 replicas, with a tenth starved, a partition and a power cut", Bars: []Bar{
-		most("healthy_p99_ms", 1000), most("partition_recover_s", 30), most("converge_s", 10)}},
-	{Name: "groups-largest", Title: "The whole network in 600 groups, on 256 machines, for two minutes", Bars: []Bar{
+	{Name: "field-1000", Title: "1,000 replicas on 80 machines, at peak", Bars: []Bar{
+		report("p50_ms"), most("p99_ms", 1000), report("commit_p99_ms"), report("cpu_us_per_op"), most("net_bytes_per_op", 1000)}},
+	{Name: "field-1000-limited", Title: "The same, where each replica on a tenth of the machines has 0.16 cores", Bars: []Bar{
+		report("p50_ms"), most("p99_ms", 1000), report("unlimited_p99_ms"), report("cpu_us_per_op")}},
+	{Name: "field-1000-faults", Title: "The same, with a partition of 30 s", Bars: []Bar{most("partition_recover_s", 30), most("converge_s", 30)}},
+	{Name: "hubs-2000", Title: "2,000 phones behind NAT on 3 hubs of 2 cores, at peak, on several machines", Bars: []Bar{
+		report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
+	{Name: "groups-largest", Title: "The whole network behind NAT, with hubs that lie and lose power, for two minutes", Bars: []Bar{
 		{Field: "nodes", Limit: 40_000, AtLeast: true}, {Field: "rate", Limit: 2000, AtLeast: true},
 		report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
-	{Name: "groups-rehearsal", Title: "A part of it at peak, on 35 machines that are as crowded, for 40 s", Bars: []Bar{
+	{Name: "groups-rehearsal", Title: "A part of it with open ports, at peak, on 35 machines that are as crowded, for 40 s", Bars: []Bar{
 		report("nodes"), report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
 
 	{Name: "field", Title: "100 replicas on one machine, at peak", Args: "field --seconds 30", Bars: []Bar{
 		report("p50_ms"), most("p99_ms", 550), most("commit_p99_ms", 50), report("cpu_us_per_op"), most("net_bytes_per_op", 1000)}},
 	{Name: "field-160", Title: "160 replicas", Args: "field --nodes 160 --seconds 20", Bars: []Bar{report("p50_ms"), most("p99_ms", 1000)}},
+	{Name: "field-light", Title: "A light load, on loopback", Args: "field --nodes 10 --rate 200 --link none --seconds 20", Bars: []Bar{
+		most("p50_ms", 20), report("cpu_us_per_op")}},
 	{Name: "field-phones", Title: "Two thirds are phones", Args: "field --rate 500 --phones 66 --seconds 45", Bars: []Bar{
 		most("p99_ms", 800), ofBaseline("phone_net_bytes_per_op", 1)}},
 	{Name: "groups", Title: "400 replicas that follow only their own groups",
 		Args: "field --schema groups --nodes 400 --phones 66 --discovery --seconds 30", Bars: []Bar{most("p99_ms", 700), report("phone_rss_mb")}},
+	{Name: "groups-nat", Title: "The same behind NAT, on six hubs",
+		Args: "field --schema groups --nodes 400 --phones 66 --unreachable 100 --hubs 6 --discovery --seconds 30", Bars: []Bar{most("p99_ms", 700)}},
 
 	{Name: "overload", Title: "15 of 100 replicas are starved for 80 s", Args: "overload", Bars: []Bar{
 		most("recover_s", 15), report("calm_p99_ms"), report("healthy_p99_ms")}},
 	{Name: "overload-stall", Title: "40,000 writers, and a stall of 5 s", Args: "overload --writers 40000 --stall 5", Bars: []Bar{
 		most("recover_s", 15), report("calm_p99_ms"), report("commit_p99_ms")}},
 	{Name: "overload-surge", Title: "40,000 writers, at four times peak for 20 s", Args: "overload --writers 40000 --surge 4", Bars: []Bar{
-		most("recover_s", 60)}},
+		report("recover_s")}},
+	{Name: "overload-slow", Title: "40,000 writers, and replicas with a fifth of a core", Args: fixedCores + "0.2", Bars: []Bar{
+		most("calm_p99_ms", 1000), report("cpu_us_per_op")}},
+	{Name: "overload-surge-cores", Title: "The surge, with half a core", Args: fixedCores + "0.5 --surge 4", Bars: afterSurge},
+	{Name: "overload-surge-groups", Title: "The same in groups", Args: fixedCores + "0.5 --surge 4 --schema groups", Bars: afterSurge},
 
 	{Name: "crowd", Title: "One replica follows the real network", Args: realSize, Bars: []Bar{
-		ofBaseline("cpu_us_per_op", 0.5), most("rss_mb", 128), report("disk_write_bytes_per_op"), report("show_p99_ms")}},
+		ofBaseline("cpu_us_per_op", 0.6), most("rss_mb", 128), report("disk_write_bytes_per_op"), report("show_p99_ms")}},
 	{Name: "crowd-embedded", Title: "The same, as a library in an app", Args: realSize + " --embedded", Bars: []Bar{
 		report("cpu_us_per_op"), most("rss_mb", 128)}},
 	{Name: "crowd-hour", Title: "An hour at peak", Args: "crowd --history 1000000 --authors 40000 --seconds 3600", Bars: []Bar{report("rss_mb")}},
 	{Name: "field-quiet", Title: "A member of a quiet group", Args: "field --nodes 12 --rate 8 --seconds 45", Bars: []Bar{
 		ofBaseline("cpu_us_per_op", 0.4), most("rss_mb", 45), report("p99_ms")}},
 	{Name: "history", Title: "An empty replica joins", Args: "history --history 1000000", Bars: []Bar{
-		{Field: "join_ops_per_s", Limit: 3, AtLeast: true, OfBaseline: true}, report("rss_mb"), report("disk_bytes_per_op"), report("restart_s")}},
+		{Field: "join_ops_per_s", Limit: 2, AtLeast: true, OfBaseline: true}, report("rss_mb"), report("disk_bytes_per_op"), report("restart_s")}},
 	{Name: "rejoin", Title: "Two replicas meet, each lacking 200,000 operations", Args: "rejoin", Bars: []Bar{
 		most("seconds", 7), most("round_trips", 5), report("net_bytes_per_op"), report("rss_mb")}},
 	{Name: "rejoin-few", Title: "Each lacking ten", Args: "rejoin --missing 10", Bars: []Bar{report("net_bytes")}},

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Tidewatch-lab measures Tidewatch: it runs real replicas over lossy links,
-// under load, and checks every answer. See docs/benchmarks.md.
+// under load, and checks every answer. See lab/README.md.
 package main
 
 import (
