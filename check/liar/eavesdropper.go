@@ -269,7 +269,7 @@ func (t *Tap) react(l *link, tag byte, fields wire.Reader) {
 		t.listing = true
 		t.first = int(fields.Uint())
 		t.next = t.first
-		l.send(wire.Buffer{tagCredit}.Count(t.first).Uint(0).Uint(largestWindow).Uint(math.MaxUint32).Uint(everyPush))
+		l.send(wire.Buffer{tagCredit}.Count(t.first).Uint(0).Uint(largestWindow).Uint(math.MaxUint32).Uint(everyPush).Uint(0))
 	case tagAgain:
 		t.voidList()
 		if !t.requestOpen {

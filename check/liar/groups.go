@@ -175,6 +175,6 @@ func (r *curiousReader) react(l *link, tag byte, fields wire.Reader) {
 	if tag == tagEntries {
 		fields.Uint() // the backlog
 		r.announced += fields.Uint()
-		l.send(wire.Buffer{tagCredit}.Uint(r.announced).Uint(r.announced).Uint(largestWindow).Uint(0).Uint(everyPush))
+		l.send(wire.Buffer{tagCredit}.Uint(r.announced).Uint(r.announced).Uint(largestWindow).Uint(0).Uint(everyPush).Uint(0))
 	}
 }

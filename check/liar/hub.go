@@ -148,7 +148,7 @@ func (b *hubLink) react(l *link, tag byte, fields wire.Reader) {
 		b.announced += count
 		b.hub.Acknowledged.Add(int64(count))
 		const unsaved, pushAllowance = 0, 1 << 30
-		l.send(wire.Buffer{tagCredit}.Count(b.announced).Uint(unsaved).Uint(largestWindow).Uint(pushAllowance).Uint(everyPush))
+		l.send(wire.Buffer{tagCredit}.Count(b.announced).Uint(unsaved).Uint(largestWindow).Uint(pushAllowance).Uint(everyPush).Uint(0))
 	case tagAgain:
 		l.send(noTips)
 	}

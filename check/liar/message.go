@@ -95,7 +95,7 @@ var layouts = map[byte]string{
 	tagOpen:          "u",
 	tagTips:          "1[n4u]",
 	tagCredentials:   "[b]",
-	tagCredit:        "uuuuu",
+	tagCredit:        "uuuuuu",
 	tagPull:          "[uu]",
 	tagPullFull:      "u",
 	tagIdentify:      "uu",

@@ -66,7 +66,7 @@ var wrongMessages = []Attack{
 	}},
 	fixed("a second Hello", hello(math.MaxUint32, wire.ID{})),
 	fixed("a pull of entries that were never announced", wire.Buffer{tagPull}.Count(2).Int(math.MaxInt64).Uint(largestWindow).Int(math.MinInt64).Uint(1)),
-	fixed("credit for entries that were never announced", wire.Buffer{tagCredit}.Uint(1<<40).Uint(0).Uint(largestWindow).Uint(math.MaxUint64).Uint(everyPush)),
+	fixed("credit for entries that were never announced", wire.Buffer{tagCredit}.Uint(1<<40).Uint(0).Uint(largestWindow).Uint(math.MaxUint64).Uint(everyPush).Uint(0)),
 	fixed("a Skip of pulls that were never made", wire.Buffer{tagSkip}.Uint(math.MaxUint64)),
 	fixed("a Start that nobody asked for", wire.Buffer{tagStart}.Uint(1<<40).Uint(0).Count(0).Bytes(nil)),
 	fixed("a push from before the list", wire.Buffer{tagPush}.Uint(1<<32).Uint(1).Bytes([]byte{0, 1, 0, 0, 0})),

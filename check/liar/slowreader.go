@@ -55,7 +55,7 @@ func (r *slowReader) react(l *link, tag byte, fields wire.Reader) {
 			pulls = append(pulls, tagPullFull).Uint(uint64(entry))
 		}
 	}
-	l.send(pulls, wire.Buffer{tagCredit}.Uint(0).Uint(0).Uint(largestWindow).Uint(1<<30).Uint(everyPush))
+	l.send(pulls, wire.Buffer{tagCredit}.Uint(0).Uint(0).Uint(largestWindow).Uint(1<<30).Uint(everyPush).Uint(0))
 }
 
 // consume takes as long over a frame as the rate says.

@@ -51,7 +51,14 @@ func (s Statement) IsNewsAfter(told Statement, readerWaits bool, has func(op.ID)
 		case !p.IsWhole || readerWaits:
 			return slices.Equal(p.Lacks, was.Lacks)
 		}
-		isWithdrawn := func(id op.ID) bool { return !slices.Contains(p.Lacks, id) && !has(id) }
+		lacks := p.Lacks
+		if !slices.IsSortedFunc(lacks, op.ID.Compare) { // It was cut short.
+			lacks = sorted(slices.Clone(lacks))
+		}
+		isWithdrawn := func(id op.ID) bool {
+			_, isLacked := slices.BinarySearchFunc(lacks, id, op.ID.Compare)
+			return !isLacked && !has(id)
+		}
 		return !slices.ContainsFunc(was.Lacks, isWithdrawn)
 	})
 }

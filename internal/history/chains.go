@@ -221,10 +221,14 @@ func (h *History) lastIndexed(tip Pos) Index {
 
 // Ancestor is the operation numbered seq on the prev-chain that ends at i, i included, or zero.
 func (h *History) Ancestor(i Index, seq uint32) Index {
-	w := h.window.at(i)
-	if w != nil && w.Seq >= seq && !h.Forked(w.Author) {
-		return h.At(w.Author, seq)
+	if h.window.has(i) {
+		if e := h.Entry(i); e.Seq < seq {
+			return 0
+		} else if !h.Forked(e.Author) {
+			return h.At(e.Author, seq)
+		}
 	}
+	w := h.window.at(i) // Nothing of a forked chain is paged out.
 	for w != nil && w.Seq > seq {
 		i = w.prev
 		w = h.window.at(i)

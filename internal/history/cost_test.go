@@ -100,12 +100,18 @@ func (n *network) enrol(by *member, role string) *member {
 
 // sign makes an operation with about so many parents, among five times as many of the latest.
 func (n *network) sign(a *member, body op.Body, parentCount int) {
-	parents := []Index{a.grant, max(a.prev, a.grant)}
+	var parents []Index
 	for back := range min(5*parentCount, len(n.signed)) {
 		if n.random.IntN(5) == 0 || back == 5*parentCount-1 { // The second leaves no old heads.
 			parents = append(parents, Index(len(n.signed)-back))
 		}
 	}
+	n.signAfter(a, body, parents)
+}
+
+// signAfter makes an operation with some parents, besides its prev and its grant.
+func (n *network) signAfter(a *member, body op.Body, parents []Index) {
+	parents = append(parents, a.grant, max(a.prev, a.grant))
 	slices.Sort(parents)
 	parents = slices.Compact(parents)
 	d := op.Draft{DB: n.DB(), Seq: a.seq + 1, Catalog: n.ledger.Catalog().Hash(), Uses: []op.GrantRef{{Op: n.signed[a.grant-1].id}}, Body: body}

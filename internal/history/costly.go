@@ -26,6 +26,7 @@ type costly struct {
 	*waiting
 	sponsor ledger.Sponsor
 	awaited bool // a replica that is independent of its sponsor has shown it
+	hurried bool // a client waits for it
 }
 
 // A Costly describes the costly operation that should be shown next.
@@ -91,7 +92,7 @@ func (h *History) NextCostly() (next Costly, found bool) {
 		}
 	}
 	c := slices.MinFunc(window.costly, func(a, b *costly) int { return cmp.Compare(a.sponsor.Rank, b.sponsor.Rank) })
-	hurried := c.chosen || c.index <= max(h.timing.hurried, h.timing.pressed)
+	hurried := c.hurried || c.index <= max(h.timing.hurried, h.timing.pressed)
 	return Costly{Valid: c.valid, Wanted: true, Urgent: c.awaited || hurried || !c.sponsor.Limited}, true
 }
 
@@ -108,14 +109,7 @@ func (h *History) StageCostly(now time.Time, id op.ID, took time.Duration) error
 		h.shares.charge(now, accountOf(c.sponsor, limit.CostlyRows), limit.CostlyRest*took)
 	}
 	h.window.release(c.waiting)
-	c.chosen = false
-	h.choose(c.waiting)
+	h.choose(c.index)
 	_, err := h.stageChosen(math.MaxInt32)
 	return err
-}
-
-// release puts a costly operation among the unstaged ones.
-func (w *window) release(o *waiting) {
-	at := len(w.unstaged) - len(w.unstagedAfter(o.index))
-	w.unstaged = slices.Insert(w.unstaged, at, o)
 }

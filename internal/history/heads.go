@@ -16,13 +16,13 @@ func (h *History) Heads() []Index {
 	for _, p := range h.heads {
 		candidates = append(candidates, h.order.indexOf(p))
 	}
-	for w := range h.window.all {
-		if !w.hasPagedChild {
-			candidates = append(candidates, w.index)
+	for i := h.window.base + 1; i <= h.Len(); i++ {
+		if h.window.has(i) && h.window.marksOf(i).covered&bitOf(i) == 0 {
+			candidates = append(candidates, i)
 		}
 	}
 	heads := h.sorter.Sort(candidates, h.Len()+1)
-	for w := range h.window.all {
+	for w := range h.window.resident {
 		h.dropParents(heads, w)
 	}
 	return heads.AppendTo(nil)

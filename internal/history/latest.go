@@ -15,8 +15,7 @@ type latest struct {
 	first Index // the operation at the start of ids
 	end   Index // the last
 
-	most      Index // how many it keeps: latestOps, or backlogOps until wideUntil
-	wideUntil Index
+	most Index // how many it keeps: see fitTables
 
 	ids flat.Ring[op.ID] // by Index
 
@@ -37,8 +36,8 @@ type ordinaries struct {
 const (
 	// latestOps is eight seconds at the peak rate.
 	latestOps = 1 << 14
-	// backlogOps is for a network that is behind, whose writes name operations from a minute ago. It takes 5 MB.
-	backlogOps = 1 << 17
+	// laggingOps is for when a few writers name operations from a minute ago. It takes 5 MB.
+	laggingOps = 1 << 17
 )
 
 func newLatest(end Index) latest {
@@ -52,15 +51,8 @@ func newLatest(end Index) latest {
 	}
 }
 
-// fit keeps more operations while the replica or a writer is behind, and for a while afterwards.
-func (l *latest) fit(isBehind bool) {
-	if isBehind {
-		l.wideUntil = l.end + backlogOps
-	}
-	most := Index(latestOps)
-	if l.end < l.wideUntil {
-		most = backlogOps
-	}
+// resize changes how many operations are kept.
+func (l *latest) resize(most Index) {
 	if most != l.most {
 		l.most, l.first = most, Index(l.ids.Resize(int(most)))
 		l.depths.Resize(int(most / 64))

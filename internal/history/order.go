@@ -28,6 +28,7 @@ const (
 // The pages that were used last are in memory, and the others in a scratch file.
 type order struct {
 	same     uint64  // the two agree up to here
+	pages    int     // how many stay in memory: see fitTables
 	slots    []int32 // for the pages after that, 1 more than the place in memory; zero if there is none
 	inFile   []bool  // whether each page has been written. One that has not is all zeros
 	resident []int   // the pages in memory, in the order of their coming there
@@ -45,7 +46,9 @@ type page struct {
 	dirty   bool
 }
 
-func newOrder(folder disk.FS, same Pos) *order { return &order{same: uint64(same), folder: folder} }
+func newOrder(folder disk.FS, same Pos) *order {
+	return &order{same: uint64(same), pages: limit.OrderPages, folder: folder}
+}
 
 // posOf takes the Index of a saved operation.
 func (o *order) posOf(i Index) Pos {
@@ -108,7 +111,7 @@ func (o *order) load(number int) *page {
 	for len(o.slots) <= number {
 		o.slots, o.inFile = append(o.slots, 0), append(o.inFile, false)
 	}
-	if len(o.resident) >= 2*limit.OrderPages {
+	if len(o.resident) >= 2*o.pages {
 		o.drop(func(p *page) bool { return !p.dirty })
 	}
 	if len(o.free) == 0 {
@@ -128,10 +131,10 @@ func (o *order) load(number int) *page {
 
 // spill moves the oldest pages out of memory. One that cannot be written stays.
 func (o *order) spill() {
-	if len(o.resident) <= limit.OrderPages {
+	if len(o.resident) <= o.pages {
 		return
 	}
-	for _, number := range o.resident[:len(o.resident)-limit.OrderPages] {
+	for _, number := range o.resident[:len(o.resident)-o.pages] {
 		if p := o.page(uint64(number)); p.dirty && o.write(number, p) == nil {
 			p.dirty, o.inFile[number] = false, true
 		}
@@ -141,7 +144,7 @@ func (o *order) spill() {
 
 // drop forgets the oldest of the pages that may go, while there are too many.
 func (o *order) drop(mayGo func(*page) bool) {
-	excess := len(o.resident) - limit.OrderPages
+	excess := len(o.resident) - o.pages
 	o.resident = slices.DeleteFunc(o.resident, func(number int) bool {
 		if excess <= 0 || !mayGo(o.page(uint64(number))) {
 			return false

@@ -1,240 +1,155 @@
 package history
 
 import (
-	"cmp"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
-	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/disk"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
-// This file pages the operations that are held back out to a scratch file.
+// This file pages the operations that are held back out to a scratch file (pager.go).
 //
 // A replica that is behind must hold its whole backlog until later writes cover it (frontier.go). If the
 // window gives way first, it shows tens of thousands of heads, and each write then needs dozens of merges.
-// An operation with hundreds of old parents takes 3 KB, so the oldest leave their bytes and their parents
-// in the file. What stays is their verdict, and what the sync protocol asks about most.
+// A decoded operation takes 2 KB of the collected heap, so the oldest leave their bytes and their parents
+// in the file, and keep only a flat record (paged.go). An operation is paged in again when it is staged.
 //
-// The file is never fsynced, since nothing in the window has been acknowledged. If it cannot be written,
-// the operations stay in memory. If it cannot be read, History.Err says so.
+// If the file cannot be written, the operations stay in memory. If it cannot be read, History.Err says so.
 
-// heldFile has the pages. No run reads what another wrote there.
-const heldFile = "ops.held"
-
-// pagedBytes is about the memory that an operation takes while it is paged out.
-const pagedBytes = 600
-
-// A pager has the scratch file.
-type pager struct {
-	folder disk.FS
-	file   disk.File // nil until it is needed
-	end    int64     // the bytes that have been written since it was last emptied
-	isUsed bool      // a write has been tried since then, and even one that failed may take space
-	err    error     // the first failure to read it
-
-	passed Index // pageOut has looked at every operation up to here
-
-	// These are of the last read, whose memory the next uses again.
-	lastRead  paging
-	lastPage  heldPage
-	lastBytes []byte
+// A leaving operation is one whose page is about to be written.
+type leaving struct {
+	*waiting
+	ruling ledger.Ruling
+	page   pageRef
 }
-
-// A paging says where an operation is in the file. It is zero for one that is all in memory.
-type paging struct {
-	offset int64
-	length int32
-	stub   op.Stub
-}
-
-// A heldPage is what the file has of one operation.
-type heldPage struct {
-	catalog [32]byte
-	rest    []byte
-	parents bitmap.Sparse[Index]
-	gist    []byte // see op.Stub
-}
-
-func (w *waiting) isPagedOut() bool { return w.paging.length != 0 }
-
-// mayPageOut is for small operations only, so that one read never takes long. Only those of the root are ever held.
-func (w *waiting) mayPageOut() bool { return w.held && !w.chosen && !w.isPagedOut() && w.weight() == 1 }
 
 // pageOut pages out the oldest held operations, while the others take too much memory.
 func (h *History) pageOut() {
-	const mostBatchBytes = 1 << 20
-	window, p := &h.window, &h.pager
-	excess := window.bytes - window.paged*pagedBytes - limit.HeldResidentBytes
-	var chosen []*waiting
-	var ends []int
-	var b []byte
-	passed := p.passed
-	for _, w := range window.unstagedAfter(passed) {
-		if excess <= 0 || len(b) >= mostBatchBytes || w.index > window.judged {
+	for h.window.bytes > limit.HeldResidentBytes && h.pager.end <= limit.HeldFileBytes && h.pageOutSome() {
+	}
+}
+
+// pageOutSome makes one write to the file. It reports whether more operations could follow.
+func (h *History) pageOutSome() (more bool) {
+	const mostBatchBytes = 256 << 10
+	window := &h.window
+	excess, passed := window.bytes-limit.HeldResidentBytes, window.passed
+	batch, b := h.leaving[:0], h.pages[:0]
+	defer func() { h.leaving, h.pages = slices.Delete(batch, 0, len(batch)), b }()
+	for i := range window.unstagedAfter(passed) {
+		if more = len(b) >= mostBatchBytes; more || excess <= 0 || i > window.judged {
 			break
 		}
-		passed = w.index
-		if w.mayPageOut() {
-			b = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents, w.op.AppendGist(nil)}.appendTo(b)
-			chosen, ends = append(chosen, w), append(ends, len(b))
+		passed = i
+		w := window.at(i)
+		if !h.mayPageOut(w) {
+			continue
+		}
+		if ruling, ok := window.paged.rulings.Of(&w.valid); ok {
+			var gist [128]byte
+			start := len(b)
+			b = heldPage{w.op.Op().Catalog, w.op.Op().Rest(), w.parents, w.op.AppendGist(gist[:0])}.appendTo(b)
+			batch = append(batch, leaving{w, ruling, pageRef{h.pager.end + uint32(start), uint32(len(b) - start)}})
 			excess -= w.size
 		}
 	}
-	if len(b) == 0 || p.end > limit.HeldFileBytes || p.write(b) != nil {
-		return
+	if len(b) > 0 && h.pager.write(b) != nil {
+		return false
 	}
-	p.passed = passed
-	start := 0
-	for n, w := range chosen {
-		h.indexes = w.parents.AppendTo(h.indexes[:0])
-		for _, i := range h.indexes {
-			if parent := window.at(i); parent != nil {
-				parent.hasPagedChild = true
-			}
-		}
-		w.paging = paging{p.end + int64(start), int32(ends[n] - start), w.op.Stub()}
-		w.op, w.valid, w.parents = op.Verified{}, w.valid.WithOp(op.Verified{}), nil
-		window.resize(w, pagedBytes)
-		window.paged++
-		start = ends[n]
+	window.passed = passed
+	for _, o := range batch {
+		window.paged.add(o.waiting, o.ruling, o.page)
+		window.slots[o.index-window.base-1] = pagedOut
+		window.bytes -= o.size
+		o.recycle()
 	}
-	p.end += int64(len(b))
-	if len(b) >= mostBatchBytes {
-		h.pageOut()
-	}
+	return more
 }
 
-// opOf returns a waiting operation, from the file if need be. It is zero after a failure to read.
-// It uses the History's scratch space.
-func (h *History) opOf(w *waiting) op.Verified {
-	if w.op.Op() != nil {
-		return w.op
+// mayPageOut is for small operations only, so that one read never takes long.
+func (h *History) mayPageOut(w *waiting) bool {
+	m := h.window.marksOf(w.index)
+	isHeld := m.held&^m.chosen&bitOf(w.index) != 0
+	return isHeld && w.weight() == 1 && !h.Forked(w.Author)
+}
+
+// restore reads an operation that is paged out. The operation is zero after a failure, and
+// the parents are valid until the next read.
+func (h *History) restore(p *pagedOp) (op.Verified, bitmap.Sparse[Index]) {
+	page := h.pager.read(p.page)
+	header := op.Header{
+		DB: h.DB(), Author: h.KeyOf(p.author), Partition: h.window.paged.rulings.Partition(&p.ruling),
+		Seq: p.seq, Depth: p.depth, Catalog: page.catalog,
 	}
-	page := h.pager.read(w.paging)
-	header := op.Header{DB: h.DB(), Author: h.KeyOf(w.Author), Seq: w.Seq, Depth: w.Depth, Catalog: page.catalog}
-	if w.prev != 0 {
-		header.Prev = h.ID(w.prev)
+	if p.prev != 0 {
+		header.Prev = h.ID(p.prev)
 	}
-	v, err := w.paging.stub.Restore(header, page.gist, slices.Clone(page.rest))
+	v, err := p.stub.Restore(header, page.gist, slices.Clone(page.rest))
 	h.pager.fail(err)
-	return v
+	return v, page.parents
 }
 
-// pageIn brings an operation back for staging. Its parents stay in the file until it is saved.
-func (h *History) pageIn(w *waiting) error {
-	if w.op.Op() != nil {
-		return nil
+// pageIn brings back those of some ascending operations that are paged out.
+func (h *History) pageIn(ops []Index) error {
+	window := &h.window
+	for n, i := range ops {
+		p := window.pagedAt(i)
+		if p == nil {
+			continue
+		}
+		if !h.pager.isBuffered(p.page) {
+			h.pager.fill(h.pagesTogether(p.page, ops[n+1:]))
+		}
+		v, parents := h.restore(p)
+		if err := h.Err(); err != nil {
+			return err
+		}
+		w := spareWaiting.Get().(*waiting)
+		w.index, w.admitted, w.Entry, w.prev, w.below = i, window.admittedAt(i), p.entry(), p.prev, p.prev
+		w.op, w.valid, w.parents = v, window.paged.rulings.Verdict(&p.ruling, v), append(w.parents, parents...)
+		w.size = sizeOf(w.valid.Op(), w.parents)
+		window.slots[i-window.base-1] = w
+		window.bytes += w.size
+		window.paged.remove(i)
 	}
-	v := h.opOf(w)
-	if err := h.Err(); err != nil {
-		return err
-	}
-	w.op, w.valid = v, w.valid.WithOp(v)
-	h.window.resize(w, sizeOf(w.valid.Op(), nil))
 	return nil
+}
+
+// pagesTogether extends a page by those of the next operations that are cheaper to read with it than apart.
+func (h *History) pagesTogether(part pageRef, next []Index) pageRef {
+	const longestGap, mostBytes = 4 << 10, 64 << 10
+	for _, i := range next {
+		p := h.window.pagedAt(i)
+		if p == nil || p.page.offset-part.end() > longestGap || part.length > mostBytes {
+			break
+		}
+		part.length = p.page.end() - part.offset
+	}
+	return part
 }
 
 // stopPaging brings everything back into memory, and empties the file. It is for after a failed save: the
 // next needs all the operations at once, and on a full disk it needs the file's space too.
 func (h *History) stopPaging() {
-	for w := range h.window.all {
-		if !w.isPagedOut() {
-			continue
-		}
-		if h.pageIn(w) != nil {
-			return
-		}
-		w.parents, w.paging = slices.Clone(h.parentSetOf(w)), paging{}
-		h.window.resize(w, sizeOf(w.valid.Op(), w.parents))
-		h.window.paged--
-	}
-	h.pager.empty()
-}
-
-// parentSetOf is a waiting operation's parents, which are valid until the next call. It is empty after a failure to read.
-func (h *History) parentSetOf(w *waiting) bitmap.Sparse[Index] {
-	if w.isPagedOut() {
-		return h.pager.read(w.paging).parents
-	}
-	return w.parents
-}
-
-func (page heldPage) appendTo(b []byte) []byte {
-	start := len(b)
-	b = append(binary.LittleEndian.AppendUint32(b, 0), page.catalog[:]...)
-	b = codec.AppendBytes(codec.AppendBytes(b, page.rest), page.gist)
-	for _, word := range page.parents {
-		b = binary.LittleEndian.AppendUint64(codec.AppendInt(b, word.First), word.Bits)
-	}
-	binary.LittleEndian.PutUint32(b[start:], crc32.ChecksumIEEE(b[start+crc32.Size:]))
-	return b
-}
-
-func (p *pager) write(b []byte) (err error) {
-	if p.file == nil {
-		if p.file, err = p.folder.Open(heldFile); err != nil {
-			return err
-		}
-	}
-	p.isUsed = true
-	_, err = p.file.WriteAt(b, p.end)
-	return err
-}
-
-// read returns a page, which is valid until the next read.
-func (p *pager) read(at paging) (page heldPage) {
-	if at == p.lastRead { // Staging asks for the operation, and then for its parents.
-		return p.lastPage
-	}
-	defer func() { p.lastRead, p.lastPage = at, page }()
-	b := slices.Grow(p.lastBytes[:0], int(at.length))[:at.length]
-	p.lastBytes, page.parents = b, p.lastPage.parents[:0]
-	if n, err := p.file.ReadAt(b, at.offset); n < len(b) {
-		p.fail(err)
-		return page
-	}
-	if binary.LittleEndian.Uint32(b) != crc32.ChecksumIEEE(b[crc32.Size:]) {
-		p.fail(errors.New("a checksum is wrong"))
-		return page
-	}
-	r := codec.NewReader(b[crc32.Size:])
-	r.Fill(page.catalog[:])
-	page.rest = r.Bytes(limit.OpBytes, "an operation's length")
-	page.gist = r.Bytes(limit.OpBytes, "the length of an operation's gist")
-	for r.Len() > 0 && r.Err() == nil {
-		page.parents = append(page.parents, bitmap.Word[Index]{First: Index(r.Uvarint()), Bits: r.Uint64()})
-	}
-	p.fail(r.Finish())
-	return page
-}
-
-// fail notes an error, unless that is nil.
-func (p *pager) fail(err error) {
-	if err != nil {
-		p.err = cmp.Or(p.err, fmt.Errorf("%w: reading %s: %w", oplog.ErrDamaged, heldFile, err))
+	if h.pageIn(slices.Collect(h.window.unstagedAfter(0))) == nil {
+		h.pager.empty()
 	}
 }
 
-// empty is for when nothing is paged out.
-func (p *pager) empty() {
-	if p.isUsed {
-		*p = pager{folder: p.folder, file: p.file, err: p.err}
-		_ = p.file.Truncate(0) // only to give the space back
+// kinOf returns the partition and the parents of an operation in the window. The parents are valid until
+// the next call, and are empty after a failure to read.
+func (h *History) kinOf(i Index) (partition string, parents bitmap.Sparse[Index]) {
+	if w := h.window.at(i); w != nil {
+		return w.partition(), w.parents
 	}
+	p := h.window.paged.at(i)
+	return h.window.paged.rulings.Partition(&p.ruling), h.pager.read(p.page).parents
 }
 
-func (p *pager) close() error {
-	var err error
-	if p.file != nil {
-		err = p.file.Close()
-	}
-	return errors.Join(err, p.folder.Remove(heldFile))
+// isPagedOutOn reports whether anything of an operation's chain may be paged out.
+func (h *History) isPagedOutOn(o *op.Op) bool {
+	author, known := h.AuthorIn(o.Author, o.Partition)
+	return known && h.window.paged.count > 0 && h.window.has(h.authors.at(author).tip)
 }

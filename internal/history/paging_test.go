@@ -53,7 +53,7 @@ func TestWhatIsPagedOutIsServedAndShownAsBefore(t *testing.T) {
 	c := newCrowd(t, op.Key{})
 	writes := c.holdBack(pagedCount)
 	first := c.Find(writes[0].Op().ID)
-	if !c.window.at(first).isPagedOut() {
+	if c.window.pagedAt(first) == nil {
 		t.Fatal("nothing is paged out")
 	}
 	for _, v := range writes[:100] {
@@ -81,7 +81,7 @@ func TestWhatIsPagedOutIsServedAndShownAsBefore(t *testing.T) {
 	c.Settle()
 	c.replica.FS.SetHook(nil)
 	c.fixture.wantSaved(2*time.Second, true, first, c.Len())
-	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged != 0 || c.pager.end != 0 {
+	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged.count != 0 || c.pager.end != 0 {
 		t.Errorf("%d operations of %d bytes are left, and %d bytes in the file", ops, bytes, c.pager.end)
 	}
 }
@@ -93,7 +93,7 @@ func TestAChainGoesOnFromWhatIsPagedOut(t *testing.T) {
 	early := c.others[3].Next(report(), held[0])
 	c.admit(early)
 	c.holdBack(pagedCount)
-	if !c.window.at(c.Find(early.Op().ID)).isPagedOut() {
+	if c.window.pagedAt(c.Find(early.Op().ID)) == nil {
 		t.Fatal("it is not paged out")
 	}
 	next := c.admit(c.others[3].Next(report(), held[1]))
@@ -133,12 +133,12 @@ func TestHeldOperationsStayInMemoryIfTheyCannotBePagedOut(t *testing.T) {
 func TestADamagedPageIsAnErrorAndIsNotShown(t *testing.T) {
 	c := newCrowd(t, op.Key{})
 	first := c.Find(c.holdBack(pagedCount)[0].Op().ID)
-	at := c.window.at(first).paging
-	if _, err := c.pager.file.WriteAt([]byte("damage"), at.offset+int64(at.length)/2); err != nil {
+	at := c.window.pagedAt(first).page
+	if _, err := c.pager.file.WriteAt([]byte("damage"), int64(at.offset+at.length/2)); err != nil {
 		t.Fatal(err)
 	}
 	c.Hurry(c.Len())
-	if err := c.Stage(c.now); !errors.Is(err, oplog.ErrDamaged) || c.window.at(first).pos != 0 {
+	if err := c.Stage(c.now); !errors.Is(err, oplog.ErrDamaged) || c.position(first) != 0 {
 		t.Errorf("staging gave %v", err)
 	}
 }
@@ -164,7 +164,7 @@ func TestTheScratchFileGivesWayToTheLogOnAFullDisk(t *testing.T) {
 	}
 	c.replica.FS.SetLimit(0)
 	c.wantSaved(0, true, c.Len())
-	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged != 0 {
+	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged.count != 0 {
 		t.Errorf("%d operations of %d bytes are left", ops, bytes)
 	}
 }
@@ -182,7 +182,7 @@ func TestAStartRemovesThePagesThatACrashLeft(t *testing.T) {
 	}
 }
 
-// A failure to read must not pass for a verdict, for which the peer would be blamed.
+// A child is judged without its parents' pages, so a failure to read cannot pass for a verdict, for which the peer would be blamed.
 func TestAChildOfAnUnreadablePageIsNotInvalid(t *testing.T) {
 	c := newCrowd(t, op.Key{})
 	_, held := c.split()
@@ -194,7 +194,9 @@ func TestAChildOfAnUnreadablePageIsNotInvalid(t *testing.T) {
 		}
 		return nil
 	})
-	if _, err := c.offer(c.others[3].Next(report()), Arrival{}); !errors.Is(err, oplog.ErrDamaged) || errors.Is(err, ledger.ErrInvalid) {
-		t.Errorf("admitting gave %v", err)
+	child := c.admit(c.others[3].Next(report()))
+	c.Hurry(child)
+	if err := c.Stage(c.now); !errors.Is(err, oplog.ErrDamaged) || errors.Is(err, ledger.ErrInvalid) || c.position(child) != 0 {
+		t.Errorf("staging gave %v", err)
 	}
 }

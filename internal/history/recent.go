@@ -55,6 +55,9 @@ func (r *recentChains) below(i Index, window *window) Index {
 	if w := window.at(i); w != nil && i-w.below < 1<<31 {
 		return w.below
 	}
+	if p := window.pagedAt(i); p != nil && i-p.prev < 1<<31 {
+		return p.prev
+	}
 	return 0
 }
 

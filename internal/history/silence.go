@@ -26,7 +26,7 @@ type crowdMeter struct {
 	seen time.Time // when the replica was last behind, with over crowdAuthors in a period
 }
 
-// observe notes the admission of an operation of the root.
+// observe notes the admission of an operation.
 func (m *crowdMeter) observe(now time.Time, w *waiting, isBehind bool) {
 	if now.Sub(m.began) >= authorSilence {
 		m.began, m.first, m.authors = now, w.index, 0
@@ -48,14 +48,14 @@ func (h *History) chooseSilent(now time.Time, most int) (weight int) {
 	if h.crowd.isInBacklog(now) {
 		return 0
 	}
-	for _, w := range h.window.unstagedAfter(h.window.aged) {
-		if weight >= most || now.Sub(w.admitted) < authorSilence {
+	for i := range h.window.unstagedAfter(h.window.aged) {
+		if weight >= most || now.Sub(h.window.admittedAt(i)) < authorSilence {
 			break
 		}
-		if h.authors.at(w.Author).latest == w.index {
-			weight += h.choose(w)
+		if h.authors.at(h.Entry(i).Author).latest == i {
+			weight += h.choose(i)
 		}
-		h.window.aged = w.index
+		h.window.aged = i
 	}
 	return weight
 }

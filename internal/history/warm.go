@@ -31,17 +31,14 @@ func (h *History) WarmChains(authors []uint32) {
 	h.log.WarmChains(authors)
 }
 
-// warmForStage is Warm for the first of some unstaged operations. It returns how many it has looked at.
-func (h *History) warmForStage(unstaged []*waiting) int {
-	unstaged = unstaged[:min(len(unstaged), WarmedOps)]
+// warmForStage is Warm for the first of some unstaged operations, which are not paged out.
+func (h *History) warmForStage(unstaged []Index) {
 	valids := make([]*ledger.Valid, 0, WarmedOps)
-	for _, w := range unstaged {
-		if w.valid.Op() != nil {
-			flat.Touch(w)
-			valids = append(valids, &w.valid)
-			flat.TouchSlice(w.parents)
-		}
+	for _, i := range unstaged[:min(len(unstaged), WarmedOps)] {
+		w := h.window.at(i)
+		flat.Touch(w)
+		valids = append(valids, &w.valid)
+		flat.TouchSlice(w.parents)
 	}
 	h.warmer.BeforeAppend(h.ledger, valids)
-	return len(unstaged)
 }

@@ -38,6 +38,7 @@ type floorKeeper struct {
 	// unopened is the groups to which the device is narrowed, and that nobody had opened by then.
 	unopened []string
 	heads    savedHeads
+	stated   statedParts
 	// dropping is what the log has of a group that is to be dropped once the node has closed, if isDropping is set.
 	dropping   []coverage.Had
 	isDropping bool
@@ -130,8 +131,7 @@ func (k *floorKeeper) Has(id op.ID) bool {
 	if k.node.replica.WasExpelled(id) {
 		return true // A peer's floor, or an export of an earlier build, may still name it.
 	}
-	p := k.node.replica.Log.Find(id)
-	return p != 0 && p <= k.node.history.Logged()
+	return k.node.history.IsSaved(k.node.history.Find(id))
 }
 
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }

@@ -27,6 +27,18 @@ func (s *savedHeads) of(h *history.History) map[string][]op.ID {
 	return s.byPartition
 }
 
+// statedParts keeps the parts of statements until one may have changed, for the same reason. Nothing may modify them.
+type statedParts struct {
+	asOf        statedAsOf
+	byPartition map[string]coverage.Part
+}
+
+type statedAsOf struct {
+	logged         history.Pos
+	revision       uint64
+	canSave, isHub bool
+}
+
 // state is the replica's statement of the partitions that it follows or holds, and that meet a condition.
 func (k *floorKeeper) state(isWanted func(partition string) bool) coverage.Statement {
 	partitions := slices.AppendSeq(k.following.Partitions(), maps.Keys(k.heads.of(k.node.history)))
@@ -50,8 +62,16 @@ func (k *floorKeeper) stateFor(scope wire.Scope) coverage.Statement {
 
 func (k *floorKeeper) stateOf(partitions []string) (s coverage.Statement) {
 	heads, canSave := k.heads.of(k.node.history), k.node.catchUp.canSave()
+	if asOf := (statedAsOf{k.node.history.Logged(), k.Revision(), canSave, k.following.IsHub}); k.stated.asOf != asOf || k.stated.byPartition == nil {
+		k.stated = statedParts{asOf, map[string]coverage.Part{}}
+	}
 	for _, partition := range partitions {
-		s.Parts = append(s.Parts, k.State(partition, heads[partition], canSave))
+		part, isKnown := k.stated.byPartition[partition]
+		if !isKnown {
+			part = k.State(partition, heads[partition], canSave)
+			k.stated.byPartition[partition] = part
+		}
+		s.Parts = append(s.Parts, part)
 	}
 	return s
 }

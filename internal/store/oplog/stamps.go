@@ -19,6 +19,8 @@ type stamps struct {
 	byPos flat.Array[stamp] // modulo the length, which is a power of two
 	// Those from first on have been set, and not overwritten. It is zero until one has been.
 	first Pos
+	// expected is as ExpectParentsWithin last said.
+	expected int
 
 	older [64]stamp // scratch space, for a word whose stamps are gone
 }
@@ -34,8 +36,8 @@ func (s *stamps) set(p Pos, st stamp, hasLaggingWriter bool) {
 	if hasLaggingWriter {
 		length = laggingStampedOps
 	}
-	if s.byPos.Len() != length {
-		s.byPos, s.first = flat.Make[stamp](length), 0
+	if length = max(length, s.expected); s.byPos.Len() != length {
+		s.resize(length, p)
 	}
 	if s.first == 0 || s.first > p {
 		s.first = p
@@ -45,6 +47,22 @@ func (s *stamps) set(p Pos, st stamp, hasLaggingWriter bool) {
 	}
 	s.byPos.Set(s.slot(p), st)
 }
+
+// resize keeps what it can of the stamps before end.
+func (s *stamps) resize(length int, end Pos) {
+	old := *s
+	s.byPos = flat.Make[stamp](length)
+	if s.first == 0 {
+		return
+	}
+	s.first = max(s.first, end-min(end, Pos(length)))
+	for p := s.first; p < end; p++ {
+		s.byPos.Set(s.slot(p), old.byPos.Get(old.slot(p)))
+	}
+}
+
+// ExpectParentsWithin says how far back the next operations name most of their parents. That is a power of two, or zero.
+func (l *Log) ExpectParentsWithin(ops int) { l.stamps.expected = ops }
 
 // of returns the stamps of a word's positions, which must be in the log, or nil if it lacks some.
 func (s *stamps) of(word bitmap.Word[Pos]) *[64]stamp {

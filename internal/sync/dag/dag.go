@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 type (
@@ -23,6 +24,11 @@ type (
 // Recent is about how far from its end a history can find an operation without reading the disk.
 const Recent = 1 << 16
 
+// Recall is for how many entries back both ends of a list remember what each stands for.
+func Recall(h Reader) uint64 {
+	return min(max(uint64(h.Reach()), wire.UsualDistance), wire.MaxDistance)
+}
+
 // A Reader looks things up in a history. The methods are those of history.History.
 type Reader interface {
 	// DB is the database's id.
@@ -31,6 +37,8 @@ type Reader interface {
 	Len() Index
 	// Saved is the greatest Index up to which every operation is durable.
 	Saved() Index
+	// Reach is how far back the latest operations name their parents, with room to spare.
+	Reach() Index
 
 	Entry(i Index) Entry
 	ID(i Index) op.ID

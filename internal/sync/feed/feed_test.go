@@ -262,3 +262,27 @@ func TestTheListsOfOneGroupShareTheirRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentIsGivenAsADistanceAsFarBackAsTheReaderRemembers(t *testing.T) {
+	old := syncnet.NewAuthor("old").Next()
+	ops := slices.Concat([]op.Verified{old}, syncnet.Weave(syncnet.Authors("a", 1), wire.UsualDistance+100), []op.Verified{syncnet.NewAuthor("late").Next(old)})
+	for further, wantNear := range []bool{false, true} {
+		f := start(1, ops...)
+		f.history.Reaches = wire.MaxDistance
+		for done := uint64(0); done < uint64(len(ops)); done += uint64(len(f.list(feed.Manner{}))) {
+			f.OnCredit(&wire.Credit{Done: done, Window: wire.MaxWindow, Further: uint64(further)})
+		}
+		f.OnCredit(&wire.Credit{Done: uint64(len(ops)), Further: uint64(further)})
+		f.OnPull(wire.Run{First: uint64(len(ops)), Count: 1}, false)
+		frame, _ := f.AppendAnswer(nil)
+		var record wire.Record
+		for m := range new(wire.Decoder).Messages(frame) {
+			if m, isAnswer := m.(*wire.Answer); isAnswer {
+				record.Decode(m.Record, 1)
+			}
+		}
+		if isNear := record.Near.Has(uint64(len(ops) - 1)); isNear != wantNear || record.Near.Count()+len(record.Far) == 0 {
+			t.Errorf("with %d further, the record has %v and %d names", further, record.Near, len(record.Far))
+		}
+	}
+}

@@ -53,10 +53,10 @@ func (s *lanes) extend(history dag.Reader, end dag.Index) {
 // add forgets the oldest operations a quarter at a time, since each list must then be told.
 func (l *lane) add(i dag.Index) {
 	l.indexes.Push(i)
-	if i-*l.indexes.Front() <= laneReach+laneReach/4 && l.indexes.Len() <= wire.MaxDistance+wire.MaxDistance/4 {
+	if i-*l.indexes.Front() <= laneReach+laneReach/4 && l.indexes.Len() <= wire.UsualDistance+wire.UsualDistance/4 {
 		return
 	}
-	kept := max(l.placeFrom(i-min(i, laneReach)), l.indexes.End()-min(l.indexes.End(), wire.MaxDistance))
+	kept := max(l.placeFrom(i-min(i, laneReach)), l.indexes.End()-min(l.indexes.End(), wire.UsualDistance))
 	for _, t := range l.lists {
 		t.spillBefore(kept)
 	}

@@ -46,8 +46,8 @@ func TestAListOnALaneForgetsOnlyWhatIsDone(t *testing.T) {
 		if end <= 10_000 {
 			stuck.scan(random, end, 1<<40)
 		}
-		steady.noteDone(steady.end - min(steady.end, 100))
-		skipping.noteDone(skipping.end - min(skipping.end, 1000))
+		steady.noteDone(steady.end-min(steady.end, 100), 1<<16)
+		skipping.noteDone(skipping.end-min(skipping.end, 1000), 1<<16)
 		for _, m := range lists {
 			for range 20 {
 				entry := m.end - 1 - random.Uint64N(min(m.end, 3000))

@@ -21,7 +21,9 @@ type sharedRecord struct {
 	catalog [32]byte
 	// firstNear is the earliest of those parents, or else the operation. LastFar is the latest of the others, or zero.
 	firstNear, lastFar dag.Index
-	lane               *lane // in which the distances are counted, if any
+	// reachesFurther is set if it has a distance that not every reader can resolve.
+	reachesFurther bool
+	lane           *lane // in which the distances are counted, if any
 }
 
 // suits reports whether a list gives the same parents of the operation at i as distances, and has
@@ -35,7 +37,7 @@ func (r *sharedRecord) suits(t *told, i dag.Index) bool {
 	if r.lane != nil || !own.has(r.firstNear) {
 		return false
 	}
-	return r.lastFar < t.runs.Front().index || own.has(r.lastFar) && i-r.lastFar > wire.MaxDistance
+	return r.lastFar < t.runs.Front().index || own.has(r.lastFar) && i-r.lastFar > wire.UsualDistance
 }
 
 // record is the record of an entry, which is valid until the next call on any feed.
@@ -50,7 +52,7 @@ func (f *Feed) record(entry uint64) (record []byte, catalog [32]byte, err error)
 		return shared.bytes, shared.catalog, nil
 	}
 	made, err := f.encode(entry, i)
-	if err == nil && f.source.isNew(i) && made.suits(&f.told, i) {
+	if err == nil && f.source.isNew(i) && !made.reachesFurther && made.suits(&f.told, i) {
 		*shared = made
 		shared.bytes = f.source.memo.keep(made.bytes)
 	}
@@ -83,13 +85,13 @@ func (f *Feed) encode(entry uint64, i dag.Index) (sharedRecord, error) {
 				listed = f.told.runOf(parent)
 			}
 			distance := entry - listed.entryOf(parent)
-			if isNear := listed.count > 0 && distance-1 < wire.MaxDistance; !isNear {
+			if isNear := listed.count > 0 && distance-1 < f.reach; !isNear {
 				made.lastFar = max(made.lastFar, parent)
 				f.addFar(r, &stored, parent)
 				word.Bits &^= 1 << (parent % 64)
 				continue
 			}
-			reach := min(uint64(parent-listed.index), wire.MaxDistance-distance, uint64(parent%64))
+			reach := min(uint64(parent-listed.index), f.reach-distance, uint64(parent%64))
 			near := bitmap.Word[dag.Index]{First: word.First, Bits: word.Bits &^ (1<<((uint64(parent)-reach)%64) - 1)}
 			word.Bits, made.firstNear = word.Bits^near.Bits, near.Lowest()
 			if back := uint64(parent - stored.Prev); stored.Prev != 0 && back <= reach {
@@ -99,6 +101,7 @@ func (f *Feed) encode(entry uint64, i dag.Index) (sharedRecord, error) {
 			r.Near = r.Near.AppendBits(distance, bits.Reverse64(near.Bits)>>(63-parent%64))
 		}
 	}
+	made.reachesFurther = max(r.Near.Last(), uint64(r.PrevDistance)) > wire.UsualDistance
 	scratch.bytes = r.Append(scratch.bytes[:0], stored.Seq)
 	r.Rest, made.bytes = nil, scratch.bytes
 	return made, nil

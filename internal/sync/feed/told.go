@@ -5,7 +5,6 @@ import (
 
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/ring"
-	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // told remembers which operation each entry of a list stands for. A list that skips nothing
@@ -142,10 +141,9 @@ func lastRun(runs *ring.Ring[run], early func(*run) bool) *run {
 	return runs.At(first + uint64(count) - 1)
 }
 
-// noteDone takes in that the reader needs nothing before an entry, though a record may yet give a parent as a distance back to it.
-func (t *told) noteDone(entry uint64) {
+// noteDone takes in that the reader needs nothing before an entry, though a record may yet give a parent as a distance, of up to reach.
+func (t *told) noteDone(entry, reach uint64) {
 	t.done = entry
-	reach := uint64(wire.MaxDistance)
 	if t.lane != nil && t.span.count > spilledEntries { // The runs of a long backlog would otherwise stay for hours.
 		reach = min(reach, t.span.count)
 	}

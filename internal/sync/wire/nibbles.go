@@ -29,7 +29,7 @@ func (n *nibbles) peek() uint64 {
 }
 
 // A count has three bits in each nibble, the lowest first. The fourth bit says that another nibble follows.
-const mostCountNibbles = 4
+const mostCountNibbles = 5
 
 func (n *nibbles) putCount(count uint64) {
 	for ; count >= 8; count /= 8 {

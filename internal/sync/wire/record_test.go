@@ -61,7 +61,7 @@ func readBitByBit(code []byte, words int) (distances []uint64, ok bool) {
 		if nibble() != 0 {
 			at--
 		} else {
-			for place, digit := 0, uint64(8); place < 4 && digit >= 8; place++ {
+			for place, digit := 0, uint64(8); place < 5 && digit >= 8; place++ {
 				digit = nibble()
 				first += 64 * (digit % 8) << (3 * place)
 			}

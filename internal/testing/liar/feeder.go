@@ -21,6 +21,7 @@ const (
 // A feeder is the sender's half of one link, with no history behind it. It keeps to the
 // protocol, and lists whatever it is given as fast as the reader's credit allows.
 type feeder struct {
+	further uint64 // as in the last Credit
 	store   Store
 	waiting []item // to be listed
 	backlog uint64 // what it claims to have ready, beyond those
@@ -127,7 +128,7 @@ func (f *feeder) handle(m wire.Message) {
 		f.allowance = max(f.allowance, m.Allowance)
 		if m.Done >= f.first {
 			f.listed.DropBefore(min(m.Done, f.next()))
-			f.limit = max(f.limit, m.Done+m.Window)
+			f.limit, f.further = max(f.limit, m.Done+m.Window), m.Further
 		}
 	case *wire.Pull:
 		for _, run := range m.Runs {

@@ -92,7 +92,7 @@ func (g *Gateway) record(o *op.Op, parents []number, entry uint64) []byte {
 	for _, n := range parents {
 		switch at := uint64(g.entries[n]) - 1; {
 		case ops[n].ID == o.Prev || ops[n].ID == o.Uses[0].Op:
-		case g.feeder.first <= at && at < entry && entry-at <= wire.MaxDistance:
+		case g.feeder.first <= at && at < entry && entry-at <= wire.UsualDistance+g.feeder.further*wire.DistanceStep:
 			near = append(near, entry-at)
 		default:
 			r.Far = append(r.Far, ops[n].name)
