@@ -68,26 +68,27 @@ func LastSignature(rest []byte) *[64]byte {
 	return (*[64]byte)(rest[len(rest)-sealBytes:])
 }
 
-// batchSize is where the cost of a signature stops falling, while one bad signature still spoils little.
-const batchSize = 128
+const (
+	// largestBatch is where the cost of a signature all but stops falling.
+	largestBatch = max(2048/turn.Slowness, smallBatch)
+	// smallBatch is the most operations that one bad signature has checked one by one.
+	smallBatch = 128
+)
 
 // VerifyAll checks ops in batches, on every core if there are many, with the same answers as Verify.
 // The result has the zero Verified in the place of each that fails.
 func VerifyAll(ops []*Op) []Verified {
 	out := make([]Verified, len(ops))
+	batches := (len(ops) + largestBatch - 1) / largestBatch
 	var next atomic.Int64
 	work := func() {
-		for {
-			from := int(next.Add(batchSize)) - batchSize
-			if from >= len(ops) {
-				return
-			}
-			to := min(from+batchSize, len(ops))
+		for batch := int(next.Add(1)); batch <= batches; batch = int(next.Add(1)) {
+			from, to := len(ops)*(batch-1)/batches, len(ops)*batch/batches
 			verifyBatch(ops[from:to], out[from:to])
 		}
 	}
 	var wg sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(ops)/(2*batchSize)) - 1 {
+	for range min(runtime.GOMAXPROCS(0), batches) - 1 {
 		wg.Go(work)
 	}
 	work()
@@ -95,10 +96,18 @@ func VerifyAll(ops []*Op) []Verified {
 	return out
 }
 
-// verifyBatch checks ops together, and one by one if any is bad. So only Verify ever refuses an operation.
+// verifyBatch checks ops together. If any is bad it checks small batches of them, and those that fail
+// one by one. So only Verify ever refuses an operation.
 func verifyBatch(ops []*Op, out []Verified) {
 	turn.Yield()
 	allGood := len(ops) > 1 && areAllGood(ops)
+	if !allGood && len(ops) > smallBatch {
+		for from := 0; from < len(ops); from += smallBatch {
+			to := min(from+smallBatch, len(ops))
+			verifyBatch(ops[from:to], out[from:to])
+		}
+		return
+	}
 	for i, o := range ops {
 		if allGood {
 			out[i] = Verified{o}

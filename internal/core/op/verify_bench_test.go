@@ -33,7 +33,10 @@ func BenchmarkCrowd(b *testing.B) {
 		for range len(crowd()) / keys {
 			VerifyAll(ops)
 		}
-		for _, size := range []int{1, 8, 40, 100, 250} {
+		for _, size := range []int{1, 8, 40, 100, 125, 200, 250, 500, 1000, 2000} {
+			if size > keys {
+				break
+			}
 			b.Run(fmt.Sprintf("keys=%d/batch=%d", keys, size), func(b *testing.B) {
 				b.ReportAllocs()
 				for done := 0; done < b.N; done += size {

@@ -150,10 +150,10 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, o := range slices.Concat(good, bad) {
 		check([]*Op{o})
-		check(append(slices.Repeat(good[:1], batchSize-1), o))
+		check(append(slices.Repeat(good[:1], smallBatch-1), o))
 		check(slices.Insert(slices.Clone(good), rng.IntN(len(good)+1), o))
 	}
-	for _, size := range []int{2, batchSize - 1, batchSize, batchSize + 1, 4*batchSize + 3} {
+	for _, size := range []int{2, smallBatch - 1, smallBatch, smallBatch + 1, 4*smallBatch + 3, largestBatch + 1} {
 		ops := make([]*Op, size)
 		for i := range ops {
 			ops[i] = good[rng.IntN(len(good))]
@@ -167,7 +167,7 @@ func TestBatchesAgreeWithSingleChecks(t *testing.T) {
 // VerifyAll hides a batch that wrongly fails, by checking its operations one by one.
 func TestGoodBatchesPassWhole(t *testing.T) {
 	good := parseAll(slices.Concat(goodSamples(), oddSamples()))
-	for copies := 1; copies*len(good) < 3*batchSize; copies++ {
+	for copies := 1; copies*len(good) < 3*smallBatch; copies++ {
 		if !areAllGood(slices.Repeat(good, copies)) {
 			t.Error("a batch of good signatures failed")
 		}

@@ -4,7 +4,7 @@
 //
 //	[8] ( Σ [z]R + Σ [z·k]A − [Σ z·S]B )
 //
-// is the identity if all are good, and otherwise with a chance below 2^-128. Good means valid under
+// is the identity if all are good, and otherwise with a chance of at most 2^-128. Good means valid under
 // ZIP-215, by a key that is canonical and not of small order.
 //
 // The arithmetic of the field and of scalars is libraries'. That of points is here, since no library
@@ -17,6 +17,7 @@ import (
 	"crypto/sha512"
 	"math/bits"
 	mathrand "math/rand/v2"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
@@ -31,6 +32,7 @@ type Batch struct {
 	// The rest is scratch space.
 	unsolved []*compressed
 	sum      sum
+	buckets  bucketSum
 	random   mathrand.ChaCha8
 }
 
@@ -95,7 +97,9 @@ var baseTable = newTable(base)
 // Verify reports whether every signature is good, and empties the Batch.
 func (b *Batch) Verify() bool {
 	defer b.reset()
-	b.sum.reserve(len(b.signatures), len(b.signers)+1)
+	if !b.isLarge() {
+		b.sum.reserve(len(b.signatures), len(b.signers)+1)
+	}
 	if b.isSpoilt || !b.findPoints() {
 		return false
 	}
@@ -103,22 +107,43 @@ func (b *Batch) Verify() bool {
 	rand.Read(seed[:])
 	b.random.Seed(seed)
 
+	addNonce := b.addRandomMultiple
+	if b.isLarge() {
+		addNonce = b.addRandomTerm
+		b.buckets.terms = slices.Grow(b.buckets.terms, len(b.signatures)+len(b.signers)+1)
+	}
 	var baseWeight, product scalar.Scalar
 	for i := range b.signatures {
 		s := &b.signatures[i]
 		if s.hint != nil {
 			*s.hint = Hint(s.nonce.x)
 		}
-		weight, keyWeight := b.addRandomMultiple(s.nonce.point()), &b.signers[s.signer].weight
+		weight, keyWeight := addNonce(s.nonce.point()), &b.signers[s.signer].weight
 		keyWeight.Add(keyWeight, product.Mul(&weight, &s.challenge))
 		baseWeight.Add(&baseWeight, product.Mul(&weight, &s.response))
 	}
-	for i := range b.signers {
-		s := &b.signers[i]
-		b.sum.addMultiple(s.multiples, &s.weight)
+	return b.total(baseWeight.Neg(&baseWeight)).hasSmallOrder()
+}
+
+// largeBatch is the fewest signatures for which a bucketSum is quicker than a sum, if half of the keys have tables.
+const largeBatch = 256
+
+func (b *Batch) isLarge() bool { return len(b.signatures) >= largeBatch }
+
+// total adds the multiples of the keys and of B to those of each R.
+func (b *Batch) total(baseWeight *scalar.Scalar) point {
+	if b.isLarge() {
+		for i := range b.signers {
+			b.buckets.add(b.signers[i].key.point(), &b.signers[i].weight)
+		}
+		b.buckets.add(base, baseWeight)
+		return b.buckets.total()
 	}
-	b.sum.addMultiple(b.sum.keepTable(&baseTable), baseWeight.Neg(&baseWeight))
-	return b.sum.total().hasSmallOrder()
+	for i := range b.signers {
+		b.sum.addMultiple(b.signers[i].multiples, &b.signers[i].weight)
+	}
+	b.sum.addMultiple(b.sum.keepTable(&baseTable), baseWeight)
+	return b.sum.total()
 }
 
 func (b *Batch) reset() {
@@ -126,9 +151,11 @@ func (b *Batch) reset() {
 	b.signatures, b.signers, b.unsolved, b.isSpoilt = b.signatures[:0], b.signers[:0], b.unsolved[:0], false
 	clear(b.places)
 	b.sum.reset()
+	b.buckets.terms = b.buckets.terms[:0]
 }
 
-// findPoints decompresses every R, and finds the multiples of every key. It reports whether all are points, and the keys usable.
+// findPoints decompresses every R, and every key that has no table. A small batch also finds the keys' multiples.
+// It reports whether all are points, and the keys usable.
 func (b *Batch) findPoints() bool {
 	for i := range b.signatures {
 		if s := &b.signatures[i]; !s.hasRoot {
@@ -137,7 +164,10 @@ func (b *Batch) findPoints() bool {
 	}
 	for i := range b.signers {
 		s := &b.signers[i]
-		if s.vacant = keyTables.lend(s, &b.sum); s.multiples != (multiples{}) {
+		if !b.isLarge() {
+			s.vacant = keyTables.lend(s, &b.sum)
+		}
+		if s.multiples != (multiples{}) {
 			continue
 		}
 		if s.key.set(&s.encoded); !s.key.isReduced() {
@@ -158,11 +188,10 @@ func (b *Batch) findPoints() bool {
 	return true
 }
 
-// takeKey works out the multiples of a key that has been decompressed, and reports whether the key is usable.
+// takeKey takes a key that has been decompressed, and reports whether the key is usable.
 func (b *Batch) takeKey(s *signer) bool {
-	p := s.key.point()
 	if !s.hasRoot {
-		if p.hasSmallOrder() {
+		if s.key.point().hasSmallOrder() {
 			return false
 		}
 		keyRoots.add(&s.key)
@@ -170,8 +199,19 @@ func (b *Batch) takeKey(s *signer) bool {
 	if s.vacant != nil {
 		keyTables.fill(s.vacant, s)
 	}
-	s.multiples = b.sum.keepMultiples(p)
+	if !b.isLarge() {
+		s.multiples = b.sum.keepMultiples(s.key.point())
+	}
 	return true
+}
+
+// addRandomTerm is addRandomMultiple for a large batch, in which a plain number of 128 bits is the cheaper weight.
+func (b *Batch) addRandomTerm(p point) (weight scalar.Scalar) {
+	var drawn [scalar.ScalarSize]byte
+	_, _ = b.random.Read(drawn[:16]) // Neither call can fail.
+	_, _ = weight.SetBits(drawn[:])
+	b.buckets.add(p, &weight)
+	return weight
 }
 
 // A random weight is a sum of weightDigits powers of two, each with a sign, of which no two are
