@@ -27,9 +27,10 @@ type accountKey struct {
 type accounts struct {
 	byChain accountTable
 	latest  table[GrantID, Chain] // 1 more than the chain that was last to begin using the grant
-	// frozen and recent together have the accounts' live costs again, in the form that Verdicts keep.
-	frozen *spending
-	recent []costChange
+	// earlier and recent together have the accounts' live costs again, in the form that Verdicts keep.
+	// Verdicts share the start of recent, so it is only ever appended to.
+	earlier *spending
+	recent  []costChange
 }
 
 func (a *accounts) charge(o Op, live bool) {

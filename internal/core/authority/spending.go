@@ -3,9 +3,10 @@ package authority
 import (
 	"cmp"
 	"slices"
+	"sync"
 )
 
-// A spending is the live cost of every account at one time. It is immutable, and nil if nothing has been spent.
+// A spending is the sum of some changes to accounts' live costs. It is immutable, and nil if nothing has been spent.
 //
 // It is a list of layers, the newest first, each under half as large as the next. An account's cost is the sum of its
 // changes in all of them. So a write's change is copied about once for each layer, and the collector has few pointers to follow.
@@ -21,34 +22,39 @@ type costChange struct {
 }
 
 func (c costChange) compare(d costChange) int {
-	return cmp.Or(cmp.Compare(c.grant, d.grant), cmp.Compare(c.chain, d.chain))
+	if c.grant != d.grant {
+		return cmp.Compare(c.grant, d.grant)
+	}
+	return cmp.Compare(c.chain, d.chain)
 }
 
-// plus takes changes in any order, and sorts them.
+// plus takes changes in any order.
 func (s *spending) plus(changes []costChange) *spending {
 	if len(changes) == 0 {
 		return s
 	}
-	slices.SortFunc(changes, costChange.compare)
-	layer := sumChanges(changes, nil)
+	layer := slices.Clone(changes)
+	slices.SortFunc(layer, costChange.compare)
+	layer = sumChanges(layer[:0], layer, nil)
 	for ; s != nil && 2*len(layer) >= len(s.changes); s = s.older {
-		layer = sumChanges(layer, s.changes)
+		layer = sumChanges(make([]costChange, 0, len(layer)+len(s.changes)), layer, s.changes)
 	}
 	return &spending{layer, s}
 }
 
-// sumChanges merges two sorted lists into a new one, which has one change for each account.
-func sumChanges(a, b []costChange) []costChange {
-	sums := make([]costChange, 0, len(a)+len(b))
+// sumChanges merges two sorted lists into an empty one, which then has one change for each account.
+// If b is empty, sums may use the memory of a.
+func sumChanges(sums, a, b []costChange) []costChange {
 	for len(a)+len(b) > 0 {
 		if len(a) == 0 || len(b) > 0 && b[0].compare(a[0]) < 0 {
 			a, b = b, a
 		}
 		if len(sums) == 0 || sums[len(sums)-1].accountKey != a[0].accountKey {
-			sums = append(sums, costChange{accountKey: a[0].accountKey})
-		}
-		for counter, cost := range a[0].live {
-			sums[len(sums)-1].live[counter] += cost
+			sums = append(sums, a[0])
+		} else {
+			for counter, cost := range a[0].live {
+				sums[len(sums)-1].live[counter] += cost
+			}
 		}
 		a = a[1:]
 	}
@@ -63,23 +69,43 @@ func (s *spending) under(g GrantID) (costs []costChange) {
 		for to < len(s.changes) && s.changes[to].grant == g {
 			to++
 		}
-		costs = sumChanges(costs, s.changes[from:to])
+		costs = sumChanges(nil, costs, s.changes[from:to])
 	}
 	return costs
 }
 
+// A frozenSpending is the live cost of every account at one time. It is immutable.
+//
+// Every save freezes one, and few of those are ever read. So the latest changes are sorted only for a reader.
+type frozenSpending struct {
+	earlier *spending
+	recent  []costChange // in the order in which they were made
+	all     func() *spending
+}
+
+// under is spending.under.
+func (f *frozenSpending) under(g GrantID) []costChange {
+	if f.all == nil {
+		return nil
+	}
+	return f.all().under(g)
+}
+
 // noteCost is told of each change to an Account's Live.
 func (a *accounts) noteCost(key accountKey, counter Counter, cost uint64) {
-	const mostRecent = 1024
+	const mostRecent = 4096
 	change := costChange{accountKey: key}
 	change.live[counter] = cost
 	if a.recent = append(a.recent, change); len(a.recent) == mostRecent {
-		a.freeze()
+		a.earlier, a.recent = a.earlier.plus(a.recent), make([]costChange, 0, mostRecent)
 	}
 }
 
 // freeze returns the present spending.
-func (a *accounts) freeze() *spending {
-	a.frozen, a.recent = a.frozen.plus(a.recent), a.recent[:0]
-	return a.frozen
+func (a *accounts) freeze() frozenSpending {
+	earlier, recent := a.earlier, slices.Clip(a.recent)
+	return frozenSpending{earlier, recent, sync.OnceValue(func() *spending { return earlier.plus(recent) })}
 }
+
+// thaw returns to an earlier spending.
+func (a *accounts) thaw(f frozenSpending) { a.earlier, a.recent = f.earlier, f.recent }

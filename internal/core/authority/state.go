@@ -192,7 +192,7 @@ func (s *State) Rollback(point Savepoint) {
 	v := point.Verdicts
 	s.cancelled, s.lapsed, s.revoked = v.Cancelled.Edit(), v.Lapsed.Edit(), v.revoked
 	s.sums = sums{frozen: v.sums}
-	s.accounts.frozen, s.accounts.recent = v.spending, s.accounts.recent[:0]
+	s.accounts.thaw(v.spending)
 	s.toggled, s.pending, s.pendingMarks, s.arrived = nil, nil, nil, nil
 	s.changes++
 }
@@ -218,7 +218,8 @@ func (s *State) Clone(log Log) *State {
 	v := s.Verdicts()
 	c := *s
 	c.log, c.reaches, c.revision = log, table[reachKey, knownReach]{}, revision{}
-	c.accounts = &accounts{byChain: s.accounts.byChain, latest: s.accounts.latest, frozen: v.spending}
+	c.accounts = &accounts{byChain: s.accounts.byChain, latest: s.accounts.latest}
+	c.accounts.thaw(v.spending)
 	c.terms = termsTable{slices.Clip(s.terms.list), maps.Clone(s.terms.numbers)}
 	c.cancelled, c.lapsed = v.Cancelled.Edit(), v.Lapsed.Edit()
 	for _, j := range c.journals() {

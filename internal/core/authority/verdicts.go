@@ -34,7 +34,7 @@ type Verdicts struct {
 
 	revoked  *trie[uint64]
 	sums     *frozenSums
-	spending *spending
+	spending frozenSpending
 }
 
 const wordBits = 64
