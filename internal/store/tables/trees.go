@@ -40,11 +40,14 @@ func (t *table) findTrees(d *db) []btree.Tree {
 	})
 }
 
+// treesIn gives nil for a table that only SQLite can write, and remembers that too.
 func (t *ownTable) treesIn(d *db) []btree.Tree {
-	if d.ownTrees[t] == nil {
-		d.ownTrees[t] = findTrees(d, t.name, 0, 0, func(number int, _ string) btree.Field { return btree.Field{Column: number} })
+	trees, areKnown := d.ownTrees[t]
+	if !areKnown {
+		trees = findTrees(d, t.name, 0, 0, func(number int, _ string) btree.Field { return btree.Field{Column: number} })
+		d.ownTrees[t] = trees
 	}
-	return d.ownTrees[t]
+	return trees
 }
 
 // findTrees describes a table and its indexes. If it has rowids, rowID is their place among a row's values.
