@@ -23,6 +23,8 @@ func (e *epoch) judgeStarts() {
 			synced = false
 			clear(wrote)
 		}
+		// The owner's word to a stopped replica makes its next start an ordinary one, which may give up on its peers.
+		isOld = isOld && (ev.Kind != record.Word || ev.Name != record.Unasked)
 		if start == nil || !answered(ev) || ev.Begin < start.End {
 			continue
 		}

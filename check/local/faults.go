@@ -99,6 +99,7 @@ var faults = []fault{
 	{"torn writes", oneReplica, (*run).canTrace, (*injection).tearWrites},
 	{"power cut", oneImage, (*run).canCutPower, (*injection).cutPower},
 	{"damaged journal", oneReplica, nil, (*injection).damageJournal},
+	{record.Starved, oneReplica, nil, (*injection).starve},
 }
 
 // FaultNames lists the kinds of fault.
@@ -107,6 +108,27 @@ func FaultNames() (names []string) {
 		names = append(names, f.name)
 	}
 	return names
+}
+
+// starve lets the replica run for about a tenth of the time, so that it falls behind without losing its links.
+func (s *injection) starve() (undo func() error, err error) {
+	const turn = 20 * time.Millisecond
+	process := s.Process()
+	hungry, feed := context.WithCancel(s.ctx)
+	fed := make(chan error, 1)
+	go func() {
+		var err error
+		for ; err == nil && hungry.Err() == nil; time.Sleep(turn) {
+			err = process.SignalByName("STOP")
+			time.Sleep(10 * turn)
+			err = errors.Join(err, process.SignalByName("CONT"))
+		}
+		fed <- err
+	}()
+	return func() error {
+		feed()
+		return <-fed
+	}, nil
 }
 
 func (s *injection) restart() error { return s.Start(s.ctx) }

@@ -60,6 +60,7 @@ const (
 const (
 	DiskFull     = "full disk"
 	Pause        = "pause"
+	Starved      = "starved"
 	OldDisk      = "old disk"
 	EmptyDisk    = "empty disk"
 	NewKey       = "a new key"
