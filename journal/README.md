@@ -181,6 +181,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [sieges.md](sieges.md): liars of every known tactic beside one honest link, over 5,500 seeds
 - [the-delay-under-attack.md](the-delay-under-attack.md): thirty receive windows overflow one downlink
 - [checking-from-outside.md](checking-from-outside.md): a check that knows only the documents and the binary
+- [the-manual.md](the-manual.md): halving the manual without losing a limit
 - [first-check.md](first-check.md): its results on the first engine, and the bugs that it found there
 - [review.md](review.md): the bugs that an independent review found
 - [one-list-of-bugs.md](one-list-of-bugs.md): what counts as an open bug, and the reports that have no entry of their own

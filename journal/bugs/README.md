@@ -21,7 +21,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [former-member-floods-lobby](former-member-floods-lobby.md): A former member can keep a new member from connecting to a replica that does not know the new member yet. That takes thousands of calls a second, from the new member's own IP address.
 - [many-grants](many-grants.md): A start reads every live grant. If a stolen key with no allowance has made 1.8 million grants, a start takes 6 to 10 s until the key is revoked, and a write waits about half a second during the revocation.
 - [both-seem-revoked](both-seem-revoked.md): Two devices that thieves had revoked, and that are reinstated, may each take the other for revoked. They sync only once a third device brings the news.
-- [hasty-liars-take-processor](hasty-liars-take-processor.md): Twelve members who write quickly can keep a slow replica with one honest peer behind for about a minute, if the honest backlog is the work of very few separately enrolled members.
+- [hasty-liars-take-processor](hasty-liars-take-processor.md): Twelve members who write quickly can keep a slow replica with one honest peer behind for about a minute, if the honest backlog is the work of very few separately enrolled members. Among twelve such liars, one sponsor's backlog on one link gets a thirteenth of the time, or about one part in 32 if the liars have dozens of sponsors, and less on a narrow line.
 - [hops-add-up](hops-add-up.md): A write with 50,000 cancelled ancestors takes about nine seconds for each hop, so replicas that are four hops apart take over 30 s to converge.
 - [twin-starves-large-write](twin-starves-large-write.md): While a folder and its copy both run with one key, a write that takes over 18 s to cross their link does not arrive. Stop one of them.
 - [first-pull-waits](first-pull-waits.md): If one of its first packets is lost, a meeting takes over five round trips to bring its first operation.
