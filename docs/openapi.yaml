@@ -1303,6 +1303,8 @@ components:
       required: [key]
       properties:
         key: {$ref: "#/components/schemas/Prefix"}
+        role: {type: string, description: "End only the key's grants of this role. The cut then cancels only the work under those."}
+        scope: {type: string, description: "With role, end only the grants with this scope."}
         keep_through: {$ref: "#/components/schemas/Prefixes"}
         cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
         cancel_bystanders: {type: boolean, description: "Also cancel the work of other keys that stay members, where the revocation would otherwise be refused."}

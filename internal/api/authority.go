@@ -134,7 +134,7 @@ func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
 	return s.act(r, tidewatch.Action{Grants: grants}, in.actionOptions)
 }
 
-// namedRole is the one role that a renewal is for, if it names any.
+// namedRole is the one role that a renewal or a revocation is for, if it names any.
 type namedRole struct {
 	Role  string `json:"role"`
 	Scope string `json:"scope"`
@@ -177,6 +177,7 @@ type revocation struct {
 	Key         string   `json:"key"`
 	Tips        []string `json:"tips"`
 	KeepThrough cutList  `json:"keep_through"`
+	namedRole
 	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
 	// journal/authority.md.
 	KeepNone bool    `json:"keep_none"`
@@ -228,7 +229,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	}
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
-		Key: key, KeepThrough: through, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
+		Key: key, Role: in.Role, Scope: in.Scope, KeepThrough: through, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
 		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled, AbandonValues: in.AbandonValues,
 	}
 	if in.Tips != nil && err == nil {

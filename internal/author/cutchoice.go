@@ -35,6 +35,8 @@ type Keep struct {
 	Partial bool
 	// Move also withdraws the key's standing revocations, so that the new cut takes the place of theirs. It ends no live grant.
 	Move bool
+	// Role and Scope, if set, leave the key's grants of other roles, and in other scopes, alone.
+	Role, Scope string
 }
 
 // ways says, for each way of choosing a cut, whether it is used.

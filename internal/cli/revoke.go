@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ the other side of the cut, the command lists them and asks for the last one to k
 		Args: takes(1, 1),
 	}
 	cut := addCutFlags(cmd)
+	cut.addRoleFlags()
 	return action{
 		cmd:      cmd,
 		onDevice: true,
@@ -84,6 +86,7 @@ first import that device's export.`,
 	}
 	cut := addCutFlags(cmd)
 	cut.moves = true
+	cut.addRoleFlags()
 	return action{cmd: cmd, onDevice: true, ask: cut.ask, request: cut.request, caution: askIfAble, done: "Moved the cut, by operation %s."}
 }
 
@@ -97,6 +100,7 @@ type cutFlags struct {
 	cancelUnordered bool
 	handOver        *handOverFlags
 	partial         bool
+	role, scope     string
 	moves           bool // the command is recut
 }
 
@@ -118,6 +122,11 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 	flags.BoolVar(&f.partial, "partial", false, "go ahead although the key may keep a grant that this device cannot see, or cannot pay to end")
 	cmd.MarkFlagsMutuallyExclusive("since", "keep-through", "keep-none", "keep-all", "keep-live")
 	return f
+}
+
+func (f *cutFlags) addRoleFlags() {
+	f.cmd.Flags().StringVar(&f.role, "role", "", "only the device's grants of this `role`, and the work under those")
+	f.cmd.Flags().StringVar(&f.scope, "scope", "", "with --role, only the grants with this `scope`")
 }
 
 func (f *cutFlags) given(flag string) bool { return f.cmd.Flags().Changed(flag) }
@@ -153,6 +162,9 @@ func (f *cutFlags) request(args []string) (_ request, err error) {
 	}
 	if f.partial {
 		body["partial"] = true
+	}
+	if f.role != "" || f.scope != "" {
+		body["role"], body["scope"] = f.role, f.scope
 	}
 	if f.moves {
 		body["move"] = true
@@ -211,7 +223,8 @@ func choosesCut(body client.Object) bool {
 
 // setCut replaces a revocation's way of choosing its cut.
 func setCut(body client.Object, way string, value any) {
-	maps.DeleteFunc(body, func(field string, _ any) bool { return field != "key" && field != "partial" && field != "move" })
+	kept := []string{"key", "role", "scope", "partial", "move"}
+	maps.DeleteFunc(body, func(field string, _ any) bool { return !slices.Contains(kept, field) })
 	body[way] = value
 }
 

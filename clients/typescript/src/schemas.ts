@@ -117,6 +117,10 @@ export interface components {
         /** Exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled is given. */
         Revocation: {
             key: components["schemas"]["Prefix"];
+            /** End only the key's grants of this role. The cut then cancels only the work under those. */
+            role?: string;
+            /** With role, end only the grants with this scope. */
+            scope?: string;
             keep_through?: components["schemas"]["Prefixes"];
             /** With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused. */
             cancel_unordered?: boolean;

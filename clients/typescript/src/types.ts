@@ -186,6 +186,9 @@ export type ProposedCut = Schemas["Cut"];
 /** The Go package's `Revocation` says what each switch here gains, why it is off and when to turn it on, and names its journal entry. */
 export type Revocation = Cut & {
   key: Key;
+  /** End only the key's grants of this role, and with `scope` only those in that scope. */
+  role?: string;
+  scope?: string;
   /** Go ahead although the replica has left out a group that it manages, where the key may keep a grant. */
   partial?: boolean;
   /** Go ahead although other keys that stay members lose work. */
