@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -36,12 +37,13 @@ type Action struct {
 	RequestID string // a retry with the same one gets the first answer
 }
 
-func (a Action) internal() replica.Action {
+func (a Action) internal() (_ replica.Action, err error) {
+	a.Schema, err = procedure.Expand(a.Schema)
 	return replica.Action{
 		Grants: a.Grants, TopUp: a.TopUp, Rename: a.Rename, Revoke: a.Revoke, Withdraw: a.Withdraw, Schema: a.Schema,
 		Founders: (*schema.Succession)(a.Founders), RenewGroup: a.RenewGroup,
 		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
-	}
+	}, wrap(err)
 }
 
 // Grant gives roles to devices, as one operation.
@@ -79,13 +81,21 @@ func (db *DB) Revoke(ctx context.Context, r Revocation) (Result, error) {
 // Do carries out any Action, such as withdrawing a revocation or changing the
 // schema.
 func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
-	result, err := db.node.Load().Do(ctx, a.internal())
+	action, err := a.internal()
+	if err != nil {
+		return db.unlessAnswered(ctx, a.RequestID, err)
+	}
+	result, err := db.node.Load().Do(ctx, action)
 	return resultOf(result), db.wrap(err)
 }
 
 // DryRun says what Do would do now, and writes nothing.
 func (db *DB) DryRun(ctx context.Context, a Action) (Effect, error) {
-	found, err := db.node.Load().DryRun(ctx, a.internal())
+	action, err := a.internal()
+	if err != nil {
+		return Effect{}, err
+	}
+	found, err := db.node.Load().DryRun(ctx, action)
 	return db.namedEffect(ctx, found), db.wrap(err)
 }
 
@@ -100,7 +110,11 @@ func (db *DB) namedEffect(ctx context.Context, effect Effect) Effect {
 // signatures to the proposal's File with [Cosign], and anyone hands that file to [DB.Submit]. Propose saves nothing, except merges if
 // a schema change could not otherwise descend from all that is here.
 func (db *DB) Propose(ctx context.Context, a Action) (Proposal, error) {
-	proposal, err := db.node.Load().Propose(ctx, a.internal())
+	action, err := a.internal()
+	if err != nil {
+		return Proposal{}, err
+	}
+	proposal, err := db.node.Load().Propose(ctx, action)
 	return proposal, db.wrap(err)
 }
 

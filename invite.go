@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // An Invitation is what a ticket is good for.
@@ -159,9 +160,7 @@ func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if err != nil {
 		return Result{}, Ticket{}, db.wrap(err)
 	}
-	revocation := Action{Revoke: &r.Revocation, RequestID: r.RequestID}.internal()
-	revocation.Warning = leftOut
-	result, err := n.Do(ctx, revocation)
+	result, err := n.Do(ctx, replica.Action{Revoke: &r.Revocation, RequestID: r.RequestID, Warning: leftOut})
 	if err := db.wrap(err); err != nil {
 		// After a failure of the disk, the revocation may yet turn up, and a retry needs the ticket.
 		if mayTurnUp := errors.Is(err, ErrInternal) || errors.Is(err, ErrDiskFull); !mayTurnUp || r.RequestID == "" {

@@ -28,6 +28,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/disk"
@@ -81,11 +82,18 @@ func DeviceKey(dir string) (Key, error) {
 func Init(dir, schema string) (ID, error) { return InitShared(dir, schema, nil, 1) }
 
 // SchemaWarnings lists what a schema allows that its author may not expect.
-func SchemaWarnings(text string) []string { return schema.Warnings(text) }
+func SchemaWarnings(text string) []string {
+	expanded, _ := procedure.Expand(text) // A text that is no schema has no warnings.
+	return schema.Warnings(expanded)
+}
 
 // InitShared founds a database whose founders are this device and others.
 // Acting as the founder then takes threshold of them: see [DB.Propose].
 func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
+	schema, err := procedure.Expand(schema)
+	if err != nil {
+		return ID{}, wrap(err)
+	}
 	folder, lock, signer, err := claim(dir)
 	if err != nil {
 		return ID{}, wrap(err)

@@ -195,6 +195,57 @@ paths:
         "200": {$ref: "#/components/responses/Written"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/calls:
+    post:
+      operationId: call
+      summary: Have a group's decider run a procedure, and wait for the witnessed answer.
+      description: |
+        Saves [a call](decisions.md), offline too, and waits for its answer. If the wait runs out, the state is `pending`, and the call stays saved.
+        To ask again, repeat the request with the answer's `id`, or watch the view `answers`. A call with an `id` runs once, however often it is sent. The same `id` with other arguments is `bad_request`.
+
+        Each argument is converted as a column of its parameter's type would convert it. One that is missing, unknown or of no use is `bad_request`, and nothing is saved.
+        An unknown procedure is `not_found`. A caller without the procedure's role, or whose call has been cancelled, gets `forbidden`.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CallRequest"}}}
+      responses:
+        "200":
+          description: Where the call stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/appointments:
+    post:
+      operationId: appoint
+      summary: Say which devices decide and witness a group's calls.
+      description: |
+        Begins [a new term](decisions.md#handing-over), and grants the two devices the deciders' role if they lack it. It changes nothing if they are at work already, so it may be repeated.
+        It waits up to 10 seconds for two of the last decider, its witness and their appointer. Without those it fails with `constraint`, and the last term goes on.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AppointRequest"}}}
+      responses:
+        "200":
+          description: The term has begun.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Appointed"}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/decisions/verify:
+    post:
+      operationId: verifyDecisions
+      summary: Run a group's decisions again.
+      description: Names each decision that is not what its procedure gives, and says so if the group has halted. It writes nothing, and answers as import does.
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {group: {$ref: "#/components/schemas/DecidedGroup"}}}}}
+      responses:
+        "200":
+          description: Progress, and then the result.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+              x-item: {$ref: "#/components/schemas/DecisionsLine"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/top-ups:
     post:
       operationId: topUp
@@ -1256,6 +1307,31 @@ components:
             decision: {type: string, enum: [apply, dismiss]}
             row: {$ref: "#/components/schemas/Row"}
             set: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+    DecidedGroup: {type: string, description: It may be left out if the database has one decider for all its rows.}
+    CallRequest:
+      type: object
+      required: [procedure]
+      properties:
+        procedure: {type: string}
+        group: {$ref: "#/components/schemas/DecidedGroup"}
+        args: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+        id: {type: string, description: "Up to 64 bytes that name the call among this device's in the group. By default it is random."}
+        wait_ms: {type: integer, format: int64, minimum: 0, maximum: 60000, description: "How long to wait for the answer. The default is 5,000."}
+        stale: {type: boolean, description: Save the call even while catching up.}
+    AppointRequest:
+      type: object
+      required: [decider, witness]
+      properties:
+        group: {$ref: "#/components/schemas/DecidedGroup"}
+        decider: {$ref: "#/components/schemas/Prefix"}
+        witness: {$ref: "#/components/schemas/Prefix"}
+        force: {type: boolean, description: "Go ahead without the last term's devices. Answers that only they know of may then change."}
+    DecisionsLine:
+      type: object
+      properties:
+        progress: {$ref: "#/components/schemas/Progress"}
+        result: {$ref: "#/components/schemas/DecisionsReport"}
+        error: {$ref: "#/components/schemas/Error"}
     QueryRequest:
       allOf:
         - {$ref: "#/components/schemas/Statement"}
@@ -1582,7 +1658,7 @@ components:
     # The rest is generated from package apitype, by go generate ./apitype
     Alert:
       properties:
-        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
+        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, halted_group, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
         key: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`key` is the device that it is about, which may be this one.'}
         name: {type: string}
         enrolled_by: {$ref: '#/components/schemas/Hex'}
@@ -1602,6 +1678,22 @@ components:
       type: object
       required: [left, each]
       description: An Allowance is what a device may still write, in bytes.
+    Answer:
+      properties:
+        id: {type: string, description: '`id` names the call among its caller''s in the group. To ask again, make the same call with this id.'}
+        state: {type: string, enum: [pending, confirmed, refused, undone]}
+        reason: {type: string, description: '`reason` says why the call was refused: the text of the procedure''s RAISE, or the constraint that failed.'}
+      type: object
+      required: [id, state]
+      description: An Answer is what has become of a call.
+    Appointed:
+      properties:
+        term: {type: integer, format: int64, description: '`term` counts the group''s appointments. It has not grown if the same two devices were at work already.'}
+        revoked: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`revoked` lists the devices that have lost the deciders'' role in the group, since they were silent or had written what they should not.'}
+        warning: {type: string}
+      type: object
+      required: [term, revoked]
+      description: Appointed is the outcome of an Appointment.
     CSVReport:
       properties:
         rows: {type: integer, format: int64, description: in the file}
@@ -1640,6 +1732,15 @@ components:
       type: object
       required: [tips, disputed, last_sync_ms, linked]
       description: A Cut is what a revocation would keep.
+    DecisionsReport:
+      properties:
+        ok: {type: boolean}
+        decisions: {type: integer, format: int64, description: that were replayed}
+        undecided: {type: integer, format: int64, description: calls that have no decision here}
+        problems: {items: {type: string}, type: array}
+      type: object
+      required: [ok, decisions, undecided, problems]
+      description: A DecisionsReport is what a replay of a group's decisions has found.
     Effect:
       properties:
         revocations: {items: {$ref: '#/components/schemas/RevocationState'}, type: array, description: '`revocations` would begin or cease to stand. One that falls lets a key back in.'}

@@ -18,3 +18,8 @@ var FloodGroups string
 //
 //go:embed photos.sql
 var Photos string
+
+// Decisions is a schema with procedures, decisions.sql.
+//
+//go:embed decisions.sql
+var Decisions string

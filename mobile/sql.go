@@ -34,12 +34,17 @@ func (r *Replica) Execute(statement, params string) (*Result, error) {
 		return nil, err
 	}
 	t := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: statement, Args: args}}, Stale: r.stale}
+	return resultOf(onceInTime(r, func() (tidewatch.Result, error) { return r.db.Write(context.Background(), t) }))
+}
+
+// onceInTime makes a write, and makes it again for as long as it comes too early.
+func onceInTime[T any](r *Replica, write func() (T, error)) (T, error) {
 	deadline := time.Now().Add(stalePatience)
 	for {
-		result, err := r.db.Write(context.Background(), t)
+		result, err := write()
 		tooEarly := r.stale && errors.Is(err, tidewatch.ErrCatchingUp)
 		if !tooEarly || time.Now().After(deadline) {
-			return resultOf(result, err)
+			return result, err
 		}
 		time.Sleep(staleRetryGap)
 	}

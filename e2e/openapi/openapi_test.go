@@ -225,6 +225,7 @@ func TestOpenAPIFitsRealCalls(t *testing.T) {
 	c.tourHistory(a, b.Key)
 	c.tourGroups()
 	c.tourConflicts()
+	c.tourDecisions()
 	c.tourValues()
 	for _, what := range slices.Sorted(maps.Keys(c.untried)) {
 		if c.untried[what] {

@@ -29,7 +29,7 @@ var answers = []any{
 	apitype.RowEvent{},
 	apitype.Rows{}, apitype.Catalog{}, apitype.Effect{}, apitype.Proposal{}, apitype.Namesake{}, apitype.Holdings{}, apitype.Progress{},
 	apitype.ImportReport{}, apitype.VerifyReport{}, apitype.CSVReport{}, apitype.Op{}, apitype.Explanation{}, apitype.LogPage{},
-	apitype.RowWrite{}, apitype.Status{}, apitype.SyncState{}, apitype.ValueInfo{},
+	apitype.RowWrite{}, apitype.Status{}, apitype.SyncState{}, apitype.ValueInfo{}, apitype.Answer{}, apitype.Appointed{}, apitype.DecisionsReport{},
 }
 
 func TestTheSchemasAreThoseOfApitype(t *testing.T) {

@@ -163,6 +163,9 @@ func (s *server) writeRoutes() []route {
 	return append([]route{
 		{"POST /v1/execute", call(retrying(s, s.execute))},
 		{"POST /v1/settlements", call(retrying(s, s.settle))},
+		{"POST /v1/calls", call(s.call)},
+		{"POST /v1/appointments", call(s.appoint)},
+		{"POST /v1/decisions/verify", s.verifyDecisions},
 		{"POST /v1/values", s.putValue},
 		{"POST /v1/values/{handle}/evict", get(s.evictValue)},
 		{"POST /v1/values/release", call(s.releaseValues)},

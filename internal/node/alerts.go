@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/turn"
+	"tidewatch.example/tidewatch/internal/decide"
 	"tidewatch.example/tidewatch/internal/node/alert"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -42,6 +43,7 @@ type reporter struct {
 	otherBuild *otherBuild
 	crowding   *transport.Crowding
 	values     *valueHost
+	halts      func() []decide.Halt
 
 	// Only the goroutine that makes a report uses these.
 	watch       alert.Watch
@@ -73,14 +75,17 @@ func (r *reporter) recent() alert.Report {
 			making = nil
 		}
 	}
-	ofValues := r.values.alerts()
+	further := r.values.alerts()
+	for _, halt := range r.halts() {
+		further = append(further, alert.Halted(r.key, halt.Group, halt.Reason))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	report := withDisowning(r.otherBuild.addTo(r.report, time.Now()), r.engine, r.key)
 	for _, full := range r.crowding.Full(time.Now()) {
 		report.Alerts = append(slices.Clip(report.Alerts), alert.Full(full, r.key))
 	}
-	for _, a := range ofValues {
+	for _, a := range further {
 		report.Alerts = slices.Clone(report.Alerts)
 		report.Add(a)
 	}

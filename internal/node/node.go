@@ -50,6 +50,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/coverage/receipt"
+	"tidewatch.example/tidewatch/internal/decide"
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/history"
@@ -125,6 +126,8 @@ type Config struct {
 type Node struct {
 	Inviter *enrol.Inviter
 	Joiner  *enrol.Joiner
+
+	Decisions *decide.Service
 
 	logger  *slog.Logger
 	folder  disk.FS
@@ -293,6 +296,8 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	host := enrolling{n, watched{n}}
 	host.noteTickets(c.enrolments...)
 	n.Inviter, n.Joiner = enrol.NewInviter(host, c.Folder, c.Logger), enrol.NewJoiner(host, c.Folder)
+	n.Decisions = decide.NewService(deciding{n, watched{n}}, c.Logger)
+	n.alerts.halts = n.Decisions.Halts
 	n.following.Store(&following{})
 	n.groups.everSynced = map[string]bool{}
 	return n
@@ -333,6 +338,9 @@ func (n *Node) begin() error {
 	n.busy.Go(n.notary.keepSaved)
 	n.busy.Go(n.registrar.keepSaved)
 	n.busy.Go(n.catchUp.seeker.run)
+	if !n.config.AsTool { // A command may be looking into a backup, which must sign nothing by itself.
+		n.busy.Go(func() { n.Decisions.Run(n.life) })
+	}
 	if repair != nil && repair.needs == 0 && n.config.Offline {
 		repair.awaitFirstTry() // A command asks at once, and only once.
 	}

@@ -3,7 +3,7 @@ import { decode, decodeColumns, encode, type Params, type Value } from "./json.j
 import { FateQueue, LiveAnswer, shaped } from "./live.js";
 import { followRows, type RowEvent, type RowOptions } from "./rows.js";
 import { read, SharedStream } from "./shared.js";
-import { asBlob, backOff, type Connection, failure, type Request, Transport } from "./transport.js";
+import { asBlob, backOff, type Connection, failure, type Reader, type Request, Transport } from "./transport.js";
 import type * as T from "./types.js";
 
 const maxValueBytes = 32 << 20;
@@ -23,6 +23,18 @@ async function* acrossLogs<A, From>(from: From, follow: (from: From | 0) => Asyn
       await backOff(0);
     }
   }
+}
+
+/** Reads the lines of a long job, up to its result. `maybeSaved` goes with a failure that comes after some lines. */
+function jobResult<R>(maybeSaved: boolean): Reader<R> {
+  return async (exchange, response) => {
+    for await (const line of exchange.lines(response)) {
+      const { result, error } = decode<{ result?: R; error?: object }>(line);
+      if (error) throw Object.assign(failure({ error }), { maybeSaved });
+      if (result) return result;
+    }
+    throw new Error("the answer broke off");
+  };
 }
 
 function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
@@ -165,6 +177,24 @@ export class Tidewatch {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/settlements", body: { ...settlement, after, request_id } }));
   }
 
+  /**
+   * Has a group's decider run a procedure. The call is saved at once, offline too. It is `pending` if no answer comes in time,
+   * and the view `answers` then shows what becomes of it. The group is "*" if the database has one decider for all its rows.
+   */
+  call(procedure: string, group: string, args: T.Row = {}, { id, waitMs, stale, signal }: T.ProcedureOptions = {}): Promise<T.CallAnswer> {
+    return this.#write({ signal, requestId: id }, (id) => ({ method: "POST", path: "/v1/calls", body: { procedure, group, args, id, wait_ms: waitMs, stale } }));
+  }
+
+  /** Says which devices decide and witness a group's calls. It also replaces a lost one, and mends a group that has halted. */
+  appoint(appointment: T.Appointment, { signal }: T.CallOptions = {}): Promise<T.Appointed> {
+    return this.#transport.call({ method: "POST", path: "/v1/appointments", body: appointment, signal, saves: true });
+  }
+
+  /** Runs a group's decisions again, and names each that is not what its procedure gives. */
+  verifyDecisions(group: string, { signal }: T.CallOptions = {}): Promise<T.DecisionsReport> {
+    return this.#transport.call({ method: "POST", path: "/v1/decisions/verify", body: { group }, signal }, undefined, jobResult<T.DecisionsReport>(false));
+  }
+
   #act(action: T.Action, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
     return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));
   }
@@ -292,14 +322,7 @@ export class Tidewatch {
 
   /** Takes in a file from `exportOps`. If it fails with `maybeSaved`, some of the file may be in. It may be repeated. */
   importOps(file: Blob, { signal }: T.CallOptions = {}): Promise<T.Imported> {
-    return this.#transport.call({ method: "POST", path: "/v1/import", signal, saves: true }, file, async (exchange, response) => {
-      for await (const line of exchange.lines(response)) {
-        const { result, error } = decode<{ result?: T.Imported; error?: object }>(line);
-        if (error) throw Object.assign(failure({ error }), { maybeSaved: true });
-        if (result) return result;
-      }
-      throw new Error("the answer broke off");
-    });
+    return this.#transport.call({ method: "POST", path: "/v1/import", signal, saves: true }, file, jobResult<T.Imported>(true));
   }
 
   async schema(options?: T.CallOptions): Promise<string> {

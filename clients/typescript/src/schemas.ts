@@ -86,6 +86,36 @@ export interface components {
                 [key: string]: components["schemas"]["Value"];
             };
         };
+        /** It may be left out if the database has one decider for all its rows. */
+        DecidedGroup: string;
+        CallRequest: {
+            procedure: string;
+            group?: components["schemas"]["DecidedGroup"];
+            args?: {
+                [key: string]: components["schemas"]["Value"];
+            };
+            /** Up to 64 bytes that name the call among this device's in the group. By default it is random. */
+            id?: string;
+            /**
+             * Format: int64
+             * How long to wait for the answer. The default is 5,000.
+             */
+            wait_ms?: number;
+            /** Save the call even while catching up. */
+            stale?: boolean;
+        };
+        AppointRequest: {
+            group?: components["schemas"]["DecidedGroup"];
+            decider: components["schemas"]["Prefix"];
+            witness: components["schemas"]["Prefix"];
+            /** Go ahead without the last term's devices. Answers that only they know of may then change. */
+            force?: boolean;
+        };
+        DecisionsLine: {
+            progress?: components["schemas"]["Progress"];
+            result?: components["schemas"]["DecisionsReport"];
+            error?: components["schemas"]["Error"];
+        };
         QueryRequest: components["schemas"]["Statement"] & {
             after?: components["schemas"]["Prefixes"];
             /** Read at once, even while catching up. */
@@ -362,7 +392,7 @@ export interface components {
         /** An Alert is something that a person should look at. */
         Alert: {
             /** @enum {string} */
-            kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "unaccepted_grant" | "low_allowance" | "heavy_writer" | "carrier" | "older_peer" | "newer_peer" | "no_room" | "overdue_erasure" | "unerasable_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
+            kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "halted_group" | "unaccepted_grant" | "low_allowance" | "heavy_writer" | "carrier" | "older_peer" | "newer_peer" | "no_room" | "overdue_erasure" | "unerasable_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
             /** `key` is the device that it is about, which may be this one. */
             key: components["schemas"]["Hex"];
             name?: string;
@@ -394,6 +424,26 @@ export interface components {
              * `reserve` is how much of `left` only revocations may spend.
              */
             reserve?: number;
+        };
+        /** An Answer is what has become of a call. */
+        Answer: {
+            /** `id` names the call among its caller's in the group. To ask again, make the same call with this id. */
+            id: string;
+            /** @enum {string} */
+            state: "pending" | "confirmed" | "refused" | "undone";
+            /** `reason` says why the call was refused: the text of the procedure's RAISE, or the constraint that failed. */
+            reason?: string;
+        };
+        /** Appointed is the outcome of an Appointment. */
+        Appointed: {
+            /**
+             * Format: int64
+             * `term` counts the group's appointments. It has not grown if the same two devices were at work already.
+             */
+            term: number;
+            /** `revoked` lists the devices that have lost the deciders' role in the group, since they were silent or had written what they should not. */
+            revoked: components["schemas"]["Hex"][];
+            warning?: string;
         };
         /** A CSVReport is the outcome of importing rows. */
         CSVReport: {
@@ -453,6 +503,21 @@ export interface components {
             linked: boolean;
             /** `bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives `tips` or `cancel_bystanders`. */
             bystanders?: components["schemas"]["Hex"][];
+        };
+        /** A DecisionsReport is what a replay of a group's decisions has found. */
+        DecisionsReport: {
+            ok: boolean;
+            /**
+             * Format: int64
+             * that were replayed
+             */
+            decisions: number;
+            /**
+             * Format: int64
+             * calls that have no decision here
+             */
+            undecided: number;
+            problems: string[];
         };
         /** An Effect is what an Action would change. */
         Effect: {

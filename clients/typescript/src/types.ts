@@ -180,6 +180,21 @@ export type Cut =
   | Only<"keep_through"> & { cancel_unordered?: boolean }
   | Only<"tips"> | Only<"since"> | Only<"keep_none"> | Only<"keep_all"> | Only<"keep_live"> | Only<"keep_cancelled">;
 
+export interface ProcedureOptions extends CallOptions {
+  /** Names the call, so that a repeat runs nothing more and gets its answer. By default it is random, and covers this call's own retries. */
+  id?: string;
+  /** How long to wait for the answer, up to 60,000. The default is 5,000. */
+  waitMs?: number;
+  /** Saves the call even while the replica is catching up. */
+  stale?: boolean;
+}
+
+/** What has become of a call of a procedure. */
+export type CallAnswer = Schemas["Answer"];
+export type Appointment = Schemas["AppointRequest"];
+export type Appointed = Schemas["Appointed"];
+export type DecisionsReport = Schemas["DecisionsReport"];
+
 /** What a revocation would keep. */
 export type ProposedCut = Schemas["Cut"];
 

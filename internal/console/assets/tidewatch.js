@@ -642,6 +642,16 @@ async function* acrossLogs(from, follow) {
     }
   }
 }
+function jobResult(maybeSaved) {
+  return async (exchange, response) => {
+    for await (const line of exchange.lines(response)) {
+      const { result, error } = decode(line);
+      if (error) throw Object.assign(failure({ error }), { maybeSaved });
+      if (result) return result;
+    }
+    throw new Error("the answer broke off");
+  };
+}
 function actionRequest(action, extra, after) {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
@@ -758,6 +768,21 @@ var Tidewatch = class {
   settle(settlement, { after, ...options } = {}) {
     return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/settlements", body: { ...settlement, after, request_id } }));
   }
+  /**
+   * Has a group's decider run a procedure. The call is saved at once, offline too. It is `pending` if no answer comes in time,
+   * and the view `answers` then shows what becomes of it. The group is "*" if the database has one decider for all its rows.
+   */
+  call(procedure, group, args = {}, { id, waitMs, stale, signal } = {}) {
+    return this.#write({ signal, requestId: id }, (id2) => ({ method: "POST", path: "/v1/calls", body: { procedure, group, args, id: id2, wait_ms: waitMs, stale } }));
+  }
+  /** Says which devices decide and witness a group's calls. It also replaces a lost one, and mends a group that has halted. */
+  appoint(appointment, { signal } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/appointments", body: appointment, signal, saves: true });
+  }
+  /** Runs a group's decisions again, and names each that is not what its procedure gives. */
+  verifyDecisions(group, { signal } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/decisions/verify", body: { group }, signal }, void 0, jobResult(false));
+  }
   #act(action, { after, ...options } = {}) {
     return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));
   }
@@ -865,14 +890,7 @@ var Tidewatch = class {
   }
   /** Takes in a file from `exportOps`. If it fails with `maybeSaved`, some of the file may be in. It may be repeated. */
   importOps(file, { signal } = {}) {
-    return this.#transport.call({ method: "POST", path: "/v1/import", signal, saves: true }, file, async (exchange, response) => {
-      for await (const line of exchange.lines(response)) {
-        const { result, error } = decode(line);
-        if (error) throw Object.assign(failure({ error }), { maybeSaved: true });
-        if (result) return result;
-      }
-      throw new Error("the answer broke off");
-    });
+    return this.#transport.call({ method: "POST", path: "/v1/import", signal, saves: true }, file, jobResult(true));
   }
   async schema(options) {
     return (await this.#get("/v1/schema", options)).schema;

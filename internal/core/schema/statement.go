@@ -48,6 +48,7 @@ type policyDecl struct {
 var statementRefusals = []refusal{
 	{"CREATE TEMP", "is not supported: connections are shared", "use a WITH clause, or an ordinary table"},
 	{"CREATE TEMPORARY", "is not supported: connections are shared", "use a WITH clause, or an ordinary table"},
+	{"CREATE PROCEDURE", "goes only in a whole schema", "add it to the schema's file, and give that to tidewatch migrate"},
 	{"DROP ROLE", "would change what past grants mean", "revoke its grants"},
 	{"ALTER POLICY", "is not supported", "use CREATE OR REPLACE POLICY"},
 	{"INSERT", "has no place in a schema", "give the schema as SQLite's .schema prints it, and write rows once the database is running"},

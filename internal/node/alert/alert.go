@@ -41,6 +41,7 @@ const (
 	NoRoom          = "no_room"
 	FailingText     = "failing_text"
 	DroppedUnique   = "dropped_unique"
+	HaltedGroup     = "halted_group"
 	DisarmedPolicy  = "disarmed_policy"
 
 	OverdueErasure   = "overdue_erasure"
@@ -48,7 +49,7 @@ const (
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NewerPeer, NoRoom, OverdueErasure, UnerasableValues, DisarmedPolicy, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, HaltedGroup, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NewerPeer, NoRoom, OverdueErasure, UnerasableValues, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {
@@ -94,6 +95,14 @@ func Expelled(own op.Key, waiting, refused int) apitype.Alert {
 	}
 	return apitype.Alert{Kind: ExpelledWork, Key: own, Message: "had saved an invalid operation under an earlier release, and has moved that and all that followed it to expelled.*.ops. " +
 		"Each author's operations come back when its device is upgraded, and the founders must then make their proposals again. " + state}
+}
+
+// Halted is the alert for this device while a group gets no answers in which it decides, witnesses or has made the appointment.
+func Halted(own op.Key, group, reason string) apitype.Alert {
+	return apitype.Alert{
+		Kind: HaltedGroup, Key: own, Message: fmt.Sprintf("has a part in deciding %q, whose calls stay pending, since %s", group, reason),
+		Command: "tidewatch appoint GROUP --decider DEVICE --witness DEVICE",
+	}
 }
 
 // Unsaved is the alert for this device while its last save has failed.

@@ -7,6 +7,7 @@
 //	members  tickets, renewals and the founders' proposals
 //	catchup  first downloads, restores, repairs, drops and files
 //	copying  streams of rows, and the copies that are built from them
+//	claims   procedures, their deciders and witnesses, and handovers
 //	cost     what an operation allocates
 package acceptance
 

@@ -1,0 +1,343 @@
+package decide
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/decide/procedure"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A Service is one device's part in decisions. Its methods are safe on any goroutine.
+type Service struct {
+	host   Host
+	key    op.Key
+	logger *slog.Logger
+
+	appointing lock // makes this device's appointments serial
+
+	// mu guards this block. It comes before the host's locks.
+	mu         lock
+	audit      audit
+	failures   map[string]failure // by group, while its last write has failed
+	unseated   map[string]string  // by group, which of its pair has lost the role
+	rowsByName map[string]int     // see decider
+
+	layout atomic.Pointer[cachedLayout]
+	halts  atomic.Pointer[[]Halt]
+}
+
+// A lock is a mutex whose wait can be given up. It has room for one token.
+type lock chan struct{}
+
+func (l lock) acquire(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l lock) release() { <-l }
+
+// A failure is why this device could not write in a group, and when it will try again.
+type failure struct {
+	err     error
+	retryAt time.Time
+}
+
+// A Halt is a group whose calls get no answer.
+type Halt struct{ Group, Reason string }
+
+const (
+	// retryGap is the wait after a failure of the device.
+	retryGap = time.Second
+	// seriesTime is about how long one save's decisions may hold up showing.
+	seriesTime = limit.QuickWriteTime
+)
+
+// NewService makes a service, which does nothing by itself until Run.
+func NewService(host Host, logger *slog.Logger) *Service {
+	return &Service{
+		host: host, key: host.Key(), logger: logger, appointing: make(lock, 1), mu: make(lock, 1),
+		failures: map[string]failure{}, rowsByName: map[string]int{},
+	}
+}
+
+// Halts lists those of the groups in which this device decides, witnesses or has made the appointment.
+func (s *Service) Halts() []Halt {
+	if halts := s.halts.Load(); halts != nil {
+		return *halts
+	}
+	return nil
+}
+
+// Run decides, witnesses and stops as the terms say, until ctx ends. A device that no term names only sleeps.
+func (s *Service) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := s.host.Call(ctx, func(ctx context.Context) error {
+			if err := s.awaitTerm(ctx); err != nil {
+				return err
+			}
+			return s.serve(ctx)
+		})
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot read the decisions; will try again", "error", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryGap):
+			}
+		}
+	}
+}
+
+// awaitTerm waits until the tables name this device in a group's latest term.
+func (s *Service) awaitTerm(ctx context.Context) error {
+	const named = `SELECT 1 FROM terms t WHERE ? IN (decider, witness, appointer) AND term = (SELECT max(term) FROM terms WHERE {group} = t.{group}) LIMIT 1`
+	for {
+		latest := s.host.Latest()
+		position, catalog := latest.Position(), latest.View().Catalog
+		mayDiffer := func(next *replica.Snapshot) bool { return next.View().Catalog != catalog }
+		var found sandbox.Result
+		var err error
+		if l := s.layoutOf(latest); l != nil {
+			var reads sandbox.Reads
+			found, reads, err = latest.Query(ctx, statement(l.SQL(named), s.key))
+			mayDiffer = func(next *replica.Snapshot) bool { return next.Position() > position && next.Affects(reads) }
+		}
+		latest.Release()
+		if err != nil || len(found.Rows) > 0 {
+			return err
+		}
+		if err := s.host.Follow(ctx, mayDiffer); err != nil {
+			return err
+		}
+	}
+}
+
+// serve works for as long as a term names this device.
+func (s *Service) serve(ctx context.Context) error {
+	var attended func()
+	defer func() {
+		if attended != nil {
+			attended()
+		}
+	}()
+	for {
+		if err := s.host.WaitReady(ctx); err != nil {
+			return err
+		}
+		r, err := s.round(ctx)
+		if err != nil {
+			return err
+		}
+		if r.isOfPair && attended == nil {
+			attended = s.host.Attend()
+		} else if !r.isOfPair && attended != nil {
+			attended()
+			attended = nil
+		}
+		if !r.hasWorked {
+			s.awaitNews(ctx, r.position, r.retryAt)
+		}
+		if !r.isVoter {
+			return nil
+		}
+	}
+}
+
+// awaitNews waits until the log has grown beyond a position, or until a time if that is not zero.
+func (s *Service) awaitNews(ctx context.Context, position replica.Pos, until time.Time) {
+	if !until.IsZero() {
+		var cancel func()
+		ctx, cancel = context.WithDeadline(ctx, until)
+		defer cancel()
+	}
+	_ = s.host.Follow(ctx, func(next *replica.Snapshot) bool { return next.Position() > position }) // It fails only if the wait ends.
+}
+
+// A roundReport says what a round has found and done.
+type roundReport struct {
+	position          replica.Pos
+	isVoter, isOfPair bool // in any group
+	hasWorked         bool
+	retryAt           time.Time // the first time at which a failed write is due again, or zero
+}
+
+// round reads what is new, and makes one save if there is work.
+func (s *Service) round(ctx context.Context) (r roundReport, _ error) {
+	if err := s.mu.acquire(ctx); err != nil {
+		return r, err
+	}
+	defer s.mu.release()
+	latest := s.host.Latest()
+	err := s.audit.advance(ctx, latest)
+	if err == nil && s.audit.mayHaveRevoked {
+		err = s.findUnseated(ctx, latest)
+	}
+	r.position = latest.Position()
+	latest.Release()
+	if err != nil {
+		return r, err
+	}
+	for _, g := range s.audit.groups {
+		r.isVoter, r.isOfPair = r.isVoter || g.isVoter(s.key), r.isOfPair || g.isOfPair(s.key)
+		if !s.hasWork(g) {
+			delete(s.failures, g.name)
+		} else if retryAt := s.failures[g.name].retryAt; !retryAt.After(time.Now()) {
+			r.hasWorked = true
+		} else if r.retryAt.IsZero() || retryAt.Before(r.retryAt) {
+			r.retryAt = retryAt
+		}
+	}
+	s.publishHalts()
+	if !r.isVoter {
+		s.audit = audit{} // to free its memory
+	}
+	if r.hasWorked {
+		s.work(ctx)
+	}
+	return r, nil
+}
+
+func (s *Service) hasWork(g *group) bool {
+	hasJobs := !g.pending.isEmpty() || len(g.cancelled) > 0
+	return len(g.owedStops(s.key)) > 0 || hasJobs && g.mayDecide(s.key) || len(g.unwitnessed) > 0 && g.mayWitness(s.key)
+}
+
+// writeAudited is Host.WriteSeries for an f that goes by the audit, which has then read all that its operations will descend from. The caller holds s.mu.
+func (s *Service) writeAudited(ctx context.Context, f func(Stage) error) error {
+	return s.host.WriteSeries(ctx, func(latest *replica.Snapshot, stage Stage) error {
+		if err := s.audit.advance(ctx, latest); err != nil {
+			return err
+		}
+		if s.audit.layout == nil {
+			return errNoProcedures
+		}
+		return f(stage)
+	})
+}
+
+// work makes a save of what is due in each group. Groups come in a random order, so none starves when the time is short.
+func (s *Service) work(ctx context.Context) {
+	isDue := func(g *group) bool { return s.hasWork(g) && !s.failures[g.name].retryAt.After(time.Now()) }
+	outcomes := map[string]error{}
+	err := s.writeAudited(ctx, func(stage Stage) error {
+		began := time.Now()
+		hasTime := func() bool { return time.Since(began) < seriesTime }
+		for _, g := range s.audit.groups {
+			if isDue(g) && (len(outcomes) == 0 || hasTime()) {
+				outcomes[g.name] = s.workIn(g, stage, hasTime)
+			}
+		}
+		return nil
+	})
+	for _, g := range s.audit.groups {
+		failed, wasTried := outcomes[g.name]
+		if failed = cmp.Or(err, failed); failed != nil && isDue(g) {
+			s.failures[g.name] = failure{failed, time.Now().Add(retryGap)}
+		} else if wasTried {
+			delete(s.failures, g.name)
+		}
+	}
+}
+
+func (s *Service) workIn(g *group, stage Stage, hasTime func() bool) error {
+	for _, tag := range g.owedStops(s.key) {
+		if err := stage.all(statement(`REPLACE INTO stops VALUES (?, ?, ?)`, g.name, tag, s.key)); err != nil {
+			return err
+		}
+	}
+	if g.mayWitness(s.key) {
+		if err := witnessSome(g, stage, hasTime); err != nil {
+			return err
+		}
+	}
+	if g.mayDecide(s.key) {
+		return decideSome(s.audit.layout, g, stage, s.rowsByName, hasTime)
+	}
+	return nil
+}
+
+// witnessSome signs for batches, the earliest first, until there are none left, or no time.
+func witnessSome(g *group, stage Stage, hasTime func() bool) error {
+	for blocks := range slices.Chunk(g.toWitness(), limit.SmallRows) {
+		var statements []sandbox.Statement
+		for _, b := range blocks {
+			statements = append(statements, statement(`REPLACE INTO witnessed VALUES (?, ?, ?)`, g.name, b.batch, b.last))
+		}
+		if err := stage.all(statements...); err != nil || !hasTime() {
+			return err
+		}
+	}
+	return nil
+}
+
+// findUnseated looks for deciders and witnesses that no longer hold the role.
+func (s *Service) findUnseated(ctx context.Context, latest *replica.Snapshot) error {
+	s.unseated = map[string]string{}
+	for _, g := range s.audit.groups {
+		if !g.isVoter(s.key) {
+			continue
+		}
+		for _, seat := range seatsOf(g.terms[0].decider, g.terms[0].witness) {
+			held, err := holdingOf(ctx, latest, s.audit.layout, seat.key, g.name)
+			if err != nil {
+				return err
+			}
+			if !held.isEnough() {
+				s.unseated[g.name] = fmt.Sprintf("its %s, key %s, has been revoked", seat.title, seat.key.Short())
+			}
+		}
+	}
+	s.audit.mayHaveRevoked = false
+	return nil
+}
+
+func (s *Service) publishHalts() {
+	var halts []Halt
+	for _, g := range s.audit.groups {
+		if !g.isVoter(s.key) {
+			continue
+		}
+		reason := cmp.Or(g.halt(), s.unseated[g.name])
+		if failed := s.failures[g.name].err; reason == "" && failed != nil {
+			reason = "this device cannot write there: " + failed.Error()
+		}
+		if reason != "" {
+			halts = append(halts, Halt{g.name, reason})
+		}
+	}
+	slices.SortFunc(halts, func(a, b Halt) int { return cmp.Compare(a.Group, b.Group) })
+	s.halts.Store(&halts)
+	maps.DeleteFunc(s.failures, func(name string, _ failure) bool { return s.audit.groups[name] == nil })
+}
+
+// A cachedLayout spares each call the search of the catalog.
+type cachedLayout struct {
+	hash   [32]byte
+	layout *procedure.Layout
+}
+
+func (s *Service) layoutOf(snapshot *replica.Snapshot) *procedure.Layout {
+	catalog := snapshot.View().Catalog
+	if catalog == nil {
+		return nil
+	}
+	cached := s.layout.Load()
+	if cached == nil || cached.hash != catalog.Hash() {
+		cached = &cachedLayout{catalog.Hash(), procedure.LayoutOf(catalog)}
+		s.layout.Store(cached)
+	}
+	return cached.layout
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/decide"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// deciding is the node as package decide sees it.
+type deciding struct {
+	*Node
+	watched
+}
+
+func (d deciding) Key() op.Key { return d.key }
+
+func (d deciding) Past(ctx context.Context, parents []op.ID) (*replica.Snapshot, error) {
+	view, err := d.querier.beginPast(ctx, &Query{At: parents, From: parents})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	return view.For(ctx, sandbox.Statement{})
+}
+
+func (d deciding) Watch(ctx context.Context, query sandbox.Statement, isStale bool, isLast func([][]op.Value) bool) error {
+	subscription := d.Subscribe(Query{Statement: query, Stale: isStale})
+	defer subscription.Close()
+	for {
+		update, err := subscription.Next(ctx)
+		if err != nil || isLast(update.Answer.Rows) {
+			return err
+		}
+	}
+}
+
+func (d deciding) Write(ctx context.Context, st sandbox.Statement, isStale bool) error {
+	execute := d.Execute
+	if isStale {
+		execute = d.ExecuteStale
+	}
+	_, err := execute(ctx, []sandbox.Statement{st}, nil, "")
+	return err
+}
+
+func (d deciding) WriteSeries(ctx context.Context, f func(*replica.Snapshot, decide.Stage) error) error {
+	if err := d.writeLock.acquire(ctx, shared); err != nil {
+		return err
+	}
+	defer d.writeLock.release(shared)
+	_, err := inTurn(ctx, d.Node, func() (none struct{}, _ error) {
+		return none, d.save(func(now time.Time) error {
+			if err := d.CatchingUp(); err != nil {
+				return err
+			}
+			return d.projector.withTables(func(latest *replica.Snapshot) error { return d.stageSeries(ctx, now, latest, f) })
+		})
+	})
+	return err
+}
+
+func (d deciding) stageSeries(ctx context.Context, now time.Time, latest *replica.Snapshot, f func(*replica.Snapshot, decide.Stage) error) error {
+	g, err := d.replica.NewGroup(latest)
+	if err != nil {
+		return err
+	}
+	defer g.Close()
+	return f(latest, func(transaction func(context.Context, *replica.Draft) error) error {
+		_, err := g.StageWith(now, func(draft *replica.Draft) error {
+			return whileAwake(ctx, limit.StatementTime, func(ctx context.Context) error { return transaction(ctx, draft) })
+		})
+		return err
+	})
+}
+
+func (d deciding) Attend() (done func()) { return func() {} }
