@@ -106,6 +106,7 @@ var codes = []struct {
 	{receipt.ErrInvalid, ErrBadRequest},
 	{node.ErrOverloaded, ErrOverloaded},
 	{sandbox.ErrBusy, ErrOverloaded},
+	{sandbox.ErrRebuilding, ErrOverloaded},
 	{replica.ErrSchemaChanged, ErrOverloaded},
 	{tables.ErrOvertaken, ErrOverloaded},
 	{invite.ErrWrong, ErrTicketWrong},

@@ -171,7 +171,10 @@ func (n *Node) Verify(ctx context.Context, progress func(apitype.Progress)) (api
 		if err != nil {
 			return report, err
 		}
-		latest := n.shown.current()
+		latest, err := n.shown.rebuilt(ctx)
+		if err != nil {
+			return report, err
+		}
 		defer latest.Release()
 		report, err = latest.Verify(ctx, crypt.Like(n.folder, scratch), replica.NewMeter(time.Now, progress))
 		if replica.IsDamage(err) {

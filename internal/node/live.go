@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/watch"
 )
 
@@ -105,8 +107,20 @@ func (c Coverage) equal(other Coverage) bool {
 	return c.Synced == other.Synced && slices.Equal(c.Groups, other.Groups) && slices.Equal(c.Unsynced, other.Unsynced)
 }
 
-// run waits for the query's turn, and then answers it. The wait holds no snapshot, and is no part of the query's time.
+// run answers the query, after any rebuild that it needs, however long that takes.
 func (s *Subscription) run(ctx context.Context) error {
+	for {
+		if err := s.runInLane(ctx); !errors.Is(err, sandbox.ErrRebuilding) {
+			return err
+		}
+		if err := s.node.shown.await(ctx, isRebuilt); err != nil {
+			return err
+		}
+	}
+}
+
+// runInLane waits for the query's turn, and then answers it. The wait holds no snapshot, and is no part of the query's time.
+func (s *Subscription) runInLane(ctx context.Context) error {
 	lane, err := s.node.querier.lanes.enter(ctx, s.isSlow)
 	if err != nil {
 		return err

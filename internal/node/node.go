@@ -47,6 +47,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewatch.example/tidewatch/internal/core/budget"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/coverage/receipt"
@@ -114,6 +115,7 @@ type Config struct {
 
 	syncSaveGap   time.Duration // in place of lastSyncSaveGap, for a test
 	rebuildTables bool
+	standInBytes  int           // in place of limit.StandInBytes, for a test
 	log           oplog.Options // Only tests set the sizes of the log's caches.
 	isRestart     bool          // The owner did not begin this run, and has given up nothing that it finds missing.
 	leaf          bool          // as SetLeaf last said
@@ -211,6 +213,9 @@ func Start(c Config) (*Node, error) {
 	joined := enrol.ReadJoined(c.Folder)
 	c.DB, c.inviter, c.enrolments = cmp.Or(c.DB, joined.DB), joined.Inviter, joined.Enrolments
 	o := replica.Options{DB: c.DB, RebuildTables: c.rebuildTables, Follower: true, Follow: c.Follow, Log: c.log}
+	if !c.AsTool {
+		o.Tables.StandInBytes = cmp.Or(c.standInBytes, limit.StandInBytes)
+	}
 	c.pulse = &pulser{out: c.Pulse}
 	o.Log.AfterOwnSave = c.pulse.beat
 	o.Log.NowMs = time.Now().UnixMilli()
@@ -330,6 +335,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.loop)
 	n.busy.Go(n.saver)
 	n.busy.Go(n.speculator.showCostly)
+	n.busy.Go(func() { n.speculator.rebuildWhenDue(n.fail) })
 	n.busy.Go(n.scrub)
 	n.busy.Go(func() { keepReissuing(n) })
 	n.busy.Go(n.values.watch)

@@ -60,8 +60,10 @@ func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 				return apitype.Rows{}, err
 			}
 		}
-		rows, _, err := n.querier.run(ctx, &q)
-		return rows, err
+		return despiteRebuild(ctx, &n.shown, func() (apitype.Rows, error) {
+			rows, _, err := n.querier.run(ctx, &q)
+			return rows, err
+		})
 	})
 }
 

@@ -58,6 +58,9 @@ func (l *requestLocks) release(id string) {
 // answer even then, since a refusal would say that nothing was saved.
 func (n *Node) once(ctx context.Context, requestID string, prepare func(context.Context) error, write func(context.Context) (replica.Result, error)) (replica.Result, error) {
 	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
+		write := func(ctx context.Context) (replica.Result, error) {
+			return despiteRebuild(ctx, &n.shown, func() (replica.Result, error) { return write(ctx) })
+		}
 		refusal := prepare(ctx)
 		if requestID == "" && refusal != nil {
 			return replica.Result{}, refusal

@@ -28,8 +28,13 @@ func (n *Node) Trial(ctx context.Context, try func(context.Context, *replica.Tri
 // WriteSQLite makes in an empty folder, as replica.SQLiteFile, a plain SQLite database with the tables as they are now.
 func (n *Node) WriteSQLite(ctx context.Context, scratch disk.FS) error {
 	lack := n.coverage().lack() // before the snapshot is taken, so that it holds for it
-	_, err := reading(ctx, n, func(ctx context.Context, s *replica.Snapshot) (struct{}, error) {
-		return struct{}{}, s.WriteSQLite(ctx, scratch, lack)
+	_, err := ready(ctx, n, nil, func(ctx context.Context) (none struct{}, _ error) {
+		latest, err := n.shown.rebuilt(ctx)
+		if err != nil {
+			return none, err
+		}
+		defer latest.Release()
+		return none, latest.WriteSQLite(ctx, scratch, lack)
 	})
 	return err
 }

@@ -24,7 +24,10 @@ func (s rowSource) Answering(ctx context.Context) (*replica.Snapshot, apitype.Ro
 		return nil, apitype.RowMark{}, err
 	}
 	covered := n.coverage() // before the snapshot is taken, so that it holds for it
-	latest := n.shown.current()
+	latest, err := n.shown.watch(func(s *replica.Snapshot) bool { return !s.LacksHash() }).wait(ctx)
+	if err != nil {
+		return nil, apitype.RowMark{}, err
+	}
 	if err := latest.CheckFence(sandbox.Statement{}); err != nil { // A stream names no group.
 		latest.Release()
 		return nil, apitype.RowMark{}, err
@@ -38,7 +41,11 @@ func (s rowSource) Query(ctx context.Context, snapshot *replica.Snapshot, st san
 	return result, err
 }
 
-func (s rowSource) Rewound(ctx context.Context, length replica.Pos) (rewound *replica.Snapshot, err error) {
+func (s rowSource) Rewound(ctx context.Context, length replica.Pos) (*replica.Snapshot, error) {
+	return despiteRebuild(ctx, &s.node.shown, func() (*replica.Snapshot, error) { return s.rewind(ctx, length) })
+}
+
+func (s rowSource) rewind(ctx context.Context, length replica.Pos) (rewound *replica.Snapshot, err error) {
 	r := &s.node.querier
 	r.past.rewinding.Lock()
 	defer r.past.rewinding.Unlock()

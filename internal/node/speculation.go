@@ -267,12 +267,7 @@ func (s *speculator) offerVerdicts(c *change) (withdraw func()) {
 }
 
 func (s *speculator) branch(c *change) (*replica.Speculation, error) {
-	s.locks.save.Lock()
-	defer s.locks.save.Unlock()
-	if err := s.projector.settle(); err != nil {
-		return nil, err
-	}
-	return s.replica.Speculate(c.cancelled)
+	return withTablesOf(s, func() (*replica.Speculation, error) { return s.replica.Speculate(c.cancelled) })
 }
 
 // advanceSpeculation has a speculation follow what has been shown meanwhile, until it is close behind.

@@ -49,7 +49,7 @@ func (n *Node) Status() (apitype.Status, error) {
 		rate := n.saves.rate
 		// Commits may be shown together, so this can be later than the log is now.
 		logged := n.history.Logged()
-		whole := n.shown.watch(reaches(logged))
+		whole := n.shown.watch(func(s *replica.Snapshot) bool { return s.Position() >= logged && !s.LacksHash() })
 		n.mu.Unlock()
 
 		snapshot, err := n.soonOrCurrent(ctx, whole)
@@ -61,6 +61,7 @@ func (n *Node) Status() (apitype.Status, error) {
 		s.Waiting = int(logged - min(logged, snapshot.Position()))
 		s.Position, s.Cancelled = int64(snapshot.Position()), snapshot.View().Cancelled.Len()
 		s.Partitions, s.StateHash = n.partitions(snapshot), snapshot.Hash()
+		s.Rebuilding = snapshot.IsRebuilding()
 		s.Rules, s.UpgradeNeeded = snapshot.View().Rules(), snapshot.View().UpgradeNeeded()
 		report := n.alerts.recent()
 		s.Alerts, s.Writers = append([]apitype.Alert{}, report.Alerts...), append([]apitype.Writer{}, report.Writers...)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -48,6 +49,7 @@ type Tx struct {
 	idle     *time.Timer
 	lastUsed time.Time
 	hasLock  bool
+	hasRun   bool // it has run a statement
 
 	// Until it has the write lock, it has these.
 	epoch uint64 // the lock's, from before the draft began
@@ -141,23 +143,48 @@ func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Resu
 		if err := t.node.mayRunSQL(); err != nil { // A peer may have shown meanwhile that the disk is old.
 			return apitype.Rows{}, err
 		}
-		if !t.isWriting() && sandbox.IsWrite(st.SQL) {
-			if err := t.lock(ctx); err != nil {
+		result, err = t.run(ctx, st)
+		for !t.hasRun && errors.Is(err, sandbox.ErrRebuilding) {
+			if err := t.reopenAfterRebuild(ctx); err != nil {
 				return apitype.Rows{}, err
 			}
+			result, err = t.run(ctx, st)
 		}
-		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
-		defer cancel()
-		if err := t.vet(ctx, st); err != nil {
-			return apitype.Rows{}, err
-		}
-		result, err = t.draft.Run(ctx, st)
-		if err == nil && !t.isWriting() && t.mode != ReadOnly {
-			t.reads = append(t.reads, read{st, digestOf(result)})
-		}
+		t.hasRun = true
 		return newRows(result, t.draft.Position(), t.covered), err
 	})
 	return result, rows, err
+}
+
+func (t *Tx) run(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+	if !t.isWriting() && sandbox.IsWrite(st.SQL) {
+		if err := t.lock(ctx); err != nil {
+			return sandbox.Result{Tally: st.Tally}, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
+	defer cancel()
+	if err := t.vet(ctx, st); err != nil {
+		return sandbox.Result{Tally: st.Tally}, err
+	}
+	result, err := t.draft.Run(ctx, st)
+	if err == nil && !t.isWriting() && t.mode != ReadOnly {
+		t.reads = append(t.reads, read{st, digestOf(result)})
+	}
+	return result, err
+}
+
+// reopenAfterRebuild begins again a transaction that has done nothing yet. It holds nothing while it waits, and ends if it fails.
+func (t *Tx) reopenAfterRebuild(ctx context.Context) error {
+	t.letGo()
+	err := t.node.shown.awaitRebuild(ctx)
+	if t.epoch = t.node.writeLock.epoch(); err == nil {
+		err = t.open(ctx)
+	}
+	if err != nil {
+		t.end(err)
+	}
+	return err
 }
 
 // vet refuses a statement whose answer would lack rows that the transaction's schema changes bring back.
@@ -252,12 +279,19 @@ func (t *Tx) Commit() (replica.Result, error) { return t.CommitFor(receipt.FromC
 // CommitFor is Commit for a client whose token is not the one that the transaction began with. The token may be nil.
 func (t *Tx) CommitFor(token *receipt.Token) (replica.Result, error) {
 	return within(receipt.NewContext(t.ctx, token), t, func(ctx context.Context) (replica.Result, error) {
-		defer t.end(errTxDone)
 		if !t.isWriting() {
+			t.end(errTxDone)
 			return replica.Result{}, nil
 		}
-		result, err := t.node.saveDraft(ctx, t.draft, "")
-		return warnIfDisowned(result, t.node.engine), err
+		commit := func() (replica.Result, error) {
+			defer t.end(errTxDone)
+			result, err := t.node.saveDraft(ctx, t.draft, "")
+			return warnIfDisowned(result, t.node.engine), err
+		}
+		if t.draft.HasChangedSchema() {
+			return migrating(ctx, &t.node.shown, commit)
+		}
+		return commit()
 	})
 }
 
@@ -273,13 +307,21 @@ func (t *Tx) Rollback() {
 func (t *Tx) end(reason error) {
 	t.ended = reason
 	t.unwatch()
-	t.draft.Close()
 	t.idle.Stop()
+	t.letGo()
+	t.node.busy.Done()
+}
+
+// letGo gives up the draft, the place and the write lock, as far as the transaction has those.
+func (t *Tx) letGo() {
+	if t.draft != nil {
+		t.draft.Close()
+	}
 	if t.places != nil {
 		t.places.leave()
 	}
 	if t.isWriting() {
 		t.node.writeLock.release(exclusive)
 	}
-	t.node.busy.Done()
+	t.draft, t.places, t.hasLock = nil, nil, false
 }

@@ -43,7 +43,10 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
-		if len(statements) > limit.QuickStatements || slices.ContainsFunc(statements, changesSchema) {
+		if slices.ContainsFunc(statements, changesSchema) {
+			return migrating(ctx, &n.shown, func() (replica.Result, error) { return n.writeSlowly(w) })
+		}
+		if len(statements) > limit.QuickStatements {
 			return n.writeSlowly(w)
 		}
 		result, err := n.writes.writeQuickly(w)

@@ -20,6 +20,15 @@ type StoredFullText struct {
 	Of string
 }
 
+// Tables names the index, and the tables in which SQLite keeps it.
+func (f StoredFullText) Tables() []string {
+	names := []string{f.Name}
+	for _, suffix := range shadowSuffixes {
+		names = append(names, f.Name+suffix)
+	}
+	return names
+}
+
 // StoredFullTexts describes the table's full-text indexes.
 func (t *Table) StoredFullTexts() (all []StoredFullText) {
 	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}

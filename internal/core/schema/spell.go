@@ -46,7 +46,8 @@ type speller struct {
 	catalog *Catalog
 	table   *Table
 	dialect dialect
-	loose   bool     // see Table.Loose
+	loose   bool     // see Table.StoredWith
+	gaps    Gaps     // likewise
 	failing Failures // see Export
 }
 
@@ -139,7 +140,7 @@ func (s speller) tableBody() string {
 	for _, c := range t.listed() {
 		lines = append(lines, s.column(c))
 	}
-	lines = append(lines, s.uniques(true)...)
+	lines = append(s.gaps.fill(lines), s.uniques(true)...)
 	if !t.hidesKey() {
 		lines = append(lines, s.constraint(t.keyOptions.name)+s.primaryKey())
 	}

@@ -135,33 +135,32 @@ func (ix StoredIndex) HasEntriesOf(other StoredIndex) bool {
 }
 
 // Stored describes the table for a replica's own SQLite.
-func (t *Table) Stored() Stored { return t.stored(false) }
+func (t *Table) Stored() Stored { return t.StoredWith(nil, false) }
 
-// Loose is Stored without the unique indexes that compute anything. It can hold two rows that have
+// StoredWith is Stored for a table whose records have some gaps, or that is loose.
+//
+// A loose table lacks the unique indexes that compute anything. It can hold two rows that have
 // different values for the evaluator, which decides what shows, and the same one for SQLite.
 // No such values are known, but a release of SQLite could bring some.
-func (t *Table) Loose() Stored {
-	stored := t.stored(true)
-	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
-	sql := fmt.Sprintf("CREATE INDEX %s ON %s (%s) WHERE 0", t.LooseMark(), s.name(t.Name), s.name(t.listed()[0].Name))
-	stored.Indexes = append(stored.Indexes, StoredIndex{Definition: Definition{t.LooseMark(), sql}})
-	return stored
-}
-
-// LooseMark names an empty index that only the Loose form of the table has.
-func (t *Table) LooseMark() string { return "_tw_loose_" + t.ID.String() }
-
-func (t *Table) stored(loose bool) Stored {
-	s := speller{catalog: t.catalog, table: t, dialect: storedDialect, loose: loose}
-	bare := speller{catalog: t.catalog, table: t, dialect: bareDialect, loose: loose}
+func (t *Table) StoredWith(gaps Gaps, loose bool) Stored {
+	s := speller{catalog: t.catalog, table: t, dialect: storedDialect, loose: loose, gaps: gaps}
+	bare := s
+	bare.dialect = bareDialect
 	stored := Stored{s.tableBody(), bare.tableBody(), s.records(), s.childIndexes()}
 	for _, ix := range s.tableIndexes() {
 		if !ix.constraint {
 			stored.Indexes = append(stored.Indexes, StoredIndex{Definition{ix.Name, s.index(ix)}, ix.shape(t), ix.unique})
 		}
 	}
+	if loose {
+		sql := fmt.Sprintf("CREATE INDEX %s ON %s (%s) WHERE 0", t.LooseMark(), s.name(t.Name), s.name(t.listed()[0].Name))
+		stored.Indexes = append(stored.Indexes, StoredIndex{Definition: Definition{t.LooseMark(), sql}})
+	}
 	return stored
 }
+
+// LooseMark names an empty index that only a loose table has.
+func (t *Table) LooseMark() string { return "_tw_loose_" + t.ID.String() }
 
 func (ix *Index) shape(t *Table) string {
 	shape := ix.ID.String()
@@ -212,6 +211,7 @@ func (s speller) records() Records {
 			r.Needed = len(r.Parts)
 		}
 	}
+	r.Parts = append(r.Parts[:1:1], s.gaps.fill(r.Parts[1:])...)
 	return r
 }
 

@@ -58,6 +58,9 @@ func (s *Store) Checkpoint(snap *Snapshot) error {
 	return nil
 }
 
+// Evict frees the memory of a published snapshot's pages as a checkpoint would, and saves nothing.
+func (s *Store) Evict(snap *Snapshot) error { return s.writePages(snap) }
+
 func (s *Store) writeDraft(d *draft, snap *Snapshot) error {
 	if err := s.writePages(snap); err != nil {
 		return err

@@ -25,6 +25,9 @@ type PastView struct {
 // Past finishes a view's verdicts. S must come from Flush, at the position at which the view was begun.
 // The caller must Close the result.
 func (s *Snapshot) Past(ctx context.Context, past *ledger.Past) (*PastView, error) {
+	if err := s.state.Unready().Err(); err != nil {
+		return nil, err
+	}
 	view, err := past.View(ctx)
 	if err != nil {
 		return nil, err

@@ -48,6 +48,9 @@ func (r *Replica) stageProposedPurge(next *schema.Catalog, force bool) (warning 
 // planPurge lists the adjustments that must come before a schema change. The tables must show the whole log.
 // With sandbox.ErrUnseenRows, it also gives those for the groups that the device follows.
 func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adjustments, _ error) {
+	if r.tables.IsStandIn() {
+		return planned, sandbox.ErrRebuilding
+	}
 	p := newPurge(r.Ledger.Catalog(), next, by)
 	if p.needsRehearsal() {
 		state, err := r.tables.Flush()

@@ -24,6 +24,31 @@ func (r *Replica) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 	return &Speculation{speculation}, nil
 }
 
+// Rebuild begins the speculation that does the work which the tables have put off: see IsRebuilding.
+// The caller must Close it, or pass it to ShowRebuilt.
+func (r *Replica) Rebuild() (*Speculation, error) {
+	rebuild, err := r.tables.Rebuild()
+	if err != nil {
+		return nil, err
+	}
+	return &Speculation{rebuild}, nil
+}
+
+// ShowRebuilt gives the latest snapshot again, with the tables of a rebuild, which it closes.
+func (r *Replica) ShowRebuilt(rebuild *Speculation, latest *Snapshot) (*Snapshot, error) {
+	return r.ShowFrom(rebuild, Saved{View: latest.view, log: latest.log, heads: latest.heads})
+}
+
+// IsRebuilding reports whether the tables show a change of the schema whose work on rows is yet to be done.
+// Whatever needs that work fails with sandbox.ErrRebuilding.
+func (s *Snapshot) IsRebuilding() bool { return s.state.Unready() != nil }
+
+// HasClosedTables reports whether that includes all questions about conflicts and the histories of rows.
+func (s *Snapshot) HasClosedTables() bool { return s.state.HasClosedTables() }
+
+// LacksHash reports whether the state hash is unknown until then, and reads as zeros.
+func (s *Snapshot) LacksHash() bool { return s.state.LacksHash() }
+
 // Follow brings it up to a snapshot that has been shown since it began. The first
 // call changes the verdicts. The snapshot may have been released.
 func (r *Speculation) Follow(ctx context.Context, s *Snapshot) error {

@@ -56,7 +56,9 @@ func (founder) MayDefine() error                           { return nil }
 func (founder) HoldsElsewhere(func(schema.Held) bool) bool { return false }
 func (founder) FollowsAll() bool                           { return true }
 
-func (f *fixture) version() Version { return Version{f.snap, f.catalog, founder{}} }
+func (f *fixture) version() Version {
+	return Version{Pages: f.snap, Catalog: f.catalog, Device: founder{}}
+}
 
 // reshape brings the real tables up to a catalog that has only added to them.
 func (f *fixture) reshape(c *schema.Catalog) {
@@ -253,7 +255,7 @@ func TestSlowQueriesAreInterruptedAndHoldUpNoWrite(t *testing.T) {
 		snap := f.snap.Retain()
 		wg.Go(func() {
 			defer snap.Release()
-			if _, _, err := f.Query(ctx, Version{snap, f.catalog, founder{}}, Statement{SQL: forever + `SELECT count(*) FROM n, notes`}); !errors.Is(err, context.Canceled) {
+			if _, _, err := f.Query(ctx, Version{Pages: snap, Catalog: f.catalog, Device: founder{}}, Statement{SQL: forever + `SELECT count(*) FROM n, notes`}); !errors.Is(err, context.Canceled) {
 				t.Error(err)
 			}
 		})

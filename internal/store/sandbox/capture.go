@@ -33,14 +33,15 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		return fmt.Errorf("%w: foreign keys cannot be turned off, and this statement would change rows of %s through one; set PRAGMA foreign_keys = ON", schema.ErrConstraint, t.Name)
 	}
 	named := s.frames.setsOf(t, d.Depth())
+	gaps := s.version.Unready.gapsOf(t)
 	var old, values []op.Value
 	if d.Op != sqlite3.AUTH_INSERT {
-		if old, err = readRow(t, d.Old, d.OldRowID); err != nil {
+		if old, err = readRow(t, gaps, d.Old, d.OldRowID); err != nil {
 			return err
 		}
 	}
 	if d.Op != sqlite3.AUTH_DELETE {
-		if values, err = readRow(t, d.New, d.NewRowID); err != nil {
+		if values, err = readRow(t, gaps, d.New, d.NewRowID); err != nil {
 			return err
 		}
 	}
@@ -100,7 +101,7 @@ func hasAction(fk schema.ForeignKey) bool {
 }
 
 // readRow reads a row's values, by column, from before or after a change.
-func readRow(t *schema.Table, column func(int) (sqlite3.Value, error), rowID int64) ([]op.Value, error) {
+func readRow(t *schema.Table, gaps schema.Gaps, column func(int) (sqlite3.Value, error), rowID int64) ([]op.Value, error) {
 	values := make([]op.Value, len(t.Columns))
 	if t.GeneratesKey {
 		values[t.Key[0]] = op.Int(rowID)
@@ -110,7 +111,7 @@ func readRow(t *schema.Table, column func(int) (sqlite3.Value, error), rowID int
 			continue
 		}
 		c := t.Columns[n]
-		raw, err := column(field)
+		raw, err := column(gaps.Place(field))
 		if err != nil {
 			return nil, fmt.Errorf("read %s.%s: %w", t.Name, c.Name, err)
 		}

@@ -33,6 +33,7 @@ type conn struct {
 	// These belong to its present user.
 	catalog *schema.Catalog
 	device  Device
+	unready *Unready
 	scratch *Scratch // that it serves, if any; without one it cannot write
 
 	plans map[planKey]*plan
@@ -40,6 +41,7 @@ type conn struct {
 
 	trusted bool                       // our own SQL is running
 	onRead  func(table, column string) // is told of each column that a statement being compiled reads
+	onWrite func(table string)         // and of each table that it writes
 	within  []string                   // the triggers and views that the last statement compiled goes into
 	stop    stopper
 	broken  bool // SQLite panicked, and must not be called again

@@ -31,6 +31,18 @@ func (c *conn) searchedBy(sql string) (indexes []*schema.FullText) {
 	if c.isOutline || len(c.catalog.FullTexts) == 0 {
 		return nil
 	}
+	for _, text := range c.textsOf(sql) {
+		for _, name := range tableNames(slices.Collect(tokens(text))) {
+			if f := c.catalog.FullText(name); f != nil && !slices.Contains(indexes, f) {
+				indexes = append(indexes, f)
+			}
+		}
+	}
+	return indexes
+}
+
+// textsOf lists the statement that has just been compiled, and the parts of the views and triggers that it goes into.
+func (c *conn) textsOf(sql string) []string {
 	texts := []string{sql}
 	for _, name := range c.within {
 		if v := c.catalog.View(name); v != nil {
@@ -40,14 +52,7 @@ func (c *conn) searchedBy(sql string) (indexes []*schema.FullText) {
 			texts = append(append(texts, t.When), withoutFeeds(c.catalog, t)...)
 		}
 	}
-	for _, text := range texts {
-		for _, name := range tableNames(slices.Collect(tokens(text))) {
-			if f := c.catalog.FullText(name); f != nil && !slices.Contains(indexes, f) {
-				indexes = append(indexes, f)
-			}
-		}
-	}
-	return indexes
+	return texts
 }
 
 // refuseIfLeftOut fails if an index lacks a row of its table, since a search would miss the row.

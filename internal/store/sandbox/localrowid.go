@@ -33,13 +33,13 @@ func (w *write) checkLocalRowID(t *schema.Table) error {
 }
 
 // LocalRowIDs lists the numbers of the rows that the open transaction's steps insert. If the transaction
-// has made its tables again, it may have renumbered any row, so the list has them all.
+// has made a table again, it may have renumbered any row, so the list has them all.
 func (s *Scratch) LocalRowIDs(steps []Step) (found []LocalRowID, err error) {
-	if len(s.shaped.FullTexts) == 0 {
+	if len(s.shaped.catalog.FullTexts) == 0 {
 		return nil, nil
 	}
 	err = s.own(context.Background(), func() error {
-		for _, t := range s.shaped.Tables {
+		for _, t := range s.shaped.catalog.Tables {
 			if !t.HasLocalRowID() {
 				continue
 			}
@@ -53,7 +53,7 @@ func (s *Scratch) LocalRowIDs(steps []Step) (found []LocalRowID, err error) {
 }
 
 func (s *Scratch) findLocalRowIDs(t *schema.Table, steps []Step, found *[]LocalRowID) error {
-	if s.shaped != s.version.Catalog {
+	if s.remade[t.ID] {
 		return s.scanLocalRowIDs(t, found)
 	}
 	query := fmt.Sprintf("SELECT rowid FROM main.%s WHERE %s", Quote(t.Name), joinColumns(t, t.Key, " = ?", " AND "))

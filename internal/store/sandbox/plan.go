@@ -41,12 +41,13 @@ type planKey struct {
 	trusted bool
 	// defersKeys is part of the key because SQLite leaves RESTRICT out of what it compiles under that pragma.
 	defersKeys bool
+	unready    *Unready
 }
 
 // plan finds or compiles a statement. The caller must run it before it asks for
 // another.
 func (c *conn) plan(sql string) (*plan, error) {
-	key := planKey{sql, c.trusted, c.scratch != nil && c.scratch.defersKeys}
+	key := planKey{sql, c.trusted, c.scratch != nil && c.scratch.defersKeys, c.unready}
 	p := c.plans[key]
 	if p != nil && p.catalog != nil && p.catalog != c.plannedCatalog() {
 		c.evict(key)
@@ -106,6 +107,10 @@ func (c *conn) compile(sql string) (*plan, error) {
 	}
 	p := &plan{kind: KindOf(sql)}
 	if err := c.screen(sql, p.kind); err != nil {
+		return nil, err
+	}
+	sql, err := c.fitToUnready(sql, p.kind)
+	if err != nil {
 		return nil, err
 	}
 	c.within = nil

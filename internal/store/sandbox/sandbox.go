@@ -106,6 +106,9 @@ func (c *conn) authorizeAction(action sqlite3.AuthorizerActionCode, table, colum
 		if action != sqlite3.AUTH_INSERT && c.scratch != nil && c.scratch.onChange != nil {
 			c.scratch.onChange(table)
 		}
+		if c.onWrite != nil {
+			c.onWrite(table)
+		}
 		return c.authorizeWrite(table)
 	case sqlite3.AUTH_PRAGMA:
 		if table == "data_version" { // a full-text index asks for it

@@ -20,6 +20,7 @@ type savepoint struct {
 	mark    mark
 	done    []Step
 	catalog *schema.Catalog
+	shaped  shaping
 }
 
 // A savepointTable passes SQLite's savepoints on to the connection's scratch. They are
@@ -41,7 +42,7 @@ func (c *conn) defineSavepointTable() error {
 
 func (t savepointTable) Savepoint(n int) error {
 	s := t.conn.scratch
-	s.savepoints = append(s.savepoints[:n], savepoint{s.changes, s.changes.mark(), s.done, s.catalog})
+	s.savepoints = append(s.savepoints[:n], savepoint{s.changes, s.changes.mark(), s.done, s.catalog, s.shaped})
 	return nil
 }
 
@@ -55,8 +56,8 @@ func (t savepointTable) RollbackTo(n int) error {
 	s := t.conn.scratch
 	s.savepoints = s.savepoints[:n+1]
 	to := s.savepoints[n]
-	if to.catalog != s.catalog {
-		t.conn.catalog, s.shaped = to.catalog, to.catalog
+	if to.shaped.catalog != s.shaped.catalog || to.shaped.unready != s.shaped.unready {
+		s.setShaping(to.shaped)
 	}
 	s.changes, s.done, s.catalog = to.changes, to.done, to.catalog
 	s.changes.rewind(to.mark)

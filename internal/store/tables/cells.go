@@ -20,6 +20,9 @@ type Cells struct{ source *conflictSource }
 // WithCells lends work the Cells of a state, which must come from Flush. It is safe on any goroutine.
 // If following has groups that the state does not show, it first builds all their rows on a private copy.
 func WithCells(ctx context.Context, s *State, log *oplog.Reader, following ledger.Following, work func(Cells)) error {
+	if err := s.Unready().Err(); err != nil && !following.Equal(s.view.Following) {
+		return err
+	}
 	return onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		if v := s.view; !following.Equal(v.Following) {
 			v.Following = following

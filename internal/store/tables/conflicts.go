@@ -102,6 +102,9 @@ type HiddenRow struct {
 // FindConflict looks a conflict up in what has been advanced over.
 func (t *Tables) FindConflict(id conflict.ID) (found FoundConflict, isListed bool, err error) {
 	f := t.fold
+	if err := f.standIn.refuseIfClosed(); err != nil {
+		return found, false, err
+	}
 	f.db.guard(func() {
 		source := newConflictSource(f)
 		table, key := source.rowOf(id)

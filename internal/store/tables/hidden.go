@@ -50,6 +50,9 @@ func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.Tab
 // It visits each hidden life that would join a row which shows and was entered in its place, and each hidden row that
 // would return with such a life. S must come from Flush. It is safe on any goroutine.
 func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Catalog, visit func(*schema.Table, merge.Conflict)) error {
+	if err := s.Unready().Err(); err != nil {
+		return err
+	}
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		var suspects []lsm.Entry
 		f.rows.eachShard(f.options.CacheBytes, func(rows []lsm.Entry) {

@@ -22,6 +22,9 @@ func NewWriteFinder(s *State, log *oplog.Reader) (*WriteFinder, error) {
 	if !s.flushed {
 		return nil, ErrUnflushed
 	}
+	if err := s.standIn.refuseIfClosed(); err != nil {
+		return nil, err
+	}
 	conn, err := s.Snapshot.Store().NewConn()
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func (f *fold) describe(c *schema.Catalog) {
 	f.numbered, f.bindings = map[uint16]*table{}, map[*schema.Table]*binding{}
 	for _, st := range c.Stored() {
 		l := f.layoutFor(st.ID)
-		t := &table{Table: st, layout: l, slots: bind(st, l.slot).slots, hashOrder: columnsByID(st)}
+		t := &table{Table: st, layout: l, slots: bind(st, l.slot).slots, hashOrder: columnsByID(st), dropped: f.standIn.closes(st.ID)}
 		f.tables, f.numbered[l.Number] = append(f.tables, t), t
 	}
 	for _, t := range f.tables {

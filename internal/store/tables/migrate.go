@@ -25,21 +25,28 @@ const (
 // adopt makes c the current catalog, and the SQLite schema what c describes. It must be
 // called between steps. Before going backwards, cancel the operations that c has not seen.
 //
-// Adding and renaming rewrite no rows. But a column can be dropped, a concurrent schema
-// change can put one in the middle, and a past view has other columns. Such a table is
+// Adding and renaming rewrite no rows, and a table that loses a column is copied. But a concurrent schema
+// change can put a column in the middle, and a past view may have one back. Such a table is
 // filled again from the merge state, which keeps all that was ever written. If a table's
 // foreign keys, UNIQUE constraints or filters differ, so may the rows that show, there and below.
 func (f *fold) adopt(c *schema.Catalog, d direction) {
 	if f.catalog != nil && f.catalog.Hash() == c.Hash() {
 		return
 	}
+	if f.standIn != nil {
+		f.improvise(c)
+		return
+	}
 	f.db.forget()
-	m := f.planMigration(c, d)
+	m, former := f.planMigration(c, d), f.tables
 	f.describe(c)
 	for _, t := range f.tables {
 		if m.rejudged[t.layout] {
 			m.addDescendants(t)
 		}
+	}
+	for _, t := range former {
+		f.unhash(t, m, d)
 	}
 	f.db.do(sandbox.DropDerived)
 	for _, l := range f.layouts { // first, as this may free a name
@@ -59,13 +66,43 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 	if len(f.refused) > 0 {
 		f.settle()
 	}
-	if m.rehash || len(m.rejudged) > 0 {
+	// After a restart, nothing says how the rows were hashed before.
+	rehashesAll := former == nil && (m.rehash || len(m.rejudged) > 0)
+	if rehashesAll {
 		f.clearHash()
-		for _, t := range f.tables {
+	}
+	for _, t := range f.tables {
+		if rehashesAll || m.refilled[t.layout] {
 			f.hash.noteTable(f.db, t)
 		}
 	}
 	f.eachStoredRow(m.rejudged, f.rejudge)
+}
+
+// unhash takes out of the hash what a migration takes out of one of the former catalog's tables, which SQLite still has.
+func (f *fold) unhash(former *table, m migration, d direction) {
+	l, next, kept := former.layout, f.numbered[former.layout.Number], *former
+	if !l.Written {
+		return
+	}
+	losesRows := next == nil || m.rejudged[l] || m.refilled[l]
+	if !losesRows {
+		isLost := func(c int) bool { return next.ColumnByID(former.Columns[c].ID) < 0 }
+		kept.hashOrder = slices.DeleteFunc(slices.Clone(former.hashOrder), isLost)
+		if d == backwards || len(kept.hashOrder) == len(former.hashOrder) { // In the past, nothing has been written to a later column.
+			return
+		}
+	}
+	f.changed.forget()
+	former.eachRow(f.db, func(partition string, values []op.Value) {
+		was := former.element(values, &f.buf)
+		if losesRows {
+			f.hash.note(partition, was, false)
+		} else if is := kept.element(values, &f.buf); is != was {
+			f.hash.note(partition, was, false)
+			f.hash.note(partition, is, true)
+		}
+	})
 }
 
 // isTooLongToSort reports whether a stored table has so many long values that SQLite might run out of memory in indexing it.
@@ -91,6 +128,9 @@ func (f *fold) complete(t *table) {
 func (f *fold) createDerived() {
 	f.db.do(func(conn *sqlite3.Conn) error { return sandbox.CreateDerived(conn, f.catalog) })
 	f.storeStatistics()
+	if f.standIn != nil {
+		f.describeUnready()
+	}
 }
 
 // rejudge decides afresh whether some rows show.
@@ -118,7 +158,7 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 		case !l.Written:
 		case t == nil:
 			m.rehash = m.rehash || wasThere && d == forwards
-		case !wasThere || !slices.Equal(l.Constraints, constraintIDs(t)) || f.differsInGrounds(l, grounds):
+		case !wasThere || !l.judgesAlike(t) || f.differsInGrounds(l, grounds):
 			m.rejudged[l] = true
 		default:
 			columns := columnIDs(t)
@@ -129,6 +169,16 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 		}
 	}
 	return m
+}
+
+// judgesAlike reports whether a table's constraints in the next catalog treat the stored rows as they have been treated.
+// A foreign key with a new column that starts as NULL points at nothing yet.
+func (l *layout) judgesAlike(next *schema.Table) bool {
+	isUnset := func(n int) bool {
+		return next.Columns[n].Cell >= 0 && !slices.Contains(l.Slots, [16]byte(next.Columns[n].ID)) && next.Columns[n].Default.Type() == op.TypeNull
+	}
+	keys := slices.DeleteFunc(slices.Clone(next.ForeignKeys), func(fk schema.ForeignKey) bool { return isUnset(fk.Columns[0]) })
+	return slices.Equal(l.Constraints, constraintIDsWith(next, keys))
 }
 
 // differsInGrounds reports whether the ground of one of a table's partings comes or goes, given those of the next catalog.
@@ -160,8 +210,10 @@ func columnIDs(t *schema.Table) (ids [][16]byte) {
 
 // constraintIDs identifies what decides which of a table's rows show. A foreign key's own id is not
 // enough: concurrent versions can bind a pending key differently, and the one that sorts first holds.
-func constraintIDs(t *schema.Table) (ids [][16]byte) {
-	for _, fk := range t.ForeignKeys {
+func constraintIDs(t *schema.Table) [][16]byte { return constraintIDsWith(t, t.ForeignKeys) }
+
+func constraintIDsWith(t *schema.Table, foreignKeys []schema.ForeignKey) (ids [][16]byte) {
+	for _, fk := range foreignKeys {
 		ids = append(ids, fk.ID, fk.Parent)
 		for _, n := range fk.Columns {
 			ids = append(ids, t.Columns[n].ID)

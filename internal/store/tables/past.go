@@ -22,6 +22,9 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 	if !s.flushed {
 		return ErrUnflushed
 	}
+	if err := s.standIn.refuseIfClosed(); err != nil {
+		return err
+	}
 	conn, err := s.Snapshot.Store().NewLargerConn(s.Catalog.FullTextHeapBytes())
 	if err != nil {
 		return err
@@ -48,7 +51,7 @@ func (f *fold) resume(s *State, log *oplog.Reader) error {
 		return err
 	}
 	f.rows.open(s.states, f.options)
-	f.view, f.changed = s.view, s.changed.fork()
+	f.view, f.changed, f.standIn = s.view, s.changed.fork(), s.standIn
 	if s.Catalog != nil {
 		f.describe(s.Catalog)
 		return sandbox.FeedFullTexts(f.db.conn.Conn, s.Catalog)
@@ -67,6 +70,9 @@ func Past(ctx context.Context, s *State, log *oplog.Reader, v ledger.View) (*Sta
 
 // buildPast gives what some work makes of a private copy of a flushed state.
 func buildPast(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, work func(*fold)) (*State, error) {
+	if err := s.Unready().Err(); err != nil {
+		return nil, err
+	}
 	var past *State
 	err := onFork(ctx, s, log, func(f *fold, conn *pages.Conn) {
 		f.db.begin()
@@ -134,5 +140,5 @@ func (f *fold) empty() {
 	f.purges = purges{vain: map[Pos]places{}}
 	f.rows.open(lsm.Index{}, f.options)
 	f.clearHash()
-	f.position, f.cancelled, f.layouts, f.catalog = 0, bitmap.Set{}, nil, nil
+	f.position, f.cancelled, f.layouts, f.catalog, f.tables = 0, bitmap.Set{}, nil, nil, nil
 }

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
@@ -20,12 +21,16 @@ import (
 //
 // It is only a guess, and a wrong one costs only time. Nobody reads it, no checkpoint
 // holds it, and AdvanceFrom takes it to the true verdicts before anything is shown.
+//
+// A rebuild is a Speculation too, though no guess: see Tables.Rebuild.
 type Speculation struct {
 	store     *pages.Store
 	conn      *pages.Conn // nil once it is closed or adopted
 	fold      *fold
 	cancelled bitmap.Set
 	rowIDs    *rowIDBatch // the last that the tables had kept when it began
+	origin    *origin     // the tables' when it began; it is of no use under another
+	isRebuild bool
 }
 
 // Speculate begins a speculation, which must be closed before the tables are.
@@ -35,6 +40,15 @@ func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 		return nil, err
 	}
 	defer s.Release()
+	r, err := t.branch(s, t.keptRowIDs)
+	if err == nil {
+		r.cancelled = cancelled
+	}
+	return r, err
+}
+
+// branch begins a speculation from a flushed state.
+func (t *Tables) branch(s *State, rowIDs *rowIDBatch) (*Speculation, error) {
 	conn, err := t.store.Branch(s.Snapshot)
 	if err != nil {
 		return nil, fmt.Errorf("begin a speculation: %w", err)
@@ -44,7 +58,7 @@ func (t *Tables) Speculate(cancelled bitmap.Set) (*Speculation, error) {
 		return nil, fmt.Errorf("begin a speculation: %w", errors.Join(err, conn.Close()))
 	}
 	f.workers.ready(s.Snapshot.Retain(), &f.rows)
-	return &Speculation{t.store, conn, f, cancelled, t.keptRowIDs}, nil
+	return &Speculation{store: t.store, conn: conn, fold: f, rowIDs: rowIDs, origin: t.origin}, nil
 }
 
 // Position is how much of the log it has folded.
@@ -54,12 +68,21 @@ func (r *Speculation) Position() Pos { return r.fold.position }
 // goroutine. An error is lasting, and means that the speculation will not be used.
 func (r *Speculation) Advance(ctx context.Context, log *oplog.Reader, v ledger.View) error {
 	f := r.fold
-	f.log, v.Cancelled = log, r.cancelled
+	if f.log = log; !r.isRebuild {
+		v.Cancelled = r.cancelled
+	}
 	return r.transact(ctx, func() {
+		if !r.isRebuild && f.needsStandIn(v.Catalog) {
+			f.db.ok(errNeedsStandIn)
+		}
 		f.judge(v)
 		f.replay(ctx, v.Len)
 		f.settle()
 		f.purges.review(f)
+		if r.isRebuild {
+			f.parted.review(f)
+			f.settlements.review(f)
+		}
 	})
 }
 
@@ -84,7 +107,7 @@ func (r *Speculation) WriteOut(ctx context.Context) error {
 
 func (r *Speculation) transact(ctx context.Context, work func()) error {
 	f := r.fold
-	defer r.conn.SetInterrupt(r.conn.SetInterrupt(ctx))
+	defer r.conn.SetInterrupt(r.conn.SetInterrupt(yielding{ctx}))
 	defer f.workers.stop()
 	f.db.begin()
 	f.db.guard(work)
@@ -94,6 +117,14 @@ func (r *Speculation) transact(ctx context.Context, work func()) error {
 		return fmt.Errorf("speculate: %w", r.conn.Cause(f.db.err))
 	}
 	return nil
+}
+
+// yielding lets a browser's other work run while SQLite does, which asks for Err now and then.
+type yielding struct{ context.Context }
+
+func (y yielding) Err() error {
+	turn.Yield()
+	return y.Context.Err()
 }
 
 // Close frees it, unless the tables have adopted it.
@@ -108,7 +139,7 @@ func (r *Speculation) Close() {
 // Helps reports whether less work leads to v from the speculation than from the tables.
 func (t *Tables) Helps(r *Speculation, log *oplog.Reader, v ledger.View) bool {
 	switch {
-	case r.conn == nil || r.fold.db.err != nil:
+	case r.conn == nil || r.fold.db.err != nil || r.origin != t.origin:
 		return false
 	case r.fold.provisional != nil:
 		return r.fold.findProvisional(log, v) != 0
@@ -126,6 +157,9 @@ func (f *fold) verdictChangeCount(v ledger.View) int {
 // The state's Cancelled and Revived are only what the speculation had got wrong.
 func (t *Tables) AdvanceFrom(r *Speculation, log *oplog.Reader, v ledger.View, fresh ledger.Batch) (*State, error) {
 	defer r.Close()
+	if r.origin != t.origin || errors.Is(r.fold.db.err, errNeedsStandIn) {
+		return t.Advance(log, v, fresh)
+	}
 	if f := r.fold; f.provisional != nil {
 		if f.findProvisional(log, v) == 0 {
 			return t.Advance(log, v, fresh)
@@ -139,6 +173,10 @@ func (t *Tables) AdvanceFrom(r *Speculation, log *oplog.Reader, v ledger.View, f
 		r.fold.changed = t.fold.changed.adopting(&r.fold.changed)
 		t.fold, t.flushed, r.conn = r.fold, false, nil
 		t.rowIDs = append(r.rowIDs.later(), t.rowIDs...)
+		if r.isRebuild {
+			t.origin.state.Release()
+			t.origin = nil
+		}
 	}
 	return t.Advance(log, v, fresh)
 }

@@ -27,7 +27,7 @@ type table struct {
 	hidingSlots []int // of their columns, and of those that its filters read
 	constrained []int // the columns outside the key that its foreign keys, UNIQUE constraints and filters read
 	stratum     *stratum
-	dropped     bool // see fold.droppedTable
+	dropped     bool // see fold.droppedTable; a stand-in sets it for a table that it has closed
 
 	// trees has the B-trees of the table and its indexes, or is nil if only SQLite can write them. See findTrees.
 	trees         []btree.Tree

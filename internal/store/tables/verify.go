@@ -69,8 +69,8 @@ func (t *Tables) recompute(ctx context.Context, log *oplog.Reader, v ledger.View
 // that the state's hash stands for, that every B-tree is well formed, and that each index
 // has the rows of its table. It is safe on any goroutine.
 func (s *State) Audit(ctx context.Context) error {
-	if s.Catalog == nil {
-		return nil
+	if err := s.Unready().Err(); err != nil || s.Catalog == nil {
+		return err
 	}
 	conn, err := s.Snapshot.Store().NewLargerConn(s.Catalog.FullTextHeapBytes())
 	if err != nil {
@@ -129,13 +129,18 @@ func checkFullTexts(d *db, catalog *schema.Catalog) {
 
 // noteTable notes every row that SQLite has of a table.
 func (h *rowHash) noteTable(d *db, t *table) {
-	var key, values []op.Value
 	var buf []byte
+	t.eachRow(d, func(partition string, values []op.Value) { h.note(partition, t.element(values, &buf), true) })
+}
+
+// eachRow visits the values, by column, of every row that SQLite has of the table.
+func (t *table) eachRow(d *db, visit func(partition string, values []op.Value)) {
+	var key, values []op.Value
 	d.scan("SELECT "+t.allColumns()+" FROM "+sandbox.Quote(t.Name), func(row *sqlite3.Stmt) {
 		key, values = key[:0], readColumns(values[:0], row)
 		for _, c := range t.Key {
 			key = append(key, values[c])
 		}
-		h.note(t.partitionOf(key), t.element(values, &buf), true)
+		visit(t.partitionOf(key), values)
 	})
 }

@@ -197,3 +197,14 @@ func callsCommand() *cobra.Command {
 		return c.Run(ctx)
 	})
 }
+
+func migrateCommand() *cobra.Command {
+	r := newRunner("migrate", "Time the writes to one table while the schema of a large one changes", 0, "none")
+	var m bench.Migrate
+	r.cmd.Flags().IntVar(&m.Rows, "rows", 1_000_000, "of the large table")
+	r.cmd.Flags().StringSliceVar(&m.Changes, "changes", nil, "the changes to make, by the names of their figures; the default is all")
+	return r.runs(func(ctx context.Context, common bench.Common) (*bench.Result, error) {
+		m.Common = common
+		return m.Run(ctx)
+	})
+}

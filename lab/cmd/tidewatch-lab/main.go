@@ -33,7 +33,7 @@ func main() {
 	benchmarks := &cobra.Command{Use: "bench", Short: "Run a benchmark", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	benchmarks.AddCommand(fieldCommand(), overloadCommand(), crowdCommand(), hubsCommand(), rejoinCommand(), photosCommand(), backlogCommand(),
-		stormCommand(), equivocateCommand(), hostileCommand(), thiefCommand(), historyCommand(), callsCommand())
+		stormCommand(), equivocateCommand(), hostileCommand(), thiefCommand(), historyCommand(), callsCommand(), migrateCommand())
 	root.AddCommand(benchmarks, reportCommand(), pastCommand(), publishCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/tuning"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
+)
+
+// A change of the schema is shown at once, however many rows it concerns: see tables/standin.go. This file does
+// the work on those rows beside the saves, and has the few calls wait that need that work.
+
+func isRebuilt(s *replica.Snapshot) bool { return !s.IsRebuilding() }
+
+// rebuildWhenDue runs each rebuild that the tables call for.
+func (s *speculator) rebuildWhenDue(fail func(error)) {
+	for s.shown.await(s.life, (*replica.Snapshot).IsRebuilding) == nil && s.life.Err() == nil {
+		began := time.Now()
+		s.logger.Info("rebuilding tables after a change of the schema")
+		if err := s.rebuild(); err == nil {
+			s.logger.Info("the tables are rebuilt", "took", time.Since(began).Round(time.Millisecond))
+		} else if s.life.Err() == nil {
+			fail(err)
+		}
+	}
+}
+
+func (s *speculator) rebuild() error {
+	tuning.ExpectBurst()
+	rebuild, err := withTablesOf(s, s.replica.Rebuild)
+	if err != nil {
+		return err
+	}
+	defer rebuild.Close()
+	if err := s.closeIn(rebuild); err != nil {
+		return err
+	}
+	// A speculation on the stand-in would be of no use afterwards, so none may be under way.
+	return s.inTurn(s.life, func() error {
+		if err := s.closeIn(rebuild); err != nil {
+			return err
+		}
+		_, err := withTablesOf(s, func() (none struct{}, _ error) {
+			snapshot, err := s.replica.ShowRebuilt(rebuild, s.shown.last())
+			if err == nil {
+				s.projector.showRebuilt(snapshot)
+			}
+			return none, err
+		})
+		return err
+	})
+}
+
+// closeIn has a rebuild follow what is shown, until what comes during one round can be folded while writes wait.
+func (s *speculator) closeIn(rebuild *replica.Speculation) error {
+	for {
+		began := time.Now()
+		if err := rebuild.Follow(s.life, s.shown.last()); err != nil {
+			return err
+		}
+		if time.Since(began) < limit.RebuildLag {
+			return nil
+		}
+		if err := rebuild.WriteOut(s.life); err != nil {
+			return err
+		}
+	}
+}
+
+// withTablesOf runs f as the owner of the tables, which show the whole log.
+func withTablesOf[T any](s *speculator, f func() (T, error)) (out T, err error) {
+	s.locks.save.Lock()
+	defer s.locks.save.Unlock()
+	if err := s.projector.settle(); err != nil {
+		return out, err
+	}
+	return f()
+}
+
+// showRebuilt shows the same rows again from rebuilt tables, and begins to save those. Nothing waits for that, since a restart would use a stand-in again.
+func (p *projector) showRebuilt(snapshot *replica.Snapshot) {
+	p.node.shown.publish(snapshot)
+	<-p.checkpointing
+	p.checkpoint()
+	p.showCheckpointed()
+	p.tend()
+}
+
+// awaitRebuild waits until no rebuild is under way, for as long as a write would wait for a lock.
+func (s *shown) awaitRebuild(ctx context.Context) error {
+	patience, cancel := context.WithTimeout(ctx, limit.WriteLockWait)
+	defer cancel()
+	err := s.await(patience, isRebuilt)
+	if err != nil && ctx.Err() == nil {
+		return sandbox.ErrRebuilding
+	}
+	return err
+}
+
+// despiteRebuild runs f, and runs it again after each rebuild for which it has failed. F must hold nothing once it has returned.
+func despiteRebuild[T any](ctx context.Context, s *shown, f func() (T, error)) (T, error) {
+	for {
+		out, err := f()
+		if !errors.Is(err, sandbox.ErrRebuilding) {
+			return out, err
+		}
+		if err := s.awaitRebuild(ctx); err != nil {
+			return out, err
+		}
+	}
+}
+
+// migrating runs a request that changes the schema. It answers once the tables are rebuilt, so that its client's next statement need not wait.
+// The change is saved all the same if the client leaves earlier.
+func migrating(ctx context.Context, s *shown, request func() (replica.Result, error)) (replica.Result, error) {
+	result, err := request()
+	if err == nil {
+		_ = s.await(ctx, isRebuilt)
+	}
+	return result, err
+}
+
+// rebuilt is the latest snapshot once no rebuild is under way, for work on all the tables. The caller releases it.
+func (s *shown) rebuilt(ctx context.Context) (*replica.Snapshot, error) {
+	return s.watch(isRebuilt).wait(ctx)
+}
+
+// withMergeState is the latest snapshot in the form that conflicts and row histories need. It waits while a table is closed.
+func (n *Node) withMergeState(ctx context.Context) (*replica.Snapshot, error) {
+	for {
+		if err := n.shown.await(ctx, func(s *replica.Snapshot) bool { return !s.HasClosedTables() }); err != nil {
+			return nil, err
+		}
+		flushed, err := n.projector.flushed()
+		if err != nil || !flushed.HasClosedTables() {
+			return flushed, err
+		}
+		flushed.Release()
+	}
+}
