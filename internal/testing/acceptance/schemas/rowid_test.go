@@ -46,7 +46,7 @@ func TestARowIDStaysTheSameWhenItIsSaved(t *testing.T) {
 		"DELETE FROM posts\nINSERT INTO posts VALUES ('b', 'z'), ('old', 'a')":                            "1b 2old",
 		"SAVEPOINT s\nDELETE FROM posts\nINSERT INTO posts VALUES ('old', '')\nROLLBACK TO s":             "1old 2zebra 3apple",
 		"ALTER TABLE posts ADD seen INT\nINSERT INTO posts VALUES ('m', 'm', 1)":                          "1old 2zebra 3apple 4m",
-		"ALTER TABLE posts ADD spare\nDELETE FROM posts WHERE slug = 'old'\nALTER TABLE posts DROP spare": "1zebra 2apple",
+		"ALTER TABLE posts ADD spare\nDELETE FROM posts WHERE slug = 'old'\nALTER TABLE posts DROP spare": "2zebra 3apple",
 	} {
 		t.Run(writes, func(t *testing.T) {
 			t.Parallel()
