@@ -102,6 +102,8 @@ var Rows = []Row{
 	{Name: "backlog", Title: "A phone brings 5,000 operations to 20 peers", Args: "backlog", Bars: []Bar{report("seconds")}},
 	{Name: "storm", Title: "A late revocation cancels 50,000 operations", Args: "storm", Bars: []Bar{
 		ofBaseline("apply_ms", 0.5), report("undo_ms"), report("read_p99_ms"), report("write_max_ms")}},
+	{Name: "migrate", Title: "Writes to another table, while one of ten million rows changes in every way", Args: "migrate --rows 10000000", Bars: []Bar{
+		most("write_max_ms", 1000), most("shown_max_ms", 1000), report("restart_ms"), report("create_index_s"), report("drop_column_s"), report("alter_check_s")}},
 	{Name: "calls", Title: "What the users of one replica wait for", Args: "calls --rows 100000 --parts rows,past,live", Bars: []Bar{
 		within("import_cli_100000_ms", 5, "import_sqlite3_100000_ms"),
 		within("insert_cli_100000_ms", 3, "insert_sqlite3_100000_ms"),

@@ -53,7 +53,7 @@ func PastRow(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, ro
 
 // buildFromBlank is buildPast on tables that have v's schema and verdicts, and no rows.
 func buildFromBlank(ctx context.Context, s *State, log *oplog.Reader, v ledger.View, work func(*fold)) (*State, error) {
-	blank := &State{Snapshot: s.Snapshot.Blank(), flushed: true}
+	blank := &State{Snapshot: s.Snapshot.Blank(), flushed: true, changed: s.changed}
 	defer blank.Release()
 	return buildPast(ctx, blank, log, v, func(f *fold) {
 		f.view, f.cancelled, f.following = v, v.Cancelled, s.view.Following
