@@ -127,7 +127,7 @@ func (n *Node) Log(ctx context.Context, f apitype.LogFilter) (apitype.LogPage, e
 // History lists the writes to a row.
 func (n *Node) History(ctx context.Context, table string, key []op.Value) ([]apitype.RowWrite, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) ([]apitype.RowWrite, error) {
-		latest, err := n.withMergeState(ctx)
+		latest, err := n.projector.withMergeState(ctx)
 		if err != nil {
 			return nil, err
 		}

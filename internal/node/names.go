@@ -24,7 +24,7 @@ func (n *Node) Names(ctx context.Context, keys []op.Key) (map[op.Key]string, err
 // Named lists the devices that bear a name.
 func (n *Node) Named(ctx context.Context, name string) ([]apitype.Namesake, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) ([]apitype.Namesake, error) {
-		latest, err := n.withMergeState(ctx)
+		latest, err := n.projector.withMergeState(ctx)
 		if err != nil {
 			return nil, err
 		}

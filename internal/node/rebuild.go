@@ -130,12 +130,12 @@ func (s *shown) rebuilt(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 // withMergeState is the latest snapshot in the form that conflicts and row histories need. It waits while a table is closed.
-func (n *Node) withMergeState(ctx context.Context) (*replica.Snapshot, error) {
+func (p *projector) withMergeState(ctx context.Context) (*replica.Snapshot, error) {
 	for {
-		if err := n.shown.await(ctx, func(s *replica.Snapshot) bool { return !s.HasClosedTables() }); err != nil {
+		if err := p.node.shown.await(ctx, func(s *replica.Snapshot) bool { return !s.HasClosedTables() }); err != nil {
 			return nil, err
 		}
-		flushed, err := n.projector.flushed()
+		flushed, err := p.flushed()
 		if err != nil || !flushed.HasClosedTables() {
 			return flushed, err
 		}

@@ -30,7 +30,7 @@ func (v *valueHost) Rejudged(ctx context.Context, since values.Prefix, byGroup m
 		if err != nil || flipped.Len() == 0 {
 			return nil, cmp.Or(err, last.Log().Err())
 		}
-		s, err := v.node.withMergeState(ctx)
+		s, err := v.node.projector.withMergeState(ctx)
 		if err != nil {
 			return nil, err
 		}

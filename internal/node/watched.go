@@ -29,7 +29,7 @@ func (w watched) Inspect(f func(*replica.Replica)) {
 }
 
 func (w watched) Flushed() (*replica.Snapshot, error) {
-	return w.node.withMergeState(w.node.life)
+	return w.node.projector.withMergeState(w.node.life)
 }
 
 func (w watched) Reach(ctx context.Context, p replica.Pos) error { return w.node.shown.reach(ctx, p) }
