@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -89,14 +90,17 @@ func (w *overwriteWatch) scan(s *replica.Snapshot, tips func() []oplog.Pos) erro
 		if !isOwn && len(w.changes) == 0 {
 			continue
 		}
-		err := w.trail.read(log, p, isOwn)
+		record, err := log.SkimAt(p)
+		if err != nil {
+			return err
+		}
+		w.trail.read(p, &record, isOwn)
 		switch {
-		case err != nil:
 		case isOwn:
 			isFetched := !ledger.IsWrittenHere(e.Mark) // It need not have seen what precedes it in the log.
 			err = w.readOwn(s, p, isFetched)
-		case !s.View().Cancelled.Has(p):
-			err = w.writes.visit(log, s.View(), p, func(table *schema.Table, c *op.RawChange, at merge.Stamp) { w.compare(log, table, c, at) })
+		case e.Kind.MayHaveRows() && !s.View().Cancelled.Has(p):
+			err = w.writes.visitRecord(log, s.View(), p, &record.Record, func(table *schema.Table, c *op.RawChange, at merge.Stamp) { w.compare(log, table, c, at) })
 		}
 		if err != nil {
 			return err
@@ -150,8 +154,8 @@ func (w *overwriteWatch) suspectUnseen(log *oplog.Reader, changes []*ownChange, 
 	for _, own := range slices.Backward(changes) {
 		switch {
 		case own.isSuspect || own.isSpent || own.timeMs > latestMs:
-		case seen != nil && seen.run == own.run && seen.chain == own.chain:
-		case w.hasSeen(log, p, own.Pos):
+		case seen != nil && seen.follows(own):
+		case w.hasSeen(log, p, own):
 			seen = own
 		default:
 			w.suspect(own)
@@ -159,11 +163,40 @@ func (w *overwriteWatch) suspectUnseen(log *oplog.Reader, changes []*ownChange, 
 	}
 }
 
-func (w *overwriteWatch) hasSeen(log *oplog.Reader, p, own oplog.Pos) bool {
-	if hasSeen, isKnown := w.trail.hasSeen(p, own); isKnown {
+// hasSeen reports whether the operation at p had seen a change. If the change is from before the trail, one search
+// for the last such change of its run answers for them all, and for all the operation's descendants.
+func (w *overwriteWatch) hasSeen(log *oplog.Reader, p oplog.Pos, own *ownChange) bool {
+	if hasSeen, isKnown := w.trail.hasSeen(p, own.Pos); isKnown {
 		return hasSeen
 	}
-	return w.ancestry.HasSeen(log, p, own)
+	witnessed := w.trail.latestAmong([]oplog.Pos{p})
+	if witness := w.changeUpTo(witnessed); witness != nil && witness.Pos == witnessed && witness.follows(own) {
+		return true
+	}
+	if last := w.changeUpTo(min(w.trail.first, p) - 1); last != nil && last.follows(own) {
+		hasSeen := w.ancestry.HasSeen(log, p, last.Pos)
+		if hasSeen {
+			w.trail.note(p, last.Pos)
+		}
+		if hasSeen || last.Pos == own.Pos {
+			return hasSeen
+		}
+	}
+	return w.ancestry.HasSeen(log, p, own.Pos)
+}
+
+// changeUpTo is the last of the changes that are not after a position, or nil.
+func (w *overwriteWatch) changeUpTo(p oplog.Pos) *ownChange {
+	count := sort.Search(len(w.changes), func(i int) bool { return w.changes[i].Pos > p })
+	if count == 0 {
+		return nil
+	}
+	return w.changes[count-1]
+}
+
+// follows reports whether a change is surely of the same operation as another, or of a descendant.
+func (c *ownChange) follows(other *ownChange) bool {
+	return c.Pos >= other.Pos && c.run == other.run && c.chain == other.chain
 }
 
 func (w *overwriteWatch) suspect(changes ...*ownChange) {

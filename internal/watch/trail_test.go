@@ -36,6 +36,14 @@ func TestATrailAgreesWithTheParents(t *testing.T) {
 			if rng.IntN(500) > 0 {
 				tr.add(p, parents, isOwn)
 			}
+			if len(own) > 0 { // as a search might find
+				if earlier := own[rng.IntN(len(own))]; pasts[p].Bit(int(earlier)) == 1 {
+					tr.note(p, earlier)
+				}
+			}
+			if witness := tr.latestAmong([]oplog.Pos{p}); witness != 0 && pasts[p].Bit(int(witness)) == 0 {
+				t.Fatalf("seed %d: the trail says that %d has seen %d", seed, p, witness)
+			}
 			for _, earlier := range own {
 				hasSeen, isKnown := tr.hasSeen(p, earlier)
 				if !isKnown {

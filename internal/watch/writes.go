@@ -25,11 +25,13 @@ func latestOwn(log *oplog.Reader, tips []oplog.Pos, upto oplog.Pos) (own []oplog
 	return slices.Compact(own)
 }
 
+type writeVisitor = func(*schema.Table, *op.RawChange, merge.Stamp)
+
 // A writeReader reads operations' row changes, and keeps its memory from one operation to the next.
 type writeReader struct{ room [2]op.RawChange }
 
 // visit visits the row changes of the operation at p, but for a marker. Each stamp has the operation's time.
-func (r *writeReader) visit(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit func(*schema.Table, *op.RawChange, merge.Stamp)) error {
+func (r *writeReader) visit(log *oplog.Reader, view *ledger.View, p oplog.Pos, visit writeVisitor) error {
 	if !log.Entry(p).Kind.MayHaveRows() {
 		return log.Err()
 	}
@@ -37,6 +39,11 @@ func (r *writeReader) visit(log *oplog.Reader, view *ledger.View, p oplog.Pos, v
 	if err != nil {
 		return err
 	}
+	return r.visitRecord(log, view, p, &record.Record, visit)
+}
+
+// visitRecord is visit for a caller that has read the record, which must be of a kind that may have rows.
+func (r *writeReader) visitRecord(log *oplog.Reader, view *ledger.View, p oplog.Pos, record *oplog.Record, visit writeVisitor) error {
 	timeMs, changes, err := op.AppendSplit(r.room[:0], record.Seq, record.Rest)
 	if err != nil {
 		return err
