@@ -10,8 +10,22 @@ import (
 	"tidewatch.example/tidewatch/internal/transport"
 )
 
-// unhurried is no shorter than any usual interval between steps.
-const unhurried = max(limit.QuietStep, limit.LongestStep)
+// A plan says when the next step may begin.
+type plan struct {
+	began  time.Time // when the last step did
+	news   time.Time // the earliest, if a frame has come
+	upkeep time.Time // the earliest, if the step is only asked for
+	due    time.Time // when it begins if nothing happens, or zero for never
+}
+
+// An urgency says what a step is wanted for. The greater ones bring the step sooner.
+type urgency uint8
+
+const (
+	notWanted urgency = iota
+	forUpkeep
+	forNews
+)
 
 type eventKind uint8
 
@@ -42,10 +56,10 @@ type inbox struct {
 	taken  chan struct{} // closed when the next begins; nil if no call waits for that
 	closed bool
 
-	wanted time.Duration // if not zero, the next step should begin this soon after the last
+	wanted urgency
+	within time.Duration // if not zero, the next step should begin this soon after the last
 	inStep bool          // the step in progress will call schedule
-	began  time.Time     // when the last step did
-	usual  time.Time     // the time for the next, unless it is wanted sooner
+	plan   plan          // the last step's
 	due    time.Time     // when the timer fires; zero if it is stopped
 	armed  time.Time     // when it was set
 }
@@ -83,9 +97,9 @@ func (in *inbox) put(e event) {
 	if !in.closed {
 		in.events = append(in.events, e)
 		if e.kind != received || in.bytes > limit.InboxWakeBytes {
-			in.want(limit.LeastStep)
+			in.want(forNews, limit.LeastStep)
 		} else {
-			in.want(unhurried)
+			in.want(forNews, 0)
 		}
 	}
 }
@@ -103,7 +117,7 @@ func (in *inbox) awaitTurn(ctx context.Context) error {
 		in.taken = make(chan struct{})
 	}
 	taken := in.taken
-	in.want(limit.LeastStep)
+	in.want(forNews, limit.LeastStep)
 	in.mu.Unlock()
 	select {
 	case <-taken:
@@ -113,23 +127,27 @@ func (in *inbox) awaitTurn(ctx context.Context) error {
 	}
 }
 
-// wake asks for a step at the usual time.
-func (in *inbox) wake() { in.wakeWithin(unhurried) }
+// wake asks for a step, which nobody is waiting for.
+func (in *inbox) wake() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.want(forUpkeep, 0)
+}
 
 // hasten asks for a step as soon as may be.
 func (in *inbox) hasten() { in.wakeWithin(limit.LeastStep) }
 
-// wakeWithin asks for a step to begin so long after the last one did, or at the usual time
-// if that is sooner.
+// wakeWithin asks for a step to begin so long after the last one did, or as soon as a frame would bring one.
 func (in *inbox) wakeWithin(interval time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.want(interval)
+	in.want(forNews, interval)
 }
 
-func (in *inbox) want(interval time.Duration) {
-	if in.wanted == 0 || interval < in.wanted {
-		in.wanted = interval
+func (in *inbox) want(u urgency, within time.Duration) {
+	in.wanted = max(in.wanted, u)
+	if in.within == 0 || within != 0 && within < in.within {
+		in.within = within
 	}
 	if !in.inStep {
 		in.arm(in.due)
@@ -143,7 +161,7 @@ func (in *inbox) take(spare []event) []event {
 	events := in.events
 	clear(in.byLink)
 	in.events, in.bytes = spare[:0], 0
-	in.wanted, in.inStep = 0, true
+	in.wanted, in.within, in.inStep = notWanted, 0, true
 	in.room.Broadcast()
 	if in.taken != nil {
 		close(in.taken)
@@ -152,23 +170,27 @@ func (in *inbox) take(spare []event) []event {
 	return events
 }
 
-// schedule ends a step. The next is at due, which may be zero, or sooner if one is wanted.
-// Unless it is wanted sooner, it is not before usual.
-func (in *inbox) schedule(began, usual, due time.Time) {
+// schedule ends a step.
+func (in *inbox) schedule(next plan) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.inStep, in.began, in.usual, in.due = false, began, usual, time.Time{}
-	if due.IsZero() {
+	in.inStep, in.plan, in.due = false, next, time.Time{}
+	if next.due.IsZero() {
 		in.timer.Stop()
-	} else if due.Before(usual) {
-		due = usual
 	}
-	in.arm(due)
+	in.arm(next.due)
 }
 
+// arm sets the timer for due, which may be zero, or sooner if a step is wanted.
 func (in *inbox) arm(due time.Time) {
-	if in.wanted != 0 {
-		due = earlier(due, earlier(in.usual, in.began.Add(in.wanted)))
+	switch in.wanted {
+	case forUpkeep:
+		due = earlier(due, in.plan.upkeep)
+	case forNews:
+		due = earlier(due, in.plan.news)
+	}
+	if in.within != 0 {
+		due = earlier(due, in.plan.began.Add(in.within))
 	}
 	if !due.Equal(in.due) && !in.closed {
 		in.due, in.armed = due, time.Now()

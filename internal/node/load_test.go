@@ -3,24 +3,7 @@ package node
 import (
 	"testing"
 	"time"
-
-	"tidewatch.example/tidewatch/internal/core/limit"
 )
-
-func TestStepsThatWaitForAProcessorAreStarved(t *testing.T) {
-	for wait, want := range map[time.Duration]bool{time.Millisecond: false, 190 * time.Millisecond: true} {
-		var p pacer
-		now := time.Now()
-		for range 50 {
-			due := now.Add(limit.Step)
-			now = due.Add(wait)
-			p.noteStep(due, now)
-		}
-		if p.isStarved() != want {
-			t.Errorf("with waits of %s, starved is %t", wait, !want)
-		}
-	}
-}
 
 func TestSlowTablesAreBlamedOnTheProcessor(t *testing.T) {
 	h := foundHost(t)

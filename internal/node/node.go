@@ -4,7 +4,7 @@
 //
 // Two things go on side by side, and neither waits for the other but briefly.
 //
-// A step (step.go) is the replica's dealing with its peers. Every 20 to 120 ms, one goroutine
+// A step (step.go) is the replica's dealing with its peers. As often as package pace says, one goroutine
 // reads the links, has the sync engine verify and admit what has come, and writes to each
 // link. It holds the step's lock (Node.mu), and never waits under it for an fsync, the tables or
 // a slow client. What it admits goes into the history's window, and is relayed from there.
@@ -55,6 +55,7 @@ import (
 	"tidewatch.example/tidewatch/internal/enrol"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -166,7 +167,9 @@ type Node struct {
 	awaited   map[op.ID]int // how many clients wait for each of these operations
 	load      loadMeter
 	backlog   backlogWatch
-	pacer     pacer
+	pacer     pace.Pacer
+	gaps      pace.Gaps // as of the last step
+	heardAt   time.Time // when the last step began that found a frame
 	peers     peerWatch
 	floor     *floorKeeper
 	catchUp   *catchUp

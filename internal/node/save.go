@@ -198,7 +198,7 @@ func (n *Node) stageAndSave(stage func(now time.Time) error) (saved replica.Save
 	case wasFull && err == nil:
 		n.inbox.hasten() // to admit more
 	case n.history.Len() > listed:
-		n.inbox.wakeWithin(n.pacer.writeInterval()) // to send own writes
+		n.inbox.wakeWithin(n.gaps.Write) // to send own writes
 	case len(saved.Batch.Ops) > 0 || n.stuck:
 		n.inbox.wake() // to acknowledge, or to try again
 	}

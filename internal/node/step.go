@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/turn"
+	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
@@ -47,30 +48,33 @@ func (n *Node) step() *transport.Mesh {
 		return nil
 	}
 	if more {
-		n.pacer.skip(start, now)
+		n.pacer.Skip(start, now)
 	} else {
-		n.pacer.noteStep(wasDue, time.Now())
+		n.pacer.NoteStep(wasDue, time.Now())
 	}
-	cadence := n.engine.Cadence()
-	n.history.ShowEvery = max(n.pacer.saveInterval(), cadence.Save)
-	n.load.noteStep(now, more || n.pacer.isStarved())
-	strain := n.pacer.strain(now, more && n.history.Lag(now) > 0)
+	n.gaps = n.pacer.Gaps(pace.Conditions{Cadence: n.engine.Cadence(), MachineLoad: tuning.MachineLoad(), DiskTakes: n.load.diskTook})
+	n.history.ShowEvery = n.gaps.Save
+	n.load.noteStep(now, more || n.pacer.IsStarved())
+	strain := n.pacer.Strain(now, more && n.history.Lag(now) > 0)
 	n.engine.SetStrain(strain)
-	tuning.SetBehind(strain == engine.Behind)
+	tuning.SetShort(strain != engine.Easy)
 
-	due := earlier(n.reviewPeers(now), n.engine.Deadline())
-	due = earlier(due, n.saveWhenDue(now))
-	if heard || more {
-		due = now
+	next := plan{began: start, news: start.Add(n.gaps.News), upkeep: start.Add(n.gaps.Upkeep)}
+	next.due = notBefore(earlier(n.reviewPeers(now), n.engine.Deadline()), next.upkeep)
+	next.due = earlier(next.due, notBefore(n.saveWhenDue(now), next.news))
+	if heard {
+		if framesKeepComing := start.Sub(n.heardAt) <= 2*n.gaps.News; framesKeepComing {
+			next.due = next.news
+		}
+		n.heardAt = start
 	}
-	next := start.Add(max(n.pacer.interval(), cadence.Step))
 	if more {
-		next = now
+		next.due, next.news = now, now
 	}
 	if n.mesh != nil {
-		n.mesh.Hold(!due.IsZero() && !due.After(next))
+		n.mesh.Hold(!next.due.IsZero() && !next.due.After(next.news))
 	}
-	n.inbox.schedule(start, next, due)
+	n.inbox.schedule(next)
 	return n.mesh
 }
 
@@ -113,7 +117,7 @@ func (n *Node) aside(f func()) {
 // asideIfSlow runs f, and lets go of the step's lock only if f takes long. Whoever lets go of
 // the lock may have to wait for a part of a step to get it back.
 func (n *Node) asideIfSlow(f func()) {
-	letGo := time.AfterFunc(n.pacer.patience(), n.mu.Unlock)
+	letGo := time.AfterFunc(n.pacer.Patience(), n.mu.Unlock)
 	defer func() {
 		if !letGo.Stop() {
 			n.mu.Lock()
@@ -127,7 +131,7 @@ func (n *Node) giveWay() {
 	if n.writers.Load() > 0 {
 		start := time.Now()
 		n.aside(runtime.Gosched)
-		n.pacer.givenWay += time.Since(start)
+		n.pacer.GaveWay(time.Since(start))
 	}
 }
 
@@ -137,6 +141,14 @@ func earlier(a, b time.Time) time.Time {
 		return b
 	}
 	return a
+}
+
+// notBefore puts a time off until the earliest. It takes the zero time for never.
+func notBefore(t, earliest time.Time) time.Time {
+	if !t.IsZero() && t.Before(earliest) {
+		return earliest
+	}
+	return t
 }
 
 // receive reports whether any frame had come.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -32,7 +33,7 @@ type writeQueue struct {
 	replica     *replica.Replica
 	shown       *shown
 	projector   *projector
-	pacer       *pacer
+	pacer       *pace.Pacer
 	stepWith    func(stage func(now time.Time) error) error // makes a save
 	asideIfSlow func(sql func())
 
@@ -180,7 +181,7 @@ func (q *writeQueue) stageGroup(now time.Time, latest *replica.Snapshot) (staged
 	}
 	defer g.Close()
 	g.Aside = q.asideIfSlow
-	start, allowed := time.Now(), max(q.pacer.quickWriteTime(), q.leastTime)
+	start, allowed := time.Now(), max(q.pacer.QuickWriteTime(), q.leastTime)
 	for len(staged) < limit.GroupWrites && q.len() > 0 && time.Since(start) < allowed && g.Err() == nil {
 		w := q.pop()
 		if w == nil {

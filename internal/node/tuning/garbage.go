@@ -24,10 +24,10 @@ const (
 	percentStep   = 20
 )
 
-var isBehind atomic.Bool
+var isShort atomic.Bool
 
-// SetBehind says whether a replica is behind for want of processor time. The process then counts as busy, however little it is run.
-func SetBehind(behind bool) { isBehind.Store(behind) }
+// SetShort says whether a replica is short of processor time. The process then counts as busy, however little it is run.
+func SetShort(short bool) { isShort.Store(short) }
 
 // A collector sets how much garbage may gather, by how busy the process is.
 type collector struct {
@@ -47,12 +47,12 @@ func (c *collector) look(used, elapsed time.Duration) {
 func (c *collector) suitable(cores float64, liveHeap func() uint64) int {
 	c.isBusy = cores > busyAbove || c.isBusy && cores >= busyBelow
 	c.isWorking = cores > workingAbove || c.isWorking && cores >= workingBelow
-	if !c.isWorking {
+	if !c.isWorking && !isShort.Load() {
 		return leastGCPercent
 	}
 	live := liveHeap() + 1
 	garbage := workingHeap - min(live, workingHeap)
-	if c.isBusy || isBehind.Load() {
+	if c.isBusy || isShort.Load() {
 		garbage = busyGarbage
 	}
 	percent := int(min(100*garbage/live, mostGCPercent))

@@ -77,15 +77,19 @@ func ExpectBurst() {
 	}
 }
 
-// govern sets GOMAXPROCS, and perhaps GOGC, for as long as the process runs. It returns at once on a
+// govern sets GOMAXPROCS and GOGC if asked to, and measures the machine, for as long as the process runs. It returns at once on a
 // system that does not say how much processor time a process has used.
-func govern(tunesGarbage bool) {
+func govern(tunesThreads, tunesGarbage bool) {
 	used, known := processorTime()
 	if !known {
 		return
 	}
 	g, looked := governor{width: twoThreads}, time.Now()
-	runtime.GOMAXPROCS(int(g.width))
+	if tunesThreads {
+		runtime.GOMAXPROCS(int(g.width))
+	}
+	var machine machineMeter
+	machine.look(looked)
 	garbage := collector{percent: leastGCPercent}
 	for ticks := looks(); ; {
 		isBurst := false
@@ -103,9 +107,10 @@ func govern(tunesGarbage bool) {
 		if tunesGarbage {
 			garbage.look(usedNow-used, now.Sub(looked))
 		}
+		machine.look(now)
 		looked, used = now, usedNow
 		switch {
-		case g.width == was:
+		case g.width == was || !tunesThreads:
 		case g.width == everyCore:
 			runtime.SetDefaultGOMAXPROCS()
 		default:

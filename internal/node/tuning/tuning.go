@@ -23,7 +23,6 @@ func apply() {
 	if tunesGarbage {
 		debug.SetGCPercent(leastGCPercent)
 	}
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > 1 {
-		go govern(tunesGarbage)
-	}
+	tunesThreads := os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > 1
+	go govern(tunesThreads, tunesGarbage)
 }

@@ -13,11 +13,13 @@ import (
 // comes meanwhile. The sum of the two is least when the wait goes as one over the square root of the
 // rate, as in the economic order quantity. See journal/a-quiet-member.md.
 
-// A Cadence is how far apart steps and saves are worth taking, at the present traffic.
+// A Cadence is how far apart steps and saves are worth taking, at the present traffic, if processor time is dear.
 type Cadence struct {
 	Step time.Duration // from the start of one step to the start of the next, while frames keep coming
 	Save time.Duration // between two saves of what the peers have sent
 	List time.Duration // between two frames on a link that have only entries or credit, unless the peer waits for those
+	// IsThrifty is set for a leaf or a hub, whose frames are too dear for steps to be any closer, even with time to spare.
+	IsThrifty bool
 }
 
 // Cadence is as of the last Flush.
@@ -97,5 +99,6 @@ func (t *traffic) cadence(links int, longest time.Duration, isLeaf bool) Cadence
 	step := min(unhurried, longest)
 	round := unhurried * time.Duration(links) / limit.ListsPerStep
 	save := max(step*limit.ShowEvery/limit.Step, min(limit.ShowEvery+savesStretch*(byRate-limit.Step), byLinks, limit.UnhurriedShowEvery))
-	return Cadence{Step: step, Save: save, List: min(max(round, limit.ListDelay), limit.LazyListDelay)}
+	list := min(max(round, limit.ListDelay), limit.LazyListDelay)
+	return Cadence{Step: step, Save: save, List: list, IsThrifty: isLeaf || links > limit.StepLinks}
 }

@@ -90,6 +90,6 @@
 //	Flush, and send what it returns
 //
 // It takes one when frames have come, when the history has saved something, at Deadline, and at
-// once if Admit has more to do. It leaves at least the time between steps that Cadence suggests:
-// longer ones make larger batches, and so trade delay for processor time.
+// once if Admit has more to do. Unless it has time to spare, it leaves the time between steps that
+// Cadence suggests: longer ones make larger batches, and so trade delay for processor time.
 package engine
