@@ -56,7 +56,7 @@ const (
 	// diskRest is how many times as long as a save takes the disk is left to local writes, which would wait for that save.
 	diskRest = 4
 	// A machine counts as empty up to emptyLoad, and takes just the engine's cadence at crowdedLoad.
-	emptyLoad, crowdedLoad = 0.25, 0.65
+	emptyLoad, crowdedLoad = 0.25, 0.6
 	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
 	starvedShare = 0.5
 	// shortShare is the share beyond which the replica does less for its peers.
