@@ -20,6 +20,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [schema-rules.md](schema-rules.md): rules that every replica judges alike, and schemas that merge
 - [old-policy-changes.md](old-policy-changes.md): judging only the writes that a policy change can affect
 - [the-frontier.md](the-frontier.md): naming every head, against narrow and wide operations
+- [one-rule-of-pacing.md](one-rule-of-pacing.md): a replica with time to spare acts at once, and one that is short of time waits longer
 - [a-slow-replica.md](a-slow-replica.md): a replica that is short of processor time stops relaying before it falls behind
 - [stripes.md](stripes.md): three links push each operation, and a replica shows at once within 128 heads
 - [cost-against-the-release.md](cost-against-the-release.md): the whole replica, timed beside 4376b9f1

@@ -102,7 +102,7 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 		News:   news,
 		Write:  busy - min(busy/2, limit.Step), // Such a step comes early and splits a batch in two, so it too waits longer as time gets scarce.
 		Upkeep: max(news, c.Cadence.Step),
-		Save:   max(ownSave, crowdedSave, diskSave),
+		Save:   max(ownSave, crowdedSave, diskSave, limit.QuickestStep/2),
 	}
 }
 

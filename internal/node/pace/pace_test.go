@@ -67,7 +67,7 @@ func TestTimeThatIsDearIsNotSpare(t *testing.T) {
 
 func TestOnlyNewsIsActedOnAtOnce(t *testing.T) {
 	var p Pacer
-	if got := p.Gaps(Conditions{Cadence: quiet}); got.News != limit.QuickestStep || got.Upkeep != quiet.Step {
+	if got := p.Gaps(Conditions{Cadence: quiet}); got.News != limit.QuickestStep || got.Upkeep != quiet.Step || got.Save <= 0 {
 		t.Errorf("%+v", got)
 	}
 }
