@@ -105,6 +105,7 @@ func (m *Mesh) reviewSlots() {
 		m.mu.Lock()
 		moves := described.Member != l.slot.Member
 		l.slot.Member, l.slot.Group, l.slot.Given, l.slot.Useless = described.Member, described.Group, described.Given, described.Useless
+		l.slot.IsLevel = l.level.Load()
 		if moves && !l.closing.Load() && !m.takeSlot(l, admit, false) {
 			l.dismiss()
 		}

@@ -44,6 +44,9 @@ const (
 // enough to show a grant that has not reached us.
 const strangerGrace = 3 * time.Second
 
+// joinerTurn is how long a device that has just been enrolled keeps its slot at least: enough to find that it is synced.
+const joinerTurn = 3 * time.Second
+
 // A Peer is one link as the policy sees it.
 type Peer struct {
 	Key      op.Key
@@ -56,6 +59,7 @@ type Peer struct {
 	Source   string // the bucket that it was chosen from, or Regained
 	Since    time.Time
 	Expected bool // a member that this replica had just enrolled when it called
+	IsLevel  bool // each end has had all that the other held
 	// OtherHubs is how many other hubs a member that has called a hub claims to have.
 	OtherHubs int
 	// Contested says that the caller took its slot from another.
@@ -92,8 +96,12 @@ func (r Room) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, evict 
 		evict = oldestWithMost(links, func(p Peer) int { return p.Visits }, func(p Peer) bool { return rival(p) && r.yields(now, p, newcomer) })
 		return evict >= 0, evict
 	}
-	// A device that has just been enrolled holds nothing, and so is useless at first. It knows nobody else, so it keeps its slot.
-	isFetching := func(p Peer) bool { return p.Expected && now.Sub(p.Since) < settleTime }
+	// A device that has just been enrolled holds nothing, and so is useless at first. It knows nobody else, so it keeps its slot,
+	// unless it has had everything, and another such device is waiting.
+	isFetching := func(p Peer) bool {
+		hasHadItsTurn := newcomer.Expected && p.IsLevel && now.Sub(p.Since) >= joinerTurn
+		return p.Expected && now.Sub(p.Since) < settleTime && !hasHadItsTurn
+	}
 	mayGo := func(p Peer) bool { return rival(p) && !isFetching(p) }
 	if evict = oldest(links, func(p Peer) bool { return mayGo(p) && p.Useless }); evict >= 0 {
 		return true, evict
