@@ -17,8 +17,9 @@ import (
 // began and what ran out. Its seconds count from the start of the warm-up.
 type course struct {
 	*Summary
-	seconds int
-	lags    [][]float64 // for each of the replicas and each second; see Summary.lag
+	seconds  int
+	lags     [][]float64 // for each of the replicas and each second; see Summary.lag
+	backlogs []Series    // likewise
 }
 
 // behindSeconds is the lag at which a replica counts as having fallen behind.
@@ -27,7 +28,8 @@ const behindSeconds = 2
 func (s *Summary) course() *course {
 	c := &course{Summary: s, seconds: int(math.Ceil(s.measured().To.Seconds()))}
 	for _, r := range s.replicas {
-		c.lags = append(c.lags, s.lag(r, c.seconds))
+		lags, backlogs := s.lag(r, c.seconds)
+		c.lags, c.backlogs = append(c.lags, lags), append(c.backlogs, backlogs)
 	}
 	return c
 }
@@ -39,6 +41,8 @@ type window struct {
 	P99          figure `json:"p99_ms"`
 	Behind       int    `json:"behind"` // replicas, at the window's end
 	WorstLag     figure `json:"worst_lag_s"`
+	LeastBacklog int32  `json:"least_backlog"`
+	MostBacklog  int32  `json:"most_backlog"`
 	Shown        figure `json:"shown_per_s"`   // by the mean replica
 	CPU          figure `json:"cpu_us_per_op"` // for each operation shown, as are the bytes
 	Bytes        figure `json:"net_bytes_per_op"`
@@ -67,12 +71,14 @@ func rounded(v float64) figure { return figure(math.Round(v)) }
 
 func (c *course) addReplicas(w *window, from, to int) {
 	var shown, cpuMillis float64
+	w.LeastBacklog = math.MaxInt32
 	for i, r := range c.replicas {
 		lag := c.lags[i][to-1]
 		if lag >= behindSeconds {
 			w.Behind++
 		}
 		w.WorstLag = max(w.WorstLag, figure(lag))
+		w.LeastBacklog, w.MostBacklog = min(w.LeastBacklog, c.backlogs[i][to-1]), max(w.MostBacklog, c.backlogs[i][to-1])
 		w.ResidentMB = max(w.ResidentMB, figure(greatest(r.Timeline.ResidentMB.during(from, to))))
 		shown += r.Timeline.Shown.during(from, to).sum()
 		cpuMillis += r.Timeline.CPUMillis.during(from, to).sum()
@@ -155,6 +161,41 @@ func (c *course) stragglers() (all []straggler) {
 	return all
 }
 
+// A replicaBacklog is how far one replica fell behind.
+type replicaBacklog struct {
+	Node    int   `json:"replica"`
+	Writes  bool  `json:"writes"` // with its own key
+	Peak    int32 `json:"peak_backlog"`
+	PeakAt  int   `json:"peak_at_s"`
+	LevelAt int   `json:"level_at_s"` // from when on it lagged by under behindSeconds
+	Last    int32 `json:"last_backlog"`
+}
+
+// backlogsByReplica lists the replicas that fell behind, the last to catch up first.
+func (c *course) backlogsByReplica() (all []replicaBacklog) {
+	writes := map[int]bool{}
+	for i := range c.plan {
+		writes[c.plan[i].Origin] = writes[c.plan[i].Origin] || !c.plan[i].Remote()
+	}
+	for i, r := range c.replicas {
+		backlogs := c.backlogs[i]
+		b := replicaBacklog{Node: r.Node, Writes: writes[r.Node], Peak: slices.Max(backlogs), Last: backlogs[c.seconds-1]}
+		b.PeakAt = slices.Index(backlogs, b.Peak) + 1
+		for second, lag := range c.lags[i] {
+			if lag >= behindSeconds {
+				b.LevelAt = second + 2
+			}
+		}
+		if b.LevelAt > 0 {
+			all = append(all, b)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b replicaBacklog) int {
+		return cmp.Or(cmp.Compare(b.LevelAt, a.LevelAt), cmp.Compare(b.Last, a.Last))
+	})
+	return all
+}
+
 // A machineMinutes is how one machine fared in each measured minute.
 type machineMinutes struct {
 	Machine int      `json:"machine"`
@@ -180,7 +221,7 @@ func (c *course) minutes(m *machine) machineMinutes {
 }
 
 func (s *Summary) reportCourse(r *Result) {
-	const mostStragglers = 12
+	const mostStragglers, mostBacklogs = 12, 40
 	c := s.course()
 	var minutes []machineMinutes
 	var stolen, fsync figure
@@ -197,6 +238,9 @@ func (s *Summary) reportCourse(r *Result) {
 	r.Set("fell_behind", float64(len(stragglers)))
 	if len(stragglers) > 0 {
 		r.Set("first_behind", stragglers[:min(len(stragglers), mostStragglers)])
+	}
+	if backlogs := c.backlogsByReplica(); len(backlogs) > 0 {
+		r.Set("backlogs", backlogs[:min(len(backlogs), mostBacklogs)])
 	}
 	r.Set("timeline", c.windows(windowSeconds))
 	r.Set("machines_by_minute", minutes)

@@ -84,8 +84,8 @@ func (f Field) begin(ctx context.Context) (*Run, context.Context, error) {
 	f.History = f.History.Holding(max(f.Nodes, f.Writers))
 	nodes := f.Nodes + f.Outsiders
 	if f.Writers > 0 {
-		if f.Even || f.Link == "real" || f.History.Schema == flood.Partitioned {
-			return nil, nil, errors.New("--writers takes none of --traffic even, --hosts and --schema groups")
+		if f.Even || f.Link == "real" || f.HubPlan != (HubPlan{}) {
+			return nil, nil, errors.New("--writers takes none of --traffic even, --hosts and the flags for hubs")
 		}
 		nodes += f.Nodes // for their links
 	}

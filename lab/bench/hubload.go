@@ -138,7 +138,7 @@ func (h *hubLoadRun) makePhones() error {
 		}
 		p := &timedPhone{group: m.Group}
 		p.Phone = phones.New(phones.Config{
-			Transport: config, Grant: f.Past.Chain(m).Grant, Group: group, History: pasts[group].Clone(),
+			Transport: config, Grant: f.Past.Chain(m, true).Grant, Group: group, History: pasts[group].Clone(),
 			OnAdmit: func(o *op.Op) {
 				if due := time.UnixMilli(o.Time); due.Sub(h.writer.Start) >= h.Warmup {
 					p.delays.Add(time.Since(due))

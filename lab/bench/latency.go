@@ -192,8 +192,8 @@ func (l *Latencies) recovery() float64 {
 
 // lag gives, at the end of each of so many seconds, how long before that the healthy
 // replicas had been due to make as many writes as this one has shown. Going by a count,
-// it is not swayed by a few writes that are stuck at their origin.
-func (s *Summary) lag(r attached, seconds int) []float64 {
+// it is not swayed by a few writes that are stuck at their origin. It also gives the backlogs: how many fewer it has shown than are due.
+func (s *Summary) lag(r attached, seconds int) (lags []float64, backlogs Series) {
 	var due, shown []time.Duration
 	for _, w := range r.on.samples {
 		write := &s.plan[w.n]
@@ -206,13 +206,15 @@ func (s *Summary) lag(r attached, seconds int) []float64 {
 		}
 	}
 	slices.Sort(shown)
-	lags := make([]float64, seconds)
+	lags, backlogs = make([]float64, seconds), make(Series, seconds)
 	for second := range lags {
 		now := time.Duration(second+1) * time.Second
 		count, _ := slices.BinarySearch(shown, now)
 		if count < len(due) {
 			lags[second] = max(0, now-due[count]).Seconds()
+			dueByNow, _ := slices.BinarySearch(due, now)
+			backlogs[second] = int32(max(0, dueByNow-count) * len(s.plan) / len(r.on.samples))
 		}
 	}
-	return lags
+	return lags, backlogs
 }

@@ -12,6 +12,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	admitted "tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -20,6 +21,7 @@ import (
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/lab/cluster"
 	"tidewatch.example/tidewatch/lab/flood"
+	"tidewatch.example/tidewatch/lab/history"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -52,11 +54,16 @@ func (r *Fixture) withPast(f func(*ledger.Ledger) error) error {
 
 // signerAt signs as a node, going on from where the history left its chain.
 func (r *Fixture) signerAt(node int, l *ledger.Ledger) (liar.Pen, error) {
-	if node >= len(r.members) {
+	if node >= len(r.members) || r.members[node].Group == flood.AllGroups {
 		return liar.NewPen(r.Signer(node), l)
 	}
-	chain := r.Past.Chain(r.members[node])
-	return liar.Pen{Signer: r.Signer(node), DB: r.Past.DB(), Grant: chain.Grant, Seq: chain.Seq, Prev: chain.Tip, Depth: chain.Depth}, nil
+	return r.penIn(schema.Root, r.Signer(node), r.members[node]), nil
+}
+
+// penIn goes on with a member's chain in the root, or in its own group.
+func (r *Fixture) penIn(partition string, signer *op.Signer, m history.Member) liar.Pen {
+	chain := r.Past.Chain(m, partition == schema.Root)
+	return liar.Pen{Signer: signer, DB: r.Past.DB(), Partition: partition, Grant: chain.Grant, Seq: chain.Seq, Prev: chain.Tip, Depth: chain.Depth}
 }
 
 // act puts an actor in a node until ctx ends.

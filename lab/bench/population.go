@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/testing/liar"
+	"tidewatch.example/tidewatch/lab/flood"
 	"tidewatch.example/tidewatch/lab/load"
 )
 
@@ -19,6 +20,7 @@ import (
 type population struct {
 	*liar.Population
 	signers  []liar.Pen            // by author, the replicas' own included
+	inGroups []liar.Pen            // likewise, for the chains in their own groups
 	gateways map[int]*liar.Gateway // by their replica's node
 }
 
@@ -37,6 +39,9 @@ func (r *Run) prepareVirtualWriters() error {
 				return err
 			}
 			r.population.signers = append(r.population.signers, signer)
+			if m := r.Fixture.members[author]; r.Past.Schema == flood.Partitioned {
+				r.population.inGroups = append(r.population.inGroups, r.penIn(flood.GroupName(max(m.Group, 0)), signer.Signer, m))
+			}
 			if seen[signer.Grant.Op] {
 				continue
 			}
@@ -47,11 +52,18 @@ func (r *Run) prepareVirtualWriters() error {
 			}
 			grants = append(grants, grant)
 		}
-		head, err := l.Log().Op(l.Log().Len())
-		if err != nil {
-			return err
+		var heads []*op.Op
+		for _, p := range slices.Backward(l.Heads()) {
+			head, err := l.Log().Op(p)
+			if err != nil {
+				return err
+			}
+			heads = append(heads, head)
 		}
-		r.population.Population = liar.NewPopulation(head, uint64(l.Log().Len()), grants)
+		if r.Past.Schema == flood.Plain { // The last operation descends from all the others.
+			heads = heads[:1]
+		}
+		r.population.Population = liar.NewPopulation(heads, uint64(l.Log().Len()), grants)
 		for _, replica := range r.Replicas {
 			r.population.gateways[replica.Index] = r.population.NewGateway()
 		}
@@ -64,9 +76,13 @@ func (r *Run) linkGateways(ctx context.Context) {
 	if r.population == nil {
 		return
 	}
+	firstDevice := 0
+	if r.Past.Schema == flood.Partitioned { // The hubs are the first devices.
+		firstDevice = r.Nodes
+	}
 	for i, replica := range r.Replicas {
 		node := r.Node(r.Nodes + i)
-		node.Signer, node.Dial = r.Past.Device(i), []string{replica.Addr()}
+		node.Signer, node.Dial = r.Past.Device(firstDevice+i), []string{replica.Addr()}
 		r.helpers.Go(func() {
 			if err := r.act(ctx, node, r.population.gateways[replica.Index]); err != nil {
 				r.crashed(fmt.Errorf("the writers behind %v: %w", replica, err))
@@ -101,6 +117,9 @@ func (r *Run) writeVirtually(ctx context.Context, busy *sync.WaitGroup) {
 				}
 				sent := time.Since(r.Began)
 				signer := &r.population.signers[write.Author]
+				if !write.InRoot() {
+					signer = &r.population.inGroups[write.Author]
+				}
 				signer.Time = time.Now().UnixMilli()
 				id, err := gateway.Write(time.Now(), signer, r.Past.Births().Rows(write.Write))
 				if err != nil {

@@ -72,7 +72,7 @@ func (s Scenario) Check() error {
 		return errors.New("--churn, --cut-off, --phones, --starve and --limited are percentages")
 	case !within(s.Partition) || !within(s.Starvation) || !within(s.Surge) || !within(s.Stall):
 		return errors.New("a partition, starvation, surge or stall must end within --seconds")
-	case s.Writers != 0 && (s.Writers < s.Nodes || s.Writers > history.MostMembers || s.Nodes > history.Devices):
+	case s.Writers != 0 && (s.Writers < s.Nodes || s.Writers > history.MostMembers || 2*s.Nodes > history.Devices):
 		return fmt.Errorf("--writers must be from --nodes to %d", history.MostMembers)
 	case s.Busy < 0 || s.Busy > 1 || s.Busy > 0 && s.Warmup < 2*time.Second:
 		return errors.New("--busy is a share, and needs a --warmup in which to measure what replicas need")
@@ -116,7 +116,9 @@ func (s Scenario) members(c Common, past *history.History) ([]history.Member, er
 	}
 	order := c.rng(streamLiars).Perm(s.Nodes)
 	authors := slices.Clone(order[s.Liars:])
-	if past.Schema == flood.Partitioned {
+	if past.Schema == flood.Partitioned && s.Writers > 0 { // Each replica has writers of every group behind it.
+		drawn = HubPlan{Hubs: s.Nodes, LyingHubs: s.Liars}.withHubs(drawn)
+	} else if past.Schema == flood.Partitioned {
 		drawn = s.withHubs(drawn)
 		// A hub costs ten times what a member of a small group does. Successive nodes are on
 		// successive machines, so this order gives every machine the same mix.

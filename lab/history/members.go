@@ -117,8 +117,12 @@ type Chain struct {
 	Depth uint32 // the greater of the tip's and the grant's
 }
 
-// Chain finds a member's.
-func (h *History) Chain(m Member) Chain {
+// Chain finds a member's, in the root or else in its own group.
+func (h *History) Chain(m Member, inRoot bool) Chain {
 	a := h.End.Authors[m.Author]
-	return Chain{op.GrantRef{Op: a.Grant.ID, Index: a.GrantIndex}, a.Root.Seq, a.Root.Tip.ID, max(a.Root.Tip.Depth, a.Grant.Depth)}
+	c := a.InGroup
+	if inRoot {
+		c = a.Root
+	}
+	return Chain{op.GrantRef{Op: a.Grant.ID, Index: a.GrantIndex}, c.Seq, c.Tip.ID, max(c.Tip.Depth, a.Grant.Depth)}
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -35,7 +36,9 @@ type Gateway struct {
 // NewGateway adds one, whose replica has the history.
 func (t *Population) NewGateway() *Gateway {
 	g := &Gateway{population: t, holding: newHolding()}
-	g.holding.admit(time.Time{}, 0, &t.all()[0])
+	for n := range t.heads {
+		g.holding.admit(time.Time{}, n, t.all())
+	}
 	g.holding.saveIfDue(time.Time{})
 	return g
 }
@@ -47,7 +50,11 @@ func (g *Gateway) Write(now time.Time, pen *Pen, body op.Body) (op.ID, error) {
 	random := rand.New(rand.NewPCG(uint64(wire.TagOf(pen.Key(), "")), uint64(pen.Seq)))
 	prev, _ := g.population.number(pen.Prev)
 	g.mu.Lock()
-	heads := g.holding.frontier(g.population.all()[prev].at, random)
+	wrote := g.population.all()[prev].at
+	heads := g.holding.frontier(schema.Root, wrote, random)
+	if pen.Partition != schema.Root {
+		heads = append(heads, g.holding.frontier(pen.Partition, wrote, random)...)
+	}
 	g.mu.Unlock()
 	for ; len(heads) > room; heads = heads[room:] {
 		if g.population.merges.Add(1) > mostMerges {
@@ -68,7 +75,7 @@ func (g *Gateway) write(now time.Time, pen *Pen, body op.Body, heads []number) o
 		parents[i] = ops[n].Parent
 	}
 	o := pen.Next(body, parents...)
-	n := g.population.add(writtenOp{Parent{o.ID, o.Depth}, shortName(o), numbers, now})
+	n := g.population.add(writtenOf(o, numbers, now))
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -87,7 +94,7 @@ func (g *Gateway) noteEntry(n number) func(uint64) {
 // record is the short form of an operation that names those of the population's.
 func (g *Gateway) record(o *op.Op, parents []number, entry uint64) []byte {
 	ops := g.population.all()
-	r := wire.Record{Author: o.Author, Depth: o.Depth, Rest: o.Rest(), Far: []wire.Name{g.population.grants[o.Uses[0].Op]}}
+	r := wire.Record{Author: o.Author, Partition: o.Partition, Depth: o.Depth, Rest: o.Rest(), Far: []wire.Name{g.population.grants[o.Uses[0].Op]}}
 	var near []uint64
 	for _, n := range parents {
 		switch at := uint64(g.entries[n]) - 1; {
@@ -168,7 +175,7 @@ func (g *Gateway) admit(now time.Time, name wire.Name) bool {
 		if slices.ContainsFunc(o.parents, func(parent number) bool { return !g.holding.has(parent) }) {
 			return false // Another gateway has adopted that parent only just now.
 		}
-		g.holding.admit(now, n, o)
+		g.holding.admit(now, n, g.population.all())
 		// Like any device, the gateway lists what it has, so that its records can name parents by distance.
 		g.fresh = append(g.fresh, item{Entry: wire.Entry{Name: name}, known: &o.ID, listed: g.noteEntry(n)})
 	}

@@ -14,11 +14,12 @@ import (
 // A Pen signs one branch of a key's chain, and checks nothing. Copy it to fork.
 type Pen struct {
 	*op.Signer
-	DB    op.ID
-	Grant op.GrantRef
-	Seq   uint32 // of Prev
-	Prev  op.ID
-	Time  int64
+	DB        op.ID
+	Partition string
+	Grant     op.GrantRef
+	Seq       uint32 // of Prev
+	Prev      op.ID
+	Time      int64
 
 	Depth   uint32   // the greater of Prev's and that of the operation that made Grant
 	Catalog [32]byte // of every operation that it signs; zero for that of the genesis alone
@@ -71,7 +72,7 @@ func (p *Pen) Next(body op.Body, parents ...Parent) *op.Op { return p.next(body,
 
 func (p *Pen) next(body op.Body, parents []Parent) op.Verified {
 	p.Time++
-	d := op.Draft{DB: p.DB, Seq: p.Seq + 1, Prev: p.Prev, Depth: p.Depth + 1, Time: p.Time, Uses: []op.GrantRef{p.Grant}, Body: body}
+	d := op.Draft{DB: p.DB, Partition: p.Partition, Seq: p.Seq + 1, Prev: p.Prev, Depth: p.Depth + 1, Time: p.Time, Uses: []op.GrantRef{p.Grant}, Body: body}
 	d.Catalog = cmp.Or(p.Catalog, schema.HashOfVersions(p.DB))
 	for _, parent := range parents {
 		d.Parents = append(d.Parents, parent.ID)

@@ -20,6 +20,7 @@ import (
 // reason a gateway's replica must make no writes itself. Other replicas may, and gateways pull those writes.
 type Population struct {
 	start  uint64 // the length of the history
+	heads  number // how many it has
 	grants map[op.ID]wire.Name
 	merges atomic.Int64
 
@@ -29,14 +30,19 @@ type Population struct {
 	named   map[wire.Name][]number // by the shortest name
 }
 
-// A number counts a population's operations in the order of writing. Zero is the history's last.
+// A number counts a population's operations in the order of writing. The history's heads come first, and zero is its last operation.
 type number = int32
 
 type writtenOp struct {
 	Parent
-	name    wire.Name
-	parents []number
-	at      time.Time
+	name      wire.Name
+	partition string
+	parents   []number
+	at        time.Time
+}
+
+func writtenOf(o *op.Op, parents []number, at time.Time) writtenOp {
+	return writtenOp{Parent{o.ID, o.Depth}, shortName(o), o.Partition, parents, at}
 }
 
 // mostMerges bounds the memory of a run in which the replicas cannot keep up. A merge takes 36 KB until it is delivered.
@@ -45,14 +51,16 @@ const mostMerges = 50_000
 // ErrCollapsed ends a run in which the writers' merges would fill any memory.
 var ErrCollapsed = errors.New("the network has collapsed: its writers have needed over 50,000 merges")
 
-// NewPopulation makes one that writes after head, which descends from a whole history of that length. Grants
+// NewPopulation makes one that writes after a history of that length. Heads are those of all its partitions, the last operation first. Grants
 // are the operations that made the writers' grants.
-func NewPopulation(head *op.Op, length uint64, grants []*op.Op) *Population {
-	t := &Population{start: length, numbers: map[uint64]number{}, named: map[wire.Name][]number{}, grants: map[op.ID]wire.Name{}}
+func NewPopulation(heads []*op.Op, length uint64, grants []*op.Op) *Population {
+	t := &Population{start: length, heads: number(len(heads)), numbers: map[uint64]number{}, named: map[wire.Name][]number{}, grants: map[op.ID]wire.Name{}}
 	for _, o := range grants {
 		t.grants[o.ID] = shortName(o)
 	}
-	t.add(writtenOp{Parent: Parent{head.ID, head.Depth}, name: shortName(head)})
+	for _, head := range heads {
+		t.add(writtenOf(head, nil, time.Time{}))
+	}
 	return t
 }
 
@@ -108,7 +116,7 @@ func (t *Population) adopt(now time.Time, o *op.Op) {
 			parents = append(parents, n)
 		}
 	}
-	t.add(writtenOp{Parent{o.ID, o.Depth}, shortName(o), parents, now})
+	t.add(writtenOf(o, parents, now))
 }
 
 // all is the operations so far, which never change.

@@ -21,7 +21,7 @@ func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
 		grants = append(grants, pens[i].Past...)
 	}
 	length := replica.Log().Len()
-	gateway := NewPopulation(replica.Get(length).Op(), uint64(length), grants).NewGateway()
+	gateway := NewPopulation([]*op.Op{replica.Get(length).Op()}, uint64(length), grants).NewGateway()
 	w.link(0, w.add(1, gateway))
 	write := func(writer int) op.ID {
 		id, err := gateway.Write(w.now, &pens[writer], op.Merge{})
@@ -53,7 +53,7 @@ func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
 	}
 
 	// A write that the population has not made covers heads too.
-	other := NewPopulation(replica.Get(replica.Log().Len()).Op(), uint64(replica.Log().Len()), grants).NewGateway()
+	other := NewPopulation([]*op.Op{replica.Get(replica.Log().Len()).Op()}, uint64(replica.Log().Len()), grants).NewGateway()
 	w.link(0, w.add(2+writers-1, other))
 	outside, _ := other.Write(w.now, &pens[writers-1], op.Merge{})
 	parents(outside)
@@ -65,19 +65,24 @@ func TestAPopulationsWritersHoldOnlyWhatTheirReplicaLists(t *testing.T) {
 func TestEachWriterChoosesItsOwnHeads(t *testing.T) {
 	const concurrent = 4000
 	h, now := newHolding(), time.Unix(1, 0)
-	h.admit(now, 0, &writtenOp{at: now})
-	for n := range number(concurrent) {
-		h.admit(now, n+1, &writtenOp{parents: []number{0}, at: now})
+	var all []writtenOp
+	admit := func(parents ...number) {
+		all = append(all, writtenOp{parents: parents, at: now})
+		h.admit(now, number(len(all)-1), all)
+	}
+	admit()
+	for range concurrent {
+		admit(0)
 	}
 	h.saveIfDue(now)
-	frontier := func(writer uint64) []number { return h.frontier(time.Time{}, rand.New(rand.NewPCG(writer, 0))) }
+	frontier := func(writer uint64) []number { return h.frontier("", time.Time{}, rand.New(rand.NewPCG(writer, 0))) }
 	before := frontier(1)
 	if len(before) != limit.ShownHeads || slices.Equal(before, frontier(2)) {
 		t.Fatalf("two writers show %v and %v", before, frontier(2))
 	}
 
 	const child = concurrent + 1
-	h.admit(now, child, &writtenOp{parents: before[:10], at: now})
+	admit(before[:10]...)
 	h.saveIfDue(now.Add(limit.ShowEvery))
 	want := append([]number{child}, before[10:]...)
 	if after := frontier(1); len(after) != limit.ShownHeads || !slices.Equal(after[:len(want)], want) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
 )
 
@@ -18,17 +19,26 @@ import (
 
 // A holding is what all the writers behind a gateway have admitted.
 type holding struct {
-	gauge history.Gauge
-	ops   []heldOp   // by number
-	count int32      // of those that are admitted
-	tips  []number   // as of the last save, and all that have been admitted since
-	saves []pastSave // the oldest first
-	mark  uint32     // see heldOp
+	gauge     history.Gauge
+	ops       []heldOp         // by number
+	count     int32            // of those that are admitted
+	lanes     map[string]*lane // by partition
+	unsettled []*lane          // those that the next save must look at
+	savedAt   time.Time
+	mark      uint32 // see heldOp
+}
+
+// A lane is a holding's part of one partition.
+type lane struct {
+	partition   string
+	tips        []number   // as of the last save, and all that have been admitted since
+	saves       []pastSave // the oldest first
+	isUnsettled bool
 }
 
 type heldOp struct {
 	place      int32  // in the order of admitting, from 1; zero until it is admitted
-	firstChild number // zero while it is a tip
+	firstChild number // in its own partition; zero while it is a tip
 	mark       uint32 // equal to the holding's once the save that is being replayed has come by it
 }
 
@@ -42,18 +52,27 @@ type pastSave struct {
 // mostSaves is how many are kept. They are the further apart the older they are.
 const mostSaves = 24
 
-func newHolding() holding { return holding{gauge: history.NewGauge()} }
+func newHolding() holding { return holding{gauge: history.NewGauge(), lanes: map[string]*lane{}} }
 
 func (h *holding) has(n number) bool { return int(n) < len(h.ops) && h.ops[n].place != 0 }
 
 // admit takes an operation whose parents are admitted.
-func (h *holding) admit(now time.Time, n number, o *writtenOp) {
+func (h *holding) admit(now time.Time, n number, all []writtenOp) {
+	o := &all[n]
 	h.ops = append(h.ops, make([]heldOp, max(int(n)+1-len(h.ops), 0))...)
 	h.count++
 	h.ops[n].place = h.count
-	h.tips = append(h.tips, n)
+	l := h.lanes[o.partition]
+	if l == nil {
+		l = &lane{partition: o.partition}
+		h.lanes[o.partition] = l
+	}
+	if !l.isUnsettled {
+		l.isUnsettled, h.unsettled = true, append(h.unsettled, l)
+	}
+	l.tips = append(l.tips, n)
 	for _, parent := range o.parents {
-		if h.ops[parent].firstChild == 0 {
+		if h.ops[parent].firstChild == 0 && all[parent].partition == o.partition {
 			h.ops[parent].firstChild = n
 		}
 	}
@@ -62,16 +81,27 @@ func (h *holding) admit(now time.Time, n number, o *writtenOp) {
 
 // saveIfDue notes the tips, and how many of them a writer may show.
 func (h *holding) saveIfDue(now time.Time) {
-	if len(h.saves) > 0 && now.Sub(h.saves[len(h.saves)-1].at) < max(limit.ShowEvery, h.gauge.Rest(now)) {
+	if !h.savedAt.IsZero() && now.Sub(h.savedAt) < max(limit.ShowEvery, h.gauge.Rest(now)) {
 		return
 	}
-	h.tips = slices.DeleteFunc(h.tips, func(n number) bool { return h.ops[n].firstChild != 0 })
-	h.saves = append(h.saves, pastSave{now, h.count, slices.Clone(h.tips), h.gauge.HeadLimit(now, len(h.tips))})
-	if len(h.saves) <= mostSaves {
+	h.savedAt = now
+	h.unsettled = slices.DeleteFunc(h.unsettled, func(l *lane) bool {
+		l.tips = slices.DeleteFunc(l.tips, func(n number) bool { return h.ops[n].firstChild != 0 })
+		most := h.gauge.HeadLimitIn(l.partition, now, len(l.tips))
+		l.add(pastSave{now, h.count, slices.Clone(l.tips), most})
+		l.isUnsettled = len(l.tips) > most || l.partition == schema.Root
+		return !l.isUnsettled
+	})
+}
+
+// add takes the latest save, and may forget an earlier one.
+func (l *lane) add(latest pastSave) {
+	l.saves = append(l.saves, latest)
+	if len(l.saves) <= mostSaves {
 		return
 	}
 	gapForAge := func(i int) float64 {
-		return float64(h.saves[i+1].at.Sub(h.saves[i-1].at)) / float64(now.Sub(h.saves[i].at))
+		return float64(l.saves[i+1].at.Sub(l.saves[i-1].at)) / float64(latest.at.Sub(l.saves[i].at))
 	}
 	densest := 1
 	for i := 2; i < mostSaves; i++ {
@@ -79,13 +109,14 @@ func (h *holding) saveIfDue(now time.Time) {
 			densest = i
 		}
 	}
-	h.saves = slices.Delete(h.saves, densest, densest+1)
+	l.saves = slices.Delete(l.saves, densest, densest+1)
 }
 
-// frontier is the heads of a writer who has made those random choices since it last wrote, but for that write.
-func (h *holding) frontier(wrote time.Time, random *rand.Rand) (heads []number) {
-	for i, s := range h.saves {
-		if s.at.Before(wrote) && i < len(h.saves)-1 {
+// frontier is the heads in a partition of a writer who has made those random choices since it last wrote, but for that write.
+func (h *holding) frontier(partition string, wrote time.Time, random *rand.Rand) (heads []number) {
+	saves := h.lanes[partition].saves
+	for i, s := range saves {
+		if s.at.Before(wrote) && i < len(saves)-1 {
 			continue
 		}
 		h.mark++

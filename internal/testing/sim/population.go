@@ -20,7 +20,7 @@ func (w *world) populate(authors []*ledgertest.Author, replicas []*node) {
 	for _, v := range w.base {
 		grants = append(grants, v.Op())
 	}
-	population := liar.NewPopulation(grants[len(grants)-1], uint64(len(grants)), grants)
+	population := liar.NewPopulation(grants[len(grants)-1:], uint64(len(grants)), grants)
 
 	var gateways []*liar.Gateway
 	for i, replica := range replicas {
