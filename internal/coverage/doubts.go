@@ -17,6 +17,9 @@ const (
 	mostDoubts         = 1 << 12
 )
 
+// mostSoughtHeads is about how many heads of one backlog's statement are looked for. Only a network that is far behind states more.
+const mostSoughtHeads = 2048
+
 // unnamedBy takes the place of Unnamed in a doubt, since a whole part that lacks Unnamed has been cut short.
 func unnamedBy(source op.Key) op.ID { return op.ID(source) }
 
@@ -49,18 +52,30 @@ func (f *Floor) hearDoubts(partition string, k kind, source op.Key, ids []op.ID,
 
 // HearBacklog takes in the statement of a member whose list the replica has yet to read. The heads that the log lacks become doubts,
 // so that a broken link leaves their names. A partition that is listening has entries for those heads already.
-func (f *Floor) HearBacklog(source op.Key, parts []Part) {
-	count := f.countEntries()
+// An operation that the replica has admitted needs no doubt, since it is about to be saved.
+func (f *Floor) HearBacklog(source op.Key, parts []Part, isAdmitted func(op.ID) bool) {
+	count, heads := f.countEntries(), 0
 	share := min(max(mostNamedDoubts/2/max(len(parts), 1), 1), mostDoubtsOfSource)
+	for _, p := range parts {
+		heads += len(p.Heads)
+	}
 	for _, p := range parts {
 		isFollowed := f.following.Has(p.Partition)
 		if isFollowed && f.IsListening(p.Partition) || !isFollowed && !f.log.Holds(p.Partition) {
 			continue
 		}
-		known := f.absent(f.rowOf(p.Partition).entriesOf(origin{kind: doubted, source: source}))
-		heads := slices.DeleteFunc(f.absent(p.Heads), func(id op.ID) bool { return f.cancelled[id] })
-		room := min(max(share-len(known), 0), len(heads))
-		count += f.hearDoubts(p.Partition, doubted, source, heads[len(heads)-room:], count) // The latest heads are the last to arrive.
+		latest := p.Heads // The latest heads are the last to arrive.
+		if heads > mostSoughtHeads {
+			latest = latest[max(len(latest)-max(mostSoughtHeads/len(parts), 2*share), 0):]
+		}
+		room := share - len(f.absent(f.rowOf(p.Partition).entriesOf(origin{kind: doubted, source: source})))
+		var lacked []op.ID
+		for at := len(latest) - 1; at >= 0 && len(lacked) < room; at-- {
+			if id := latest[at]; !isAdmitted(id) && !f.log.Has(id) && !f.cancelled[id] {
+				lacked = append(lacked, id)
+			}
+		}
+		count += f.hearDoubts(p.Partition, doubted, source, lacked, count)
 	}
 }
 

@@ -173,7 +173,7 @@ func (driver) state(w *world, d *device, p int) statement {
 
 func (driver) hear(d *device, source, p int, s statement) {
 	d.running.floor.Hear(keyOf(source), []coverage.Part{s.part(p)})
-	d.running.floor.HearBacklog(keyOf(source), []coverage.Part{s.part(p)})
+	d.running.floor.HearBacklog(keyOf(source), []coverage.Part{s.part(p)}, func(op.ID) bool { return false })
 	for _, id := range idsOf(s.own) {
 		d.running.floor.Prove(keyOf(source), groupNames[p], id)
 	}

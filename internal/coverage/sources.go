@@ -52,11 +52,12 @@ func (f *Floor) Hear(source op.Key, parts []Part) {
 func (f *Floor) note(source op.Key, parts []Part, listens func(partition string) bool) {
 	count := f.countEntries()
 	for _, p := range parts {
+		if p.IsWhole && !listens(p.Partition) {
+			continue
+		}
 		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] || f.IsGivenUp(id) })
 		if !listens(p.Partition) {
-			if !p.IsWhole {
-				count += f.hearDoubts(p.Partition, doubted, source, lacks, count)
-			}
+			count += f.hearDoubts(p.Partition, doubted, source, lacks, count)
 			continue
 		}
 		heads := f.absent(p.Heads)

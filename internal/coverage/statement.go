@@ -46,7 +46,7 @@ func (s Statement) Part(partition string) Part {
 func (s Statement) IsNewsAfter(told Statement, readerWaits bool, has func(op.ID) bool) bool {
 	return !slices.EqualFunc(s.Parts, told.Parts, func(p, was Part) bool {
 		switch {
-		case p.Partition != was.Partition || p.Follows != was.Follows || p.IsWhole != was.IsWhole || p.WasFilled != was.WasFilled:
+		case !p.standsAs(was):
 			return false
 		case !p.IsWhole || readerWaits:
 			return slices.Equal(p.Lacks, was.Lacks)
@@ -61,6 +61,18 @@ func (s Statement) IsNewsAfter(told Statement, readerWaits bool, has func(op.ID)
 		}
 		return !slices.ContainsFunc(was.Lacks, isWithdrawn)
 	})
+}
+
+// HasOnlyOtherDoubtsThan reports whether two statements both have doubts, and differ in nothing else but their heads.
+func (s Statement) HasOnlyOtherDoubtsThan(told Statement) bool {
+	isInDoubt := func(p Part) bool { return p.IsWhole && len(p.Lacks) > 0 }
+	return slices.ContainsFunc(s.Parts, isInDoubt) && slices.ContainsFunc(told.Parts, isInDoubt) &&
+		slices.EqualFunc(s.Parts, told.Parts, func(p, was Part) bool { return p.standsAs(was) && (p.IsWhole || slices.Equal(p.Lacks, was.Lacks)) })
+}
+
+// standsAs reports whether two parts are the same but for their ids.
+func (p Part) standsAs(was Part) bool {
+	return p.Partition == was.Partition && p.Follows == was.Follows && p.IsWhole == was.IsWhole && p.WasFilled == was.WasFilled
 }
 
 // WithoutWasFilled is the statement for a file, whose format lacks that flag.

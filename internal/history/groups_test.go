@@ -15,7 +15,7 @@ func TestEachGroupHasAFrontierOfItsOwn(t *testing.T) {
 	t.Parallel()
 	const rounds = 6
 	f := newFixtureOf(t, examples.FloodGroups)
-	sizes, authors := map[string]int{"g": 3000, "h": 1500, "small": limit.BehindHeads / 2}, map[string][]*ledgertest.Author{}
+	sizes, authors := map[string]int{"g": 3000, "h": 1500, "small": limit.BehindGroupHeads / 2}, map[string][]*ledgertest.Author{}
 	for group, size := range sizes {
 		for i := range size {
 			author, grant := f.founder.Enrol(ledgertest.Signer(group, i), "volunteer", group)

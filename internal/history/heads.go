@@ -52,10 +52,8 @@ func (h *History) dropParents(set bitmap.Sparse[Index], w *waiting) {
 // SavedHeads gives the heads of each partition as of the last save, the latest last.
 func (h *History) SavedHeads() map[string][]op.ID {
 	heads := map[string][]op.ID{}
-	for _, p := range h.heads {
-		entry := h.log.Entry(p)
-		partition := h.log.PartitionOf(entry.Author)
-		heads[partition] = append(heads[partition], entry.ID)
+	for head := range h.log.DescribeHeads(h.heads) {
+		heads[head.Partition] = append(heads[head.Partition], head.ID)
 	}
 	return heads
 }

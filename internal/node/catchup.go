@@ -149,11 +149,10 @@ func (c *catchUp) hearBacklogs(now time.Time, peers []engine.PeerStatus) (isAski
 		var parts []coverage.Part
 		for _, part := range p.Statement.Parts {
 			if part.Partition == schema.Root || membership.Has(part.Partition) {
-				part.Heads = slices.DeleteFunc(slices.Clone(part.Heads), func(id op.ID) bool { return n.history.Find(id) != 0 })
 				parts = append(parts, part)
 			}
 		}
-		c.floor.HearBacklog(p.Key, parts)
+		c.floor.HearBacklog(p.Key, parts, func(id op.ID) bool { return n.history.Find(id) != 0 })
 	}
 	for _, link := range c.arrears.toAsk {
 		n.engine.AskForStatement(link)

@@ -6,6 +6,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -55,16 +56,30 @@ func (l *Ledger) Heads() []Pos {
 
 // HeadsIn is those of Heads that are in some partitions.
 func (l *Ledger) HeadsIn(partitions ...string) []Pos {
-	return slices.DeleteFunc(l.Heads(), func(p Pos) bool { return !slices.Contains(partitions, l.source.partitionAt(p)) })
+	heads := l.Heads()
+	if !l.source.schemas.partitioned() && slices.Contains(partitions, schema.Root) {
+		return heads
+	}
+	among := heads[:0]
+	for head := range l.log.DescribeHeads(heads) {
+		if slices.Contains(partitions, head.Partition) {
+			among = append(among, Pos(head.Position))
+		}
+	}
+	return among
 }
 
 func (l *Ledger) headsOf(isLeftover func(Pos) bool, extra bitmap.Set) []Pos {
 	heads := slices.DeleteFunc(l.logHeads(), isLeftover)
-	if extra.Len() > 0 {
-		heads = slices.AppendSeq(heads, extra.All())
-		slices.Sort(heads)
+	if extra.Len() == 0 {
+		return heads
 	}
-	return heads
+	merged := make([]Pos, 0, len(heads)+extra.Len())
+	for p := range extra.All() {
+		before, _ := slices.BinarySearch(heads, p)
+		merged, heads = append(append(merged, heads[:before]...), p), heads[before:]
+	}
+	return append(merged, heads...)
 }
 
 func (l *Ledger) logHeads() []Pos {

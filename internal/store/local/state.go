@@ -80,6 +80,11 @@ func readHad(r *codec.Reader) (h Had) {
 
 func (h Had) compareTo(position uint64) int { return cmp.Compare(h.Position, position) }
 
+// struckChain marks a Had that no longer counts, until the end of the payload. A hub has thousands, too many to move for each.
+const struckChain = math.MaxUint32
+
+func (h Had) isStruck() bool { return h.Chain == struckChain }
+
 // appendHadChanges adds the entries that turn one list into another. Both ascend by position.
 func appendHadChanges(b []byte, old, next []Had) []byte {
 	var body []byte
@@ -198,6 +203,7 @@ func (s *state) applyCommit(payload []byte) {
 		}
 		s.apply(kind, body, 0)
 	})
+	s.had = slices.DeleteFunc(s.had, Had.isStruck)
 }
 
 // applyStored takes in a record of factsFile.
@@ -205,6 +211,7 @@ func (s *state) applyStored(r record) {
 	entries(r.payload, func(kind byte, body *codec.Reader, _ []byte, end int) {
 		s.apply(kind, body, r.payloadAt()+int64(end))
 	})
+	s.had = slices.DeleteFunc(s.had, Had.isStruck)
 }
 
 // apply takes in an entry, which ends at an offset in factsFile unless that is zero.
@@ -216,13 +223,14 @@ func (s *state) apply(kind byte, body *codec.Reader, storedEnd int64) {
 		s.times = timesExtent{int64(body.Uvarint()), int64(body.Uvarint())}
 	case hadEntry:
 		had := readHad(body)
-		at, _ := slices.BinarySearchFunc(s.had, had.Position, Had.compareTo)
-		s.had = slices.Insert(s.had, at, had)
+		if at, found := slices.BinarySearchFunc(s.had, had.Position, Had.compareTo); found && s.had[at].isStruck() {
+			s.had[at] = had
+		} else {
+			s.had = slices.Insert(s.had, at, had)
+		}
 	case notHadEntry:
 		if at, found := slices.BinarySearchFunc(s.had, body.Uvarint(), Had.compareTo); found {
-			// The older heads are the first to go, so it is those before it that move.
-			copy(s.had[1:], s.had[:at])
-			s.had = s.had[1:]
+			s.had[at].Chain = struckChain
 		}
 	case noHadEntry:
 		s.had = nil

@@ -2,6 +2,7 @@ package oplog
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -53,6 +54,28 @@ func (l *Log) TakeHeadsFrom(heads func() []Pos) {
 	}
 }
 
+// DescribeHeads yields each of some ascending heads with its id and its partition. Those of the last save cost no lookup.
+func (l *Log) DescribeHeads(heads []Pos) iter.Seq[local.Had] {
+	return func(yield func(local.Had) bool) {
+		known := l.had.saved
+		for _, p := range heads {
+			for len(known) > 0 && known[0].Position < uint64(p) {
+				known = known[1:]
+			}
+			var had local.Had
+			if len(known) > 0 && known[0].Position == uint64(p) {
+				had = known[0]
+			} else {
+				e := l.Entry(p)
+				had = local.Had{Position: uint64(p), Chain: uint32(e.Author), Partition: l.PartitionOf(e.Author), ID: e.ID}
+			}
+			if !yield(had) {
+				return
+			}
+		}
+	}
+}
+
 // stagedHad is the heads and the device's own tips, with all that is staged.
 func (l *Log) stagedHad() []local.Had {
 	b := &l.had
@@ -64,19 +87,11 @@ func (l *Log) stagedHad() []local.Had {
 	tips := slices.Sorted(maps.Values(own))
 	positions := append(b.heads(), tips...)
 	slices.Sort(positions)
-	had, known := b.spare[:0], b.saved
+	had := b.spare[:0]
 	b.spare = nil
-	for _, p := range slices.Compact(positions) {
-		for len(known) > 0 && known[0].Position < uint64(p) {
-			known = known[1:]
-		}
-		if len(known) > 0 && known[0].Position == uint64(p) {
-			had = append(had, known[0])
-		} else {
-			e := l.Entry(p)
-			had = append(had, local.Had{Position: uint64(p), Chain: uint32(e.Author), Partition: l.PartitionOf(e.Author), ID: e.ID})
-		}
-		_, had[len(had)-1].IsOwn = slices.BinarySearch(tips, p)
+	for h := range l.DescribeHeads(slices.Compact(positions)) {
+		_, h.IsOwn = slices.BinarySearch(tips, Pos(h.Position))
+		had = append(had, h)
 	}
 	return had
 }

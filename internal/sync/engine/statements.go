@@ -20,6 +20,11 @@ import (
 // restateGap is the least time between two statements that the reader has not asked for.
 const restateGap = 200 * time.Millisecond
 
+// While a network is behind, every replica's doubts change with every save, and every replica waits. Each statement that a replica
+// hears changes its own, so statements alone could take all its time. So the gap doubles with each statement whose only news is
+// other doubts, up to mostDoubtsGap, until one says that the doubts have ended.
+const mostDoubtsGap = 8 * time.Second
+
 // telling is a sender's part.
 type telling struct {
 	isAsked        bool // The reader has asked anew since the last statement.
@@ -27,6 +32,9 @@ type telling struct {
 	told           coverage.Statement // the last that was sent
 	statedRevision uint64             // the Engine's, when told was last known to be up to date
 	statedAt       time.Time          // the time of that
+	// Other doubts are no news until doubtsGap after toldAt.
+	toldAt    time.Time
+	doubtsGap time.Duration
 }
 
 // listening is a reader's part.
@@ -143,16 +151,31 @@ func (l *link) restate(now time.Time, queued int) {
 		e.wakeBy(due)
 	case queued >= limit.SendQueueBytes:
 		e.wakeBy(now.Add(tick))
-	case l.isAsked || l.hasNewsToState():
+	case l.isAsked:
 		l.sendStatement(now)
 	default:
-		l.statedRevision, l.statedAt = e.revision, now
+		l.stateNews(now)
 	}
 }
 
-func (l *link) hasNewsToState() bool {
+// stateNews sends a statement if that has news for the reader, and is due.
+func (l *link) stateNews(now time.Time) {
+	e, state := l.engine, l.state()
+	isOnlyDoubts := state.HasOnlyOtherDoubtsThan(l.told)
 	readerWaits := l.believed.Waits || !l.believed.WaitsIn.IsRoot()
-	return l.state().IsNewsAfter(l.told, readerWaits, func(id op.ID) bool { return l.engine.history.Find(id) != 0 })
+	l.statedAt = now
+	switch {
+	case isOnlyDoubts && now.Sub(l.toldAt) < l.doubtsGap:
+		e.wakeBy(now.Add(restateGap))
+	case !state.IsNewsAfter(l.told, readerWaits, func(id op.ID) bool { return e.history.Find(id) != 0 }):
+		l.statedRevision = e.revision
+	case isOnlyDoubts:
+		l.doubtsGap = min(2*max(l.doubtsGap, restateGap), mostDoubtsGap)
+		l.sendStatement(now)
+	default:
+		l.doubtsGap = 0
+		l.sendStatement(now)
+	}
 }
 
 // getsStatements reports whether the peer is to be sent statements. A former member is not, since heads may be later than its revocation.
@@ -170,7 +193,7 @@ func (l *link) sendStatement(now time.Time) {
 		return
 	}
 	l.spendReads(now, openingReads/4)
-	l.told = l.state()
+	l.told, l.toldAt = l.state(), now
 	l.out.add(&wire.Statement{Statement: l.told})
 	l.statementsSent++
 	l.isAsked, l.statedRevision, l.statedAt = false, l.engine.revision, now
