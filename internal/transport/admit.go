@@ -73,9 +73,11 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	l.stranger.Store(!m.isMember(p.peer))
 	var rule admission
 	if !l.outbound {
-		m.reviewSlots()
-		rule = m.admission()
 		l.slot = m.describe(l)
+		if rule = m.admission(); !m.hasAmpleRoom(rule, l) {
+			m.reviewSlots()
+			l.slot = m.describe(l)
+		}
 		l.slot.Insider, l.slot.Vouched, l.slot.OtherHubs = from.insider, from.vouched, from.otherHubs
 	}
 
@@ -98,7 +100,8 @@ func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	m.limitClosing()
 	l.id = lastLinkID.Add(1)
 	previous := m.links[p.peer]
-	m.links[p.peer] = l
+	m.forgetLink(previous)
+	m.links[p.peer], m.ordered = l, append(m.ordered, l)
 	delete(m.dropped, p.peer)
 	m.running.Go(func() { m.run(l, previous) })
 	return l, nil
@@ -167,9 +170,7 @@ func (m *Mesh) run(l, previous *Link) {
 	m.noteEnded(l)
 	m.discovery.unlinked(l)
 	m.mu.Lock()
-	if m.links[l.Peer()] == l {
-		delete(m.links, l.Peer())
-	}
+	m.forgetLink(l)
 	m.mu.Unlock()
 	close(l.done)
 	m.discovery.wake()

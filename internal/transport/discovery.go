@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	ma "github.com/multiformats/go-multiaddr"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/muxed"
 	"tidewatch.example/tidewatch/internal/transport/peering"
@@ -34,6 +35,9 @@ const (
 	knownPeers = 32 // kept across a restart
 	relays     = 2  // that a replica behind NAT can be reached through
 	relayRetry = 20 * time.Second
+
+	// stepGapPerLink keeps a hub's steps to about a hundredth of its time.
+	stepGapPerLink = 150 * time.Microsecond
 )
 
 // discovery carries out what package peering decides. One goroutine, run, owns
@@ -115,18 +119,30 @@ func (d *discovery) start() {
 	d.mesh.spawn(d.watchLAN)
 }
 
+// run takes a step after each event. A step looks at every link, so a hub leaves a gap between two, and the events of that time share one.
 func (d *discovery) run(wait time.Duration) {
-	for timer := time.NewTimer(wait); ; timer.Reset(d.step()) {
+	var restEnds time.Time
+	for timer, hasNews := time.NewTimer(wait), false; ; {
 		select {
 		case f := <-d.work:
 			f()
-			d.publishKnown()
+			hasNews = true
 		case <-d.woken:
-			d.publishKnown()
+			hasNews = true
 		case <-timer.C:
 		case <-d.mesh.ctx.Done():
 			return
 		}
+		if rest := time.Until(restEnds); rest > 0 {
+			timer.Reset(rest)
+			continue
+		}
+		if hasNews {
+			d.publishKnown()
+		}
+		hasNews = false
+		timer.Reset(d.step())
+		restEnds = time.Now().Add(time.Duration(max(d.mesh.linkCount()-limit.StepLinks, 0)) * stepGapPerLink)
 	}
 }
 
@@ -172,7 +188,7 @@ func (d *discovery) step() time.Duration {
 		interest.Reach = d.reviewHubLinks(now, links)
 	}
 	// A closed link counts until the book has heard why, or it would be redialled at once.
-	var peers []peering.Peer
+	peers := make([]peering.Peer, 0, len(links))
 	for _, l := range d.mesh.allLinks() {
 		p := d.mesh.describe(l)
 		if l.closing.Load() {

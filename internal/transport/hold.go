@@ -2,6 +2,8 @@ package transport
 
 import (
 	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 const (
@@ -9,6 +11,11 @@ const (
 	// be waiting for each other. Nor is it while it carries values, whose pace depends on exact delays.
 	holdAfterTime = 3 * time.Second
 	holdBytes     = 32 << 10
+
+	// Each held link costs every step a read. So among a hub's many links, only those
+	// are held that have brought so many frames in the last period.
+	talkativeFrames = 12
+	talkPeriod      = time.Second
 )
 
 // Hold says whether the caller is about to Collect anyway. While that is so,
@@ -20,9 +27,7 @@ func (m *Mesh) Hold(soon bool) {
 	now := time.Now()
 	clear(m.held)
 	m.held = m.held[:0]
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, l := range m.links {
+	for _, l := range m.worthHolding(now) {
 		if l.pipe.socket == nil {
 			continue
 		}
@@ -37,6 +42,27 @@ func (m *Mesh) Hold(soon bool) {
 			m.held = append(m.held, l)
 		}
 	}
+}
+
+// worthHolding lists the links that may be held, and lets go of any other that is.
+func (m *Mesh) worthHolding(now time.Time) []*Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isCrowded := len(m.ordered) > limit.StepLinks
+	if isCrowded && now.Sub(m.talkCountedAt) < talkPeriod {
+		return m.talkative
+	}
+	clear(m.talkative)
+	m.talkative, m.talkCountedAt = m.talkative[:0], now
+	for _, l := range m.ordered {
+		if frames := l.frames.Swap(0); frames >= talkativeFrames || !isCrowded {
+			m.talkative = append(m.talkative, l)
+		} else if l.held {
+			l.held = false
+			l.pipe.socket.Hold(false)
+		}
+	}
+	return m.talkative
 }
 
 // Collect reads the frames that Hold kept back, and hands them to received in place of

@@ -72,6 +72,7 @@ type Link struct {
 
 	in, out    atomic.Uint64
 	queued     atomic.Int64
+	frames     atomic.Int32 // received since Hold last counted them
 	unsent     atomic.Int32 // ticks since anything was sent
 	unheard    atomic.Int32 // ticks since anything was heard
 	handling   atomic.Bool  // in Handler.Received, so not listening
@@ -318,6 +319,7 @@ func (l *Link) read() error {
 		body, isNote, err := readMessage(r)
 		if err == nil && !isNote {
 			l.noteAccepted()
+			l.frames.Add(1)
 		}
 		switch {
 		case err != nil:

@@ -7,22 +7,41 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
 
-// An admission is peering.Room.Admit, or one like it.
-type admission func(now time.Time, links []peering.Peer, newcomer peering.Peer) (ok bool, evict int)
+// An admission is the rule by which callers are given slots.
+type admission struct {
+	// admit is peering.Room.Admit, or one like it.
+	admit func(now time.Time, links []peering.Peer, newcomer peering.Peer) (ok bool, evict int)
+	// hubRoom is how many followers of groups a hub takes, and zero at any other device.
+	hubRoom int
+}
 
 // admission calls Config.Interest, which is the caller's code, so m.mu must not be held.
 func (m *Mesh) admission() admission {
 	in := m.interest()
 	switch {
+	case m.discovery != nil && in.All:
+		return admission{in.Admit, in.RoomAtHub()}
 	case m.discovery != nil:
-		return in.Admit
+		return admission{admit: in.Admit}
 	case in.All:
-		return peering.Room{Members: in.RoomAtHub(), Strangers: limit.StrangerLinks}.Admit
+		return admission{peering.Room{Members: in.RoomAtHub(), Strangers: limit.StrangerLinks}.Admit, in.RoomAtHub()}
 	}
-	return peering.Room{Members: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit
+	return admission{admit: peering.Room{Members: limit.InboundLinks, Strangers: limit.StrangerLinks}.Admit}
+}
+
+// isSureOfSlot reports whether a caller gets a slot among so many links, whoever holds the others. A hub then need not look at them.
+func (a admission) isSureOfSlot(caller peering.Peer, links int) bool {
+	return caller.Member && caller.Group != schema.EveryScope && links < a.hubRoom
+}
+
+func (m *Mesh) hasAmpleRoom(rule admission, l *Link) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return rule.isSureOfSlot(l.slot, len(m.links))
 }
 
 // Expect promises a member a slot, as soon as one is held by a peer that is not itself making its first download.
@@ -47,19 +66,22 @@ func (m *Mesh) hasPromise(now time.Time, k op.Key) bool {
 
 // takeSlot finds room for an incoming link as what its slot says, and may dismiss another for it.
 // A link that replaces one of the same key and kind takes over its slot. It needs m.mu.
-func (m *Mesh) takeSlot(l *Link, admit admission, replaces bool) bool {
+func (m *Mesh) takeSlot(l *Link, rule admission, replaces bool) bool {
 	if replaces && m.links[l.Peer()].slot.Member == l.slot.Member {
 		l.slot.Since = m.links[l.Peer()].slot.Since
 		return true
 	}
-	others := slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.outbound || other.Peer() == l.Peer() })
+	var others []*Link
+	if !rule.isSureOfSlot(l.slot, len(m.links)) {
+		others = slices.DeleteFunc(m.openLinks(), func(other *Link) bool { return other.outbound || other.Peer() == l.Peer() })
+	}
 	holders := make([]peering.Peer, len(others))
 	for i, other := range others {
 		holders[i] = m.holder(other)
 	}
 	now := time.Now()
 	l.slot.Expected = l.slot.Member && m.hasPromise(now, l.Peer())
-	ok, evict := admit(now, holders, m.holder(l))
+	ok, evict := rule.admit(now, holders, m.holder(l))
 	if ok && l.slot.Expected {
 		m.expected = slices.DeleteFunc(m.expected, func(k op.Key) bool { return k == l.Peer() })
 	}
@@ -93,7 +115,7 @@ func (m *Mesh) holder(l *Link) peering.Peer {
 func (m *Mesh) reviewSlots() {
 	m.reviewing.Lock()
 	defer m.reviewing.Unlock()
-	admit := m.admission()
+	rule := m.admission()
 	for _, l := range m.Links() {
 		if l.outbound {
 			continue
@@ -106,7 +128,7 @@ func (m *Mesh) reviewSlots() {
 		moves := described.Member != l.slot.Member
 		l.slot.Member, l.slot.Group, l.slot.Given, l.slot.Useless = described.Member, described.Group, described.Given, described.Useless
 		l.slot.IsLevel = l.level.Load()
-		if moves && !l.closing.Load() && !m.takeSlot(l, admit, false) {
+		if moves && !l.closing.Load() && !m.takeSlot(l, rule, false) {
 			l.dismiss()
 		}
 		m.mu.Unlock()
@@ -117,7 +139,7 @@ func (m *Mesh) reviewSlots() {
 // first. They hold no slots, so nothing else bounds them. It needs m.mu.
 func (m *Mesh) limitClosing() {
 	var closing []*Link
-	for _, l := range m.links {
+	for _, l := range m.ordered {
 		if !l.outbound && l.closing.Load() && l.piped.Err() == nil {
 			closing = append(closing, l)
 		}

@@ -139,12 +139,15 @@ type Mesh struct {
 	reviewing sync.Mutex // held by reviewSlots, so that an old description never overwrites a newer
 
 	// Hold and Collect own these.
-	held    []*Link
-	collect func(*Link, []byte)
+	held          []*Link
+	talkative     []*Link // see worthHolding
+	talkCountedAt time.Time
+	collect       func(*Link, []byte)
 
 	mu       sync.Mutex
 	closed   bool
 	links    map[op.Key]*Link // until the handler has heard that it ended
+	ordered  []*Link          // the same, oldest first
 	claimed  map[op.Key]bool  // keys that a dial of ours is about to link to
 	given    map[Addr]*givenPeer
 	bans     map[op.Key]time.Time
@@ -307,17 +310,30 @@ func (m *Mesh) Links() []*Link {
 	return m.openLinks()
 }
 
+func (m *Mesh) linkCount() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.links)
+}
+
 // allLinks includes those that are closing.
 func (m *Mesh) allLinks() []*Link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.Collect(maps.Values(m.links))
+	return slices.Clone(m.ordered)
 }
 
 // openLinks needs m.mu.
 func (m *Mesh) openLinks() []*Link {
-	links := slices.SortedFunc(maps.Values(m.links), func(a, b *Link) int { return cmp.Compare(a.id, b.id) })
-	return slices.DeleteFunc(links, func(l *Link) bool { return l.closing.Load() })
+	return slices.DeleteFunc(slices.Clone(m.ordered), func(l *Link) bool { return l.closing.Load() })
+}
+
+// forgetLink takes out a link, unless another has replaced it. It needs m.mu.
+func (m *Mesh) forgetLink(l *Link) {
+	if l != nil && m.links[l.Peer()] == l {
+		delete(m.links, l.Peer())
+		m.ordered = slices.DeleteFunc(m.ordered, func(other *Link) bool { return other == l })
+	}
 }
 
 // Addrs returns where this replica can be dialled, as ParseAddr reads it but
