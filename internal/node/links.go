@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"runtime"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -44,10 +46,51 @@ type outgoing struct {
 	frame []byte
 }
 
+// framesPerWriter is how many frames of one step are worth a goroutine of their own. They take a millisecond or two.
+const framesPerWriter = 128
+
+// An outlet writes a step's frames. A hub has hundreds in each, which other cores seal and write while the next step begins.
+type outlet struct {
+	frames  []outgoing
+	writers sync.WaitGroup
+	isBusy  bool // The writers may still be using frames, whose bytes the engine's next Flush takes back.
+}
+
+// write may return before the frames are written. Those of one link lie together.
+func (o *outlet) write() {
+	if len(o.frames) < framesPerWriter {
+		writeFrames(o.frames)
+		return
+	}
+	o.isBusy = true
+	each := max(framesPerWriter, len(o.frames)/runtime.GOMAXPROCS(0)+1)
+	for rest := o.frames; len(rest) > 0; {
+		count := min(each, len(rest))
+		for count < len(rest) && rest[count].link == rest[count-1].link {
+			count++
+		}
+		share := rest[:count]
+		o.writers.Go(func() { writeFrames(share) })
+		rest = rest[count:]
+	}
+}
+
+func writeFrames(frames []outgoing) {
+	for _, out := range frames {
+		out.link.SendCopy(out.frame)
+	}
+	clear(frames)
+}
+
 // send writes to the links without the step's lock. Each write may wake another process, which may then get this one's processor.
 func (n *Node) send(now time.Time) {
+	o := &n.outlet
+	if o.isBusy {
+		n.aside(o.writers.Wait)
+		o.isBusy = false
+	}
 	n.engine.SetReliesOnHubs(n.mesh != nil && n.mesh.ReliesOnHubs())
-	frames := n.outgoing[:0]
+	frames := o.frames[:0]
 	queued := func(id engine.LinkID) int { return n.links[id].Queued() }
 	for _, out := range n.engine.Flush(now, queued) {
 		link := n.links[out.Link]
@@ -70,11 +113,6 @@ func (n *Node) send(now time.Time) {
 		}
 		n.forget(now, out.Link)
 	}
-	n.aside(func() {
-		for _, out := range frames {
-			out.link.SendCopy(out.frame)
-		}
-	})
-	clear(frames)
-	n.outgoing = frames
+	o.frames = frames
+	n.aside(o.write)
 }

@@ -162,8 +162,8 @@ type Node struct {
 	engine    *engine.Engine
 	mesh      *transport.Mesh // nil while paused
 	links     map[engine.LinkID]*transport.Link
-	events    []event       // the last step's, for reuse
-	outgoing  []outgoing    // likewise
+	events    []event // the last step's, for reuse
+	outlet    outlet
 	awaited   map[op.ID]int // how many clients wait for each of these operations
 	load      loadMeter
 	backlog   backlogWatch
