@@ -70,6 +70,12 @@ var mechanisms = []mechanism{
 		"engine/leaf.go", "if l.isLazy() {", "if false {"},
 	{"unless no hub has listed an operation", "engine", "TestAPhoneHandsItsHubsTheWritesOfANeighbourThatHasNone",
 		"engine/hubs.go", "\te.unknownToHubs = i\n", ""},
+	{"a busy hub rests its links to phones", "engine", "TestABusyHubLooksAtAPhoneOnlyInItsTurn",
+		"engine/turns.go", "return len(e.links) > limit.StepLinks &&", "return false &&"},
+	{"but not one whose list has news", "engine", "TestABusyHubLooksAtAPhoneOnlyInItsTurn",
+		"engine/turns.go", " && l.feed.HasNews() {", " && false {"},
+	{"nor once it is idle", "engine", "TestABusyHubLooksAtAPhoneOnlyInItsTurn",
+		"engine/turns.go", " && e.traffic.rate >= restingRate", ""},
 	{"the lists of one group share a lane", "feed", "TestTheListsOfOneGroupShareTheirRecords",
 		"feed/feed.go", "terms.IsSparse && !scope.All", "false && !scope.All"},
 

@@ -60,16 +60,20 @@ func (t *traffic) endStep(now time.Time, served uint64) {
 // reviewCadence ends a step.
 func (e *Engine) reviewCadence(now time.Time) {
 	e.traffic.endStep(now, e.feeds.Served)
-	e.cadence = e.traffic.cadence(len(e.links), e.longestStep(now), e.isLeaf(now))
+	longest := e.longestStep(now)
+	e.cadence = e.traffic.cadence(len(e.links), longest, e.isLeaf(now))
+	if e.workingLinks < len(e.links) { // The links that rest make a step no dearer.
+		e.cadence.Step = e.traffic.cadence(max(e.workingLinks, limit.StepLinks), longest, e.isLeaf(now)).Step
+	}
 }
 
 // longestStep is short while the replica is in an exchange with a peer, since each turn of that waits for a step.
 // An exchange that has already taken long counts for nothing, or one liar could keep a quiet replica busy.
 func (e *Engine) longestStep(now time.Time) time.Duration {
-	level, isFetching := 0, false
-	for _, l := range e.links {
-		if !l.isOpening() {
-			level++
+	level, isFetching := len(e.links), false
+	for _, l := range e.visited {
+		if l.isOpening() {
+			level--
 		}
 		isFetching = isFetching || e.table.Len() > 0 && l.list.HeadOp() != nil && l.list.Lag(now) < exchangeTime
 	}

@@ -19,7 +19,7 @@ import (
 func (e *Engine) chokeLists(now time.Time) {
 	worthReading := e.entriesWorthReading(now)
 	e.uplink.Interleaved = worthReading > 0 && e.isShort()
-	for _, l := range e.links {
+	for _, l := range e.visited {
 		l.list.Dependent = l.greeted() && l.feed.InDemand()
 		l.list.IsToHub = l.isToHub()
 		l.list.WithoutRelay = l.isStranded(now)
@@ -28,7 +28,7 @@ func (e *Engine) chokeLists(now time.Time) {
 		l.list.Interleaved = l.list.Behind() < worthReading
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})
-	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.links, func(l *link) bool { return l.list.HasBacklog() && !l.list.Drained() || l.source.Backfilling() })
+	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.visited, func(l *link) bool { return l.list.HasBacklog() && !l.list.Drained() || l.source.Backfilling() })
 	e.uplink.Busy = e.traffic.rate > limit.LeafBusyRate
 	e.pool.Congested = e.uplink.Full(now)
 	if anyChoked {
@@ -44,7 +44,7 @@ func (e *Engine) chokeLists(now time.Time) {
 func (e *Engine) entriesWorthReading(now time.Time) uint64 {
 	const witnesses, entriesPerChain = 2, 4
 	mutual := 0
-	for _, l := range e.links {
+	for _, l := range e.visited {
 		if l.greeted() && l.list.HasBacklog() && l.feed.Backlog() > limit.LiveEntries && !l.feed.Stopped() && !l.list.Choked() {
 			mutual++
 		}
@@ -61,12 +61,12 @@ func (e *Engine) entriesWorthReading(now time.Time) uint64 {
 // areMostQueued reports whether two thirds of the links have a standing queue. A processor that is short makes it seem so.
 func (e *Engine) areMostQueued(now time.Time) bool {
 	queued := 0
-	for _, l := range e.links {
+	for _, l := range e.visited {
 		if l.share.Queued(now) {
 			queued++
 		}
 	}
-	return 3*queued > 2*len(e.links) && !e.isShort()
+	return 3*queued > 2*len(e.visited) && !e.isShort()
 }
 
 // dormant reports whether the peer is told of nothing new. It has been told of all that we had before.
@@ -100,7 +100,7 @@ func (e *Engine) wakeDormantList(now time.Time) {
 	const enough, silence = 2, 2 * limit.ListDelay
 	var dormant *link
 	moving := 0
-	for _, l := range e.links {
+	for _, l := range e.visited {
 		if !l.greeted() || l.list.Choked() {
 			continue
 		}

@@ -32,9 +32,10 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.observe(now)
 	e.promptAfter = e.young.LastBefore(now.Add(-limit.ListDelay))
 	e.pushableAfter = e.young.LastBefore(now.Add(-limit.PushAge))
+	e.chooseTurns(now)
 	e.chokeLists(now)
-	for _, l := range e.links {
-		l.review(now)
+	for _, l := range e.visited {
+		l.visit(func() { l.review(now) })
 		l.share.Wants = l.wantsBacklog(now)
 		l.share.Suspect = l.share.Wants && l.isSuspect()
 	}
@@ -48,10 +49,10 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.flushes++
 	for _, l := range e.sendingOrder() {
 		if l.closing == nil {
-			l.fill(now, queued(l.id))
+			l.visit(func() { l.fill(now, queued(l.id)) })
 		}
 	}
-	for _, l := range e.links {
+	for _, l := range e.visited {
 		e.outputs = l.appendOutputs(e.outputs, now)
 	}
 	for _, output := range e.outputs {
@@ -61,6 +62,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 			e.wakeBy(now.Add(tick)) // others may be asked for what it owed
 		}
 	}
+	e.endTurns()
 	e.reviewCadence(now)
 	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
 	if canAdmit || e.pool.Waiting() || e.feeds.Horizon() < e.observed {
@@ -73,8 +75,8 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 // that are sent only live traffic come first, each first in turn, and then the readers of backlog.
 func (e *Engine) sendingOrder() []*link {
 	e.order = e.order[:0]
-	for i := range e.links {
-		e.order = append(e.order, e.links[(i+e.flushes)%len(e.links)])
+	for i := range e.visited {
+		e.order = append(e.order, e.visited[(i+e.flushes)%len(e.visited)])
 	}
 	slices.SortStableFunc(e.order, func(a, b *link) int { return a.share.Place() - b.share.Place() })
 	return e.order

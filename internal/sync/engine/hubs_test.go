@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
@@ -150,5 +151,56 @@ func TestAPhoneHandsItsHubsTheWritesOfANeighbourThatHasNone(t *testing.T) {
 	for range 5 {
 		n.Run(time.Second)
 		atMost(t, "its write's way", n.Spread(5*time.Second, neighbour.Write(), n.phones...), 650*time.Millisecond)
+	}
+}
+
+// crowdedHub is one hub of so many phones that it rests their links. The author writes in another group.
+func crowdedHub(t *testing.T) (n *hubNet, author *replica) {
+	n = &hubNet{Net: syncnet.New(t, syncnet.Lossless)}
+	n.hubs = add(n.Net, 1)
+	for range limit.StepLinks + 12 {
+		n.Link(n.addPhone(), n.hubs...)
+	}
+	author = n.Add()
+	author.Author = author.Author.In("south")
+	n.Link(author, n.hubs...)
+	n.Run(2 * time.Second)
+	return n, author
+}
+
+func TestABusyHubLooksAtAPhoneOnlyInItsTurn(t *testing.T) {
+	t.Parallel()
+	const length = 6 * time.Second
+	n, author := crowdedHub(t)
+	hub := n.hubs[0]
+	n.Poisson(200, n.Now().Add(2*length), func() { author.Write() })
+	n.Run(length / 2)
+	steps, visits := hub.Steps, hub.Visits
+	n.Run(length / 2)
+	atMost(t, "the share of its links that a step looks at", float64(hub.Visits-visits)/float64((hub.Steps-steps)*len(n.phones)), 0.2)
+	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.HubPushGap+3*syncnet.Step)
+
+	n.Run(15 * time.Second)
+	for _, phone := range n.phones {
+		if acked := phone.Peer(hub).Acked; acked != phone.Len() || hub.Peer(phone).Acked == 0 {
+			t.Fatalf("the hub has acknowledged %d of a phone's %d operations", acked, phone.Len())
+		}
+	}
+	if due := hub.Engine.Deadline(); !due.IsZero() {
+		t.Errorf("the idle hub wakes again after %v", due.Sub(n.Now()))
+	}
+}
+
+func TestABusyHubSendsARevokedPhoneNothingMore(t *testing.T) {
+	t.Parallel()
+	n, _ := crowdedHub(t)
+	hub, revoked := n.hubs[0], n.phones[0]
+	n.Poisson(30, n.Now().Add(6*time.Second), func() { n.phones[1].Write() })
+	n.Run(3 * time.Second)
+	hub.Allow(revoked.Author.Key(), history.Access{Reason: "revoked"})
+	until := hub.Len()
+	n.Run(time.Second)
+	if revoked.Len() > until || revoked.Peer(hub).Refusal == "" {
+		t.Errorf("it has %d operations of %d, and was told %q", revoked.Len(), until, revoked.Peer(hub).Refusal)
 	}
 }

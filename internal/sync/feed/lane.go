@@ -22,6 +22,7 @@ type lane struct {
 	groups  []string
 	from    dag.Index
 	indexes ring.Ring[dag.Index]
+	found   uint64  // the last result of placeFrom
 	lists   []*told // that may have a span of it
 }
 
@@ -33,7 +34,10 @@ type lanes struct {
 	all     []*lane
 	byKey   map[string]*lane
 	byGroup map[string][]*lane
-	end     dag.Index // the last operation that they have been given
+	// records has a place for each of the latest operations, once two lists have shared a lane.
+	records []laneRecord
+	none    laneRecord // stands for every place until then
+	end     dag.Index  // the last operation that they have been given
 }
 
 // extend gives the lanes the operations up to end.
@@ -64,14 +68,19 @@ func (l *lane) add(i dag.Index) {
 	l.indexes.DropBefore(kept)
 }
 
-// placeFrom is the place of the first operation at or after i, or the end. The search goes back from the end, in strides that double.
+// placeFrom is the place of the first operation at or after i, or the end. Parents are sought in descending order,
+// so the search goes back from the last answer if it can, in strides that double.
 func (l *lane) placeFrom(i dag.Index) uint64 {
 	first, end := l.indexes.First(), l.indexes.End()
+	if l.indexes.Has(l.found) && *l.indexes.At(l.found) >= i {
+		end = l.found
+	}
 	low := end
 	for stride := uint64(1); low > first && *l.indexes.At(low - 1) >= i; stride *= 2 {
 		low, end = low-min(stride, low-first), low-1
 	}
-	return low + uint64(sort.Search(int(end-low), func(n int) bool { return *l.indexes.At(low + uint64(n)) >= i }))
+	l.found = low + uint64(sort.Search(int(end-low), func(n int) bool { return *l.indexes.At(low + uint64(n)) >= i }))
+	return l.found
 }
 
 // join has a list follow the lane of some groups.
@@ -101,6 +110,7 @@ func (s *lanes) leave(t *told) {
 	if len(l.lists) > 0 {
 		return
 	}
+	l.indexes.Reset(0) // A record may go on pointing at the lane.
 	s.all = without(s.all, l)
 	delete(s.byKey, l.key)
 	for _, group := range l.groups {
@@ -143,4 +153,48 @@ func (w *way) add(t *told, i dag.Index) {
 	} else {
 		t.addPlace(w.place)
 	}
+}
+
+// A laneRecord is a record whose distances are counted along a lane. It outlasts the memo, so that readers who have fallen
+// seconds behind cost a hub no more than those who keep up. A name in it may be as stale as if the record had been that long on its way.
+type laneRecord struct {
+	sharedRecord
+	index dag.Index
+	lane  *lane
+}
+
+const (
+	// laneRecords is eight seconds' worth at the peak rate, in about 6 MB.
+	laneRecords = 1 << 14
+	// mostLaneRecordBytes is the size of the largest that is kept.
+	mostLaneRecordBytes = 1 << 10
+)
+
+// suits reports whether a list's span has the operation at i and the same of its parents as the record gives as distances.
+func (r *laneRecord) suits(t *told, i dag.Index) bool {
+	first, last := *t.lane.indexes.At(t.span.place), *t.lane.indexes.At(t.span.place + t.span.count - 1)
+	return r.index == i && r.lane == t.lane && r.lastFar < first && first <= r.firstNear && i <= last
+}
+
+// laneRecord is record, for a list that has a span.
+func (f *Feed) laneRecord(entry uint64, i dag.Index) (record []byte, catalog [32]byte, err error) {
+	lanes, t := &f.source.lanes, &f.told
+	if lanes.records == nil && len(t.lane.lists) > 1 {
+		lanes.records = make([]laneRecord, laneRecords)
+	}
+	kept := &lanes.none
+	if lanes.records != nil {
+		kept = &lanes.records[i%laneRecords]
+	}
+	if kept.suits(t, i) {
+		return kept.bytes, kept.catalog, nil
+	}
+	shared, err := f.encode(entry, i)
+	made := laneRecord{shared, i, t.lane}
+	isWorthKeeping := len(t.lane.lists) > 1 && len(made.bytes) <= mostLaneRecordBytes && i >= kept.index
+	if err == nil && isWorthKeeping && !made.reachesFurther && made.suits(t, i) {
+		made.bytes = append(kept.bytes[:0], made.bytes...)
+		*kept = made
+	}
+	return shared.bytes, shared.catalog, err
 }

@@ -21,10 +21,9 @@ const mostMemoBytes = 128 << 10
 
 // A description is what a feed needs of an operation.
 type description struct {
-	dag.Entry            // zero until it has been read
-	listed    wire.Entry // zero until a feed has listed the operation
-	// These are its records for the lists that skip nothing, and for those on some lane.
-	record, laneRecord sharedRecord
+	dag.Entry              // zero until it has been read
+	listed    wire.Entry   // zero until a feed has listed the operation
+	record    sharedRecord // for the lists that are on no lane
 }
 
 // Observe says that the history may have changed, and gives the last operation that may be listed or served.

@@ -23,18 +23,13 @@ type sharedRecord struct {
 	firstNear, lastFar dag.Index
 	// reachesFurther is set if it has a distance that not every reader can resolve.
 	reachesFurther bool
-	lane           *lane // in which the distances are counted, if any
 }
 
 // suits reports whether a list gives the same parents of the operation at i as distances, and has
 // skipped nothing among them. All such lists have the same record for it.
 func (r *sharedRecord) suits(t *told, i dag.Index) bool {
-	if t.span.count > 0 {
-		first, last := *t.lane.indexes.At(t.span.place), *t.lane.indexes.At(t.span.place + t.span.count - 1)
-		return r.lane == t.lane && r.lastFar < first && first <= r.firstNear && i <= last
-	}
 	own := t.runOf(i)
-	if r.lane != nil || !own.has(r.firstNear) {
+	if !own.has(r.firstNear) {
 		return false
 	}
 	return r.lastFar < t.runs.Front().index || own.has(r.lastFar) && i-r.lastFar > wire.UsualDistance
@@ -43,11 +38,10 @@ func (r *sharedRecord) suits(t *told, i dag.Index) bool {
 // record is the record of an entry, which is valid until the next call on any feed.
 func (f *Feed) record(entry uint64) (record []byte, catalog [32]byte, err error) {
 	i := f.told.indexOf(entry)
-	d := f.source.describe(i)
-	shared := &d.record
 	if f.told.span.count > 0 {
-		shared = &d.laneRecord
+		return f.laneRecord(entry, i)
 	}
+	shared := &f.source.describe(i).record
 	if shared.bytes != nil && shared.suits(&f.told, i) {
 		return shared.bytes, shared.catalog, nil
 	}
@@ -67,9 +61,6 @@ func (f *Feed) encode(entry uint64, i dag.Index) (sharedRecord, error) {
 		return sharedRecord{}, err
 	}
 	made := sharedRecord{catalog: stored.Catalog, firstNear: i}
-	if f.told.span.count > 0 {
-		made.lane = f.told.lane
-	}
 	r := &scratch.record
 	*r = wire.Record{Depth: stored.Depth, Far: r.Far[:0], Near: r.Near[:0], Rest: stored.Rest}
 	if stored.Seq == 1 {

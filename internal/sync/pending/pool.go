@@ -66,7 +66,7 @@ type Pool struct {
 	// Congested says that the device's own line is full. The owner sets it.
 	Congested bool
 
-	sources []*Source
+	sources []*Source // but for those that rest
 	// waiters has the arrivals that are parked behind each operation that is Lacking.
 	waiters map[*missing.Op][]*arrival
 	// later has the verified arrivals that the history has put off, and their descendants, in order.

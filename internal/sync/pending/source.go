@@ -42,6 +42,8 @@ type Source struct {
 	catalog *[32]byte // for the records that come next
 	hint    op.Hint   // the last that came, until a record takes it
 
+	isResting bool // see Rest
+
 	arrivals int // all that are charged to it
 	queue    queue
 	isHasty  bool                // the last of its admissions that was sampled had a hasty sponsor: see haste.go

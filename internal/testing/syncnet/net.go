@@ -46,6 +46,8 @@ type Replica struct {
 	// Dropped has the reasons for which it has closed links.
 	Dropped []error
 	Steps   int
+	// Visits counts the links that its steps have looked at.
+	Visits int
 
 	net   *Net
 	open  map[engine.LinkID]*simnet.Link
@@ -222,7 +224,10 @@ func (r *Replica) step() {
 }
 
 func (r *Replica) flush() {
-	queued := func(id engine.LinkID) int { return r.open[id].Queued() }
+	queued := func(id engine.LinkID) int {
+		r.Visits++
+		return r.open[id].Queued()
+	}
 	for _, output := range r.Engine.Flush(r.net.Now(), queued) {
 		l := r.open[output.Link]
 		l.Send(r.tampered(peerOf(l), output.Frame))

@@ -1,0 +1,96 @@
+package engine
+
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// A hub's steps must be short, since every operation waits for one at each hub on its way. But a hub cannot look at thousands of
+// links in each. So while it is busy, the link to a follower of a few groups rests between turns. Its turn comes when a frame has come,
+// when it has asked to be woken, or when its list has news and has been silent for limit.HubPushGap. All else that may concern the link
+// waits for limit.StandbyListDelay at most. See journal/a-hub-at-peak.md.
+
+// turn is a link's part in that.
+type turn struct {
+	// dueAt is when its next turn is at the latest. It is zero if the link does not rest.
+	dueAt time.Time
+	// newsAt is from when news on its list gives it a turn.
+	newsAt time.Time
+}
+
+// restingRate is the operations a second below which every link is looked at in each step. An Engine that rests links keeps waking for
+// them, and so must stop that before it can be idle.
+const restingRate = 4
+
+// restsLinks reports whether the Engine lets any link rest.
+func (e *Engine) restsLinks() bool {
+	return len(e.links) > limit.StepLinks && e.traffic.rate >= restingRate
+}
+
+// chooseTurns lists in e.visited the links that this Flush looks at.
+func (e *Engine) chooseTurns(now time.Time) {
+	clear(e.visited)
+	e.visited = e.visited[:0]
+	restsLinks := e.restsLinks()
+	for _, l := range e.links {
+		if restsLinks && l.dueAt.After(now) {
+			if l.newsAt.Before(l.dueAt) && l.feed.HasNews() {
+				l.dueAt = l.newsAt
+			}
+			if l.dueAt.After(now) {
+				e.wakeBy(l.dueAt)
+				continue
+			}
+		}
+		l.dueAt = now.Add(limit.StandbyListDelay)
+		e.visited = append(e.visited, l)
+	}
+}
+
+// visit has f look at a link, and keeps for that link any wish to be woken.
+func (l *link) visit(f func()) {
+	l.engine.visiting = l
+	f()
+	l.engine.visiting = nil
+}
+
+// endTurns lets the visited links rest that can, and has the pool and the reader pass them over meanwhile.
+func (e *Engine) endTurns() {
+	restsLinks, working := e.restsLinks(), 0
+	for _, l := range e.visited {
+		if e.byNumber[l.number] != l {
+			continue
+		}
+		isFollower := restsLinks && l.partial && l.greeted()
+		if !isFollower {
+			working++
+		}
+		if !isFollower || !l.isSettled() {
+			l.wake()
+			continue
+		}
+		l.source.Rest()
+		l.list.Rest()
+		l.newsAt = l.out.sentAt.Add(limit.HubPushGap)
+		if l.feed.IsStandby() {
+			l.newsAt = l.dueAt
+		}
+		e.wakeBy(l.dueAt)
+	}
+	e.pool.PassOverResting()
+	e.reader.PassOverResting()
+	e.workingLinks = working
+}
+
+// isSettled reports whether nothing is under way on the link, but for its live list.
+func (l *link) isSettled() bool {
+	return l.feed.Levelled() && !l.feed.Owes() && !l.share.Wants && l.list.IsIdle() && l.source.IsIdle()
+}
+
+// wake gives the link a turn in the next Flush.
+func (l *link) wake() {
+	l.dueAt = time.Time{}
+	l.source.Wake()
+	l.list.Wake()
+}
