@@ -159,8 +159,13 @@ func (l *Link) Answered(bytes int) {
 func (l *Link) MayAnswer() bool { return l.received >= l.answerEnd }
 
 // liveWindow is a few times what leaves in a round trip, so it soon grows while the uplink keeps up.
+// A hub's always has room for a packet on each link, or one write would reach its readers over several round trips.
 func (u *Uplink) liveWindow(now time.Time) int64 {
-	return max(limit.UplinkBytes, 4*u.delivered.inRoundTrip(now, u.roundTrip))
+	least := int64(limit.UplinkBytes)
+	if len(u.links) > limit.StepLinks && !u.Narrow(now) {
+		least = int64(len(u.links)) * limit.HubLinkBytes
+	}
+	return max(least, 4*u.delivered.inRoundTrip(now, u.roundTrip))
 }
 
 // LiveRoom is how many bytes of young operations and their entries may be sent now, on any links.
