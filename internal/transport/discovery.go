@@ -218,7 +218,7 @@ func (d *discovery) step() time.Duration {
 		wait = min(wait, peering.SearchTime)
 	}
 	if now.Sub(d.askedAt) >= wait {
-		if slices.ContainsFunc(d.mesh.shuffledLinks(), d.ask) {
+		if slices.ContainsFunc(shuffledLinks(d.mesh.Links()), d.ask) {
 			d.askedAt, d.askWait = now, min(2*d.askWait, lastAsk)
 		}
 	}

@@ -123,6 +123,11 @@ func (d *discovery) greeted(l *Link, body []byte) error {
 	return nil
 }
 
+func (l *Link) hasNoContact() bool {
+	said := l.addrs.Load()
+	return !l.outbound && (said == nil || len(*said) == 0)
+}
+
 // contact is the best that we know of where l's peer can be reached.
 func (l *Link) contact() (c contact) {
 	if l.outbound && l.pipe.socket != nil {
@@ -140,8 +145,8 @@ func (l *Link) contact() (c contact) {
 
 // shuffledLinks puts our own choices first, since an attacker can choose the
 // rest. One time in four it does not, as ours may know nobody else.
-func (m *Mesh) shuffledLinks() []*Link {
-	links := shuffled(m.Links())
+func shuffledLinks(links []*Link) []*Link {
+	links = shuffled(links)
 	if rand.IntN(4) == 0 {
 		return links
 	}
@@ -160,7 +165,8 @@ func (d *discovery) sample(to *pipe) []byte {
 	m := d.mesh
 	var peers []peering.Peer
 	contacts := map[op.Key]contact{}
-	for _, l := range m.shuffledLinks() {
+	// Nearly all of a hub's peers have given no address.
+	for _, l := range shuffledLinks(slices.DeleteFunc(m.Links(), (*Link).hasNoContact)) {
 		c := l.contact().toldBy(ipOf(to.remote))
 		if len(c) == 0 {
 			continue
