@@ -411,7 +411,11 @@ func (r *Run) inspect(ctx context.Context) {
 		r.record.Replicas[i].Links = len(status.Peers)
 		return nil
 	})
-	r.record.Metrics = meanOfEach(r.metrics(ctx))
+	metrics := r.metrics(ctx)
+	for i, m := range metrics {
+		r.record.Replicas[i].Admitted, r.record.Replicas[i].Duplicates = int(m[admittedMetric]), int(m[duplicatesMetric])
+	}
+	r.record.Metrics = meanOfEach(metrics)
 }
 
 // metrics reads each replica's own. One that does not answer within a second has none.

@@ -119,13 +119,19 @@ func (r *Run) cutPower(ctx context.Context, busy *sync.WaitGroup) {
 	}
 }
 
+const admittedMetric, duplicatesMetric = "sync_admitted_total", "sync_duplicates_total"
+
 // reportHubs adds nothing to the result of a run with the zero HubPlan.
 func (s *Summary) reportHubs(r *Result) {
 	if s.HubPlan == (HubPlan{}) {
 		return
 	}
 	hubs, mostLinks, leaves, leafLinks, unlinked := s.LyingHubs, 0, 0, 0, 0
+	admitted, duplicates := 0, 0
 	for _, replica := range s.replicas {
+		if replica.Unreachable {
+			admitted, duplicates = admitted+replica.Admitted, duplicates+replica.Duplicates
+		}
 		switch {
 		case replica.State.Follows == flood.AllGroups:
 			hubs, mostLinks = hubs+1, max(mostLinks, replica.Links)
@@ -142,5 +148,6 @@ func (s *Summary) reportHubs(r *Result) {
 	r.Set("most_peers_of_a_hub", mostLinks)
 	r.Set("unreachable", leaves)
 	r.Set("unreachable_mean_peers", figure(float64(leafLinks)/float64(max(leaves, 1))))
+	r.Set("unreachable_copies", float64(admitted+duplicates)/float64(admitted))
 	r.Set("unreachable_without_peers", unlinked)
 }

@@ -60,19 +60,21 @@ type Record struct {
 
 // A ReplicaRecord is one honest replica's part.
 type ReplicaRecord struct {
-	Node        int
-	Peers       []int // that it was given
-	Links       int   // that it had when the load ended
-	Phone       bool
-	Unreachable bool
-	Churned     bool
-	Starved     bool
-	Limited     bool // to the scenario's Cores
-	Costs       Costs
-	Timeline    ReplicaTimeline
-	Synced      SyncedCount
-	State       check.State
-	DiskUsed    int64 // by its folder, at the end
+	Node  int
+	Peers []int // that it was given
+	Links int   // that it had when the load ended
+	// By then it had admitted so many operations from its peers, and been sent so many more copies.
+	Admitted, Duplicates int
+	Phone                bool
+	Unreachable          bool
+	Churned              bool
+	Starved              bool
+	Limited              bool // to the scenario's Cores
+	Costs                Costs
+	Timeline             ReplicaTimeline
+	Synced               SyncedCount
+	State                check.State
+	DiskUsed             int64 // by its folder, at the end
 	// Lags has, for each of the Tags, the lagUnits after First at which it
 	// showed here, plus one; or zero if it never did.
 	Lags []uint32

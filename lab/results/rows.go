@@ -74,7 +74,14 @@ var Rows = []Row{
 	{Name: "groups", Title: "400 replicas that follow only their own groups",
 		Args: "field --schema groups --nodes 400 --phones 66 --discovery --seconds 30", Bars: []Bar{most("p99_ms", 700), report("phone_rss_mb")}},
 	{Name: "groups-nat", Title: "The same behind NAT, on six hubs",
-		Args: "field --schema groups --nodes 400 --phones 66 --unreachable 100 --hubs 6 --discovery --seconds 30", Bars: []Bar{most("p99_ms", 700)}},
+		Args: "field --schema groups --nodes 400 --phones 66 --unreachable 100 --hubs 6 --discovery --seconds 30", Bars: []Bar{
+			most("p99_ms", 700), most("unreachable_copies", 1.3)}},
+	{Name: "hubs", Title: "Three hubs of two cores each serve 2,000 light phones at peak", Args: "hubs --cores 2", Bars: []Bar{
+		most("p99_ms", 1000), most("hub_cores", 1.3), most("hub_kb_per_link", 150), most("copies", 1.3), report("deliveries_per_s")}},
+	{Name: "hubs-kill", Title: "One of them loses power", Args: "hubs --cores 2 --kill", Bars: []Bar{
+		most("max_ms", 2000), report("p99_ms"), report("hub_cores")}},
+	{Name: "hubs-light", Title: "Two hubs serve 1,000, at 100 writes a second", Args: "hubs --cores 2 --hubs 2 --phones 1000 --rate 100", Bars: []Bar{
+		most("p99_ms", 500), most("hub_cores", 0.3), most("hub_kb_per_link", 150)}},
 
 	{Name: "overload", Title: "15 of 100 replicas are starved for 80 s", Args: "overload", Bars: []Bar{
 		most("recover_s", 15), report("calm_p99_ms"), report("healthy_p99_ms")}},
