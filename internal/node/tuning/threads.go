@@ -34,6 +34,8 @@ const (
 	lookGap = 50 * time.Millisecond
 	// narrowAfter is how long the use must stay low before threads are given up.
 	narrowAfter = time.Second
+	// retireGap is the least time between two counts of the threads.
+	retireGap = 2 * time.Second
 )
 
 // A governor decides from the process's use of the processor how many threads it needs.
@@ -88,6 +90,7 @@ func govern(tunesThreads, tunesGarbage bool) {
 	if tunesThreads {
 		runtime.GOMAXPROCS(int(g.width))
 	}
+	var retired time.Time
 	var machine machineMeter
 	machine.look(looked)
 	garbage := collector{percent: leastGCPercent}
@@ -115,6 +118,10 @@ func govern(tunesThreads, tunesGarbage bool) {
 			runtime.SetDefaultGOMAXPROCS()
 		default:
 			runtime.GOMAXPROCS(int(g.width))
+		}
+		if tunesThreads && g.width != everyCore && now.Sub(retired) >= retireGap {
+			retired = now
+			retireSpareThreads()
 		}
 	}
 }
