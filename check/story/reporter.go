@@ -75,7 +75,7 @@ func (r *reporter) step(ctx context.Context) {
 	n := r.sent.Add(1)
 	r.Sent = append(r.Sent, time.Now())
 	request := transaction(
-		fmt.Sprintf("INSERT INTO entries VALUES ('%s', '%s', %d, '%s', %d)", r.group, r.name, n, saw, seen[saw].Total),
+		fmt.Sprintf("INSERT INTO entries (org, writer, n, saw, saw_n) VALUES ('%s', '%s', %d, '%s', %d)", r.group, r.name, n, saw, seen[saw].Total),
 		fmt.Sprintf("INSERT INTO totals VALUES ('%s', '%s', 1) ON CONFLICT DO UPDATE SET n = n + 1", r.group, r.name),
 	)
 	request["request_id"] = fmt.Sprint(r.name, " ", n)

@@ -28,7 +28,7 @@ type Story struct {
 var All = slices.Concat(
 	schemaStories, mergingStories, theftStories, authorityStories, groupStories, recoveryStories, restoreStories, apiStories, loadStories,
 	conflictStories, membershipStories, raiseStories, folderStories, fileStories, shortValueStories, randomStories,
-	sessionStories, heirStories, savedRowStories, warehouseStories,
+	sessionStories, heirStories, savedRowStories, warehouseStories, decisionStories, largeTableStories,
 )
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.

@@ -1,0 +1,175 @@
+package story
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewatch.example/tidewatch/check/replica"
+)
+
+// counters is a schema in which a task has one holder, and stock is never overdrawn.
+const counters = `
+CREATE ROLE lead GRANTED BY founder;
+CREATE ROLE decider GRANTED BY lead ALLOWANCE 512 MB;
+CREATE ROLE volunteer GRANTED BY lead ALLOWANCE 64 MB;
+CREATE TABLE holders (org TEXT, task INTEGER, call TEXT NOT NULL, PRIMARY KEY (org, task)) PARTITION BY (org) DECIDED BY decider;
+CREATE TABLE stock (org TEXT PRIMARY KEY, free INTEGER NOT NULL) PARTITION BY (org) DECIDED BY decider;
+CREATE PROCEDURE claim (n INTEGER) FOR volunteer BEGIN
+  SELECT RAISE(ABORT, 'taken') FROM holders WHERE org = :org AND task = :n;
+  INSERT INTO holders VALUES (:org, :n, :call);
+END;
+CREATE PROCEDURE deliver (n INTEGER) FOR volunteer BEGIN
+  INSERT INTO stock VALUES (:org, :n) ON CONFLICT DO UPDATE SET free = free + :n;
+END;
+CREATE PROCEDURE take (n INTEGER) FOR volunteer BEGIN
+  SELECT RAISE(ABORT, 'too few') WHERE NOT EXISTS (SELECT 1 FROM stock WHERE org = :org AND free >= :n);
+  UPDATE stock SET free = free - :n WHERE org = :org;
+END;`
+
+// A call is one that a device has saved, and the first answer to it that anyone got.
+type call struct {
+	Device, Procedure string
+	N                 int
+	Sent, Answered    time.Time
+	State, ToldBy     string
+}
+
+// A switchboard records the calls of a story, by their ids.
+type switchboard struct {
+	*stage
+	began    time.Time
+	stopping atomic.Bool
+	clients  sync.WaitGroup
+	answered atomic.Int64
+
+	mu    sync.Mutex
+	calls map[string]*call
+	apis  map[string]*replica.API // of each device's present process
+	err   error
+}
+
+func (b *switchboard) api(name string) *replica.API {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.apis[name]
+}
+
+func (b *switchboard) connect(d *device) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.apis[d.name] = d.API
+}
+
+func (b *switchboard) repeat(step func()) {
+	b.clients.Go(func() {
+		for ; !b.stopping.Load() && b.ctx.Err() == nil; time.Sleep(40 * time.Millisecond) {
+			if err := attempt(step); err != nil {
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				b.err = err
+				return
+			}
+		}
+	})
+}
+
+func (b *switchboard) failure() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.err
+}
+
+// draft picks a call. Those that are made in the same fifth of a second claim the same task, and more is taken than is delivered.
+func (b *switchboard) draft(name string) (id string, request object) {
+	c := &call{Device: name, Procedure: "claim", N: int(time.Since(b.began) / (200 * time.Millisecond)), Sent: time.Now()}
+	if roll := rand.IntN(8); roll < 4 {
+		c.Procedure, c.N = []string{"deliver", "take", "take", "take"}[roll], 1+rand.IntN(9)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	id = fmt.Sprint("call ", len(b.calls))
+	b.calls[id] = c
+	return id, object{"procedure": c.Procedure, "group": "north", "args": object{"n": c.N}, "id": id, "wait_ms": 500}
+}
+
+// note records an answer, which must be the same as any earlier one.
+func (b *switchboard) note(id, state, toldBy string) {
+	if state == "pending" {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c := b.calls[id]
+	require(c != nil, "%s has an answer to %q, which nobody made", toldBy, id)
+	if c.State == "" {
+		c.State, c.ToldBy, c.Answered = state, toldBy, time.Now()
+		b.answered.Add(1)
+	}
+	require(c.State == state, "an answer has changed: %s says that %q is %s, after %+v", toldBy, id, state, *c)
+}
+
+// ask makes a call, and repeats it until it has an answer.
+func (b *switchboard) ask(name string) {
+	id, request := b.draft(name)
+	for state := "pending"; state == "pending" && b.ctx.Err() == nil; {
+		data, err := b.api(name).Fetch(b.ctx, "POST /v1/calls", request)
+		if err != nil {
+			require(mayPass(replica.StatusOf(err)), "%s: the call %v: %v", name, request, err)
+			time.Sleep(20 * time.Millisecond)
+			continue
+		}
+		state = decode(data).text("state")
+		b.note(id, state, name)
+	}
+}
+
+// look notes every answer that a device shows, if it is up, and returns how many those are.
+func (b *switchboard) look(name string) int {
+	data, err := b.api(name).Fetch(b.ctx, query, object{"sql": "SELECT id, state FROM answers WHERE state <> 'pending'"})
+	if err != nil {
+		require(mayPass(replica.StatusOf(err)), "%s: reading the answers: %v", name, err)
+		return 0
+	}
+	rows, _ := decode(data)["rows"].([]any)
+	for _, row := range rows {
+		cells, _ := row.([]any)
+		b.note(fmt.Sprint(cells[0]), fmt.Sprint(cells[1]), "the view on "+name)
+	}
+	return len(rows)
+}
+
+// judge requires the answers to be those of calls that ran one at a time, in the order of their turns, and the tables to follow.
+func (b *switchboard) judge(d *device) {
+	rows, _ := d.call(query, object{"sql": "SELECT id, state FROM answers ORDER BY turn"})["rows"].([]any)
+	holders, free, seen := map[int]string{}, 0, map[string]bool{}
+	var latestSent time.Time
+	for _, row := range rows {
+		cells, _ := row.([]any)
+		id, state := fmt.Sprint(cells[0]), fmt.Sprint(cells[1])
+		c := b.calls[id]
+		require(c != nil && !seen[id] && state == c.State, "%s has %q as %s, which is not as it was answered, once: %+v", d.name, id, state, c)
+		require(c.Answered.After(latestSent), "%q has a later turn than a call that was made after its answer: %+v", id, *c)
+		if seen[id] = true; c.Sent.After(latestSent) {
+			latestSent = c.Sent
+		}
+		mayRun := c.Procedure == "deliver" || c.Procedure == "take" && free >= c.N || c.Procedure == "claim" && holders[c.N] == ""
+		require(mayRun == (state == "confirmed"), "%q is %s, with %d in stock and its task held by %q: %+v", id, state, free, holders[c.N], *c)
+		switch {
+		case !mayRun:
+		case c.Procedure == "claim":
+			holders[c.N] = id
+		case c.Procedure == "take":
+			free -= c.N
+		default:
+			free += c.N
+		}
+	}
+	for id, c := range b.calls {
+		require(seen[id] || c.State == "", "%s lacks %q, which was answered: %+v", d.name, id, *c)
+	}
+	d.expect("SELECT free, (SELECT count(*) FROM holders) FROM stock", fmt.Sprintf("[[%d %d]]", free, len(holders)))
+	d.expect("SELECT count(*) FROM holders WHERE call NOT IN (SELECT id FROM answers WHERE state = 'confirmed')", "[[0]]")
+}
