@@ -63,30 +63,29 @@ func (o *office) awaitAnswers() {
 	require(err == nil, "no call is answered. The lead has the alerts %s", o.lead.status().text("alerts"))
 }
 
-// rollBack takes a device's disk back unnoticed, to before some answers. The device then gets calls of its own, with no peer to tell it.
-// Its key forks, so the lead replaces it.
+// rollBack takes a device's disk back unnoticed, to before some answers. Its only peer is then a caller that has been away
+// since before the snapshot, so it seems to be in sync, and may decide turns again. The two then meet the others.
 func (o *office) rollBack(d *device) {
+	away := o.founder.enrol(fmt.Sprint("a caller of ", d.name), "volunteer", "north")
+	o.connect(away)
+	d.take(away)
 	d.kill()
 	rollBack := d.snapshot()
 	o.restart(d)
 	o.awaitAnswers()
 	rollBack()
-	d.launch()
-	d.setPaused(true)
+	d.launch("--peer", away.Listen)
 	o.connect(d)
-	for range 5 {
-		id, request := o.draft(d.name)
-		request["stale"], request["wait_ms"] = true, 200
-		if answer, err := d.try("POST /v1/calls", request); err == nil {
-			o.note(id, answer.text("state"), d.name)
-		}
+	for range 12 {
+		id, request := o.draft(away.name)
+		o.note(id, away.call("POST /v1/calls", request).text("state"), away.name)
 	}
-	time.Sleep(6 * time.Second) // It gives up on its peers after five, and may then decide.
 	o.look(d.name)
-	d.setPaused(false)
 	d.link(o.founder)
+	away.link(o.founder)
 	time.Sleep(2 * time.Second)
 	o.look(d.name)
+	o.look(away.name)
 }
 
 func (o *office) restore(d *device) {
