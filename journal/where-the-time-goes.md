@@ -59,3 +59,8 @@ The rest was spread as on one machine: signatures 11%, assembling 10, sending 13
 And once replicas are busy they stop relaying: two thirds of the operations were pulled, where a healthy run pulls 7%.
 
 The first cost is gone: the stream keeps a trail, with one number for each recent operation (`watch/trail.go`). That takes about 1% of a replica. With 6 and 8 replicas, before and after, the search never appeared, so only a large run shows the gain.
+
+## 300 replicas, between the changes
+
+**The question.** Does a replica with 0.16 cores keep up on a shared host, now that it paces itself, and what does it spend its time on?
+One machine has no stolen time, no tunnels and no slow disk. 300 replicas on 24 machines have all three, at a third of the price.
