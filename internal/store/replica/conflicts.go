@@ -8,9 +8,9 @@ import (
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
 
-func (d *sqlDevice) Unsettled(ctx context.Context, table schema.TableID, visit func(conflict.Conflict) bool) error {
+func (d *sqlDevice) Unsettled(ctx context.Context, listed []*schema.Table, visit func(conflict.Conflict) bool) error {
 	d.readMergeState = true
-	return tables.Unsettled(ctx, d.snapshot.state, d.snapshot.log, table, visit)
+	return tables.Unsettled(ctx, d.snapshot.state, d.snapshot.log, listed, visit)
 }
 
 // Examine says of each of some changes whether it is a conflict. S must come from Flush.

@@ -62,14 +62,12 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adju
 			return planned, err
 		}
 	}
-	for _, t := range p.due {
-		err := r.visitConflicts(t.ID, func(c merge.Conflict) bool {
-			p.visit(t, c)
-			return true
-		})
-		if err != nil {
-			return planned, err
-		}
+	err := r.visitConflicts(p.due, func(t *schema.Table, c merge.Conflict) bool {
+		p.visit(t, c)
+		return true
+	})
+	if err != nil {
+		return planned, err
 	}
 	adjuster := r.tables.NewAdjuster(r.permits)
 	planned = adjuster.TiesBefore(next)
@@ -100,22 +98,25 @@ func (r *Replica) returnCheck() sandbox.ReturnCheck {
 	return sandbox.ReturnCheck{Base: r.Ledger.Catalog(), Conflicts: r.visitConflicts}
 }
 
-// visitConflicts visits the conflicts of a table's rows, and then those of its hidden lives.
-func (r *Replica) visitConflicts(table schema.TableID, visit func(merge.Conflict) bool) error {
+// visitConflicts visits the conflicts of some tables' rows, and then those of their hidden lives.
+func (r *Replica) visitConflicts(listed []*schema.Table, visit func(*schema.Table, merge.Conflict) bool) error {
+	if len(listed) == 0 {
+		return nil
+	}
 	state, err := r.tables.Flush()
 	if err != nil {
 		return err
 	}
 	defer state.Release()
 	more := true
-	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), table, func(c merge.Conflict) bool {
-		more = visit(c)
+	err = tables.Conflicts(context.Background(), state, r.Log.Snapshot(), listed, func(t *schema.Table, c merge.Conflict) bool {
+		more = visit(t, c)
 		return more
 	})
 	if err != nil || !more {
 		return err
 	}
-	return tables.HiddenLives(context.Background(), state, r.Log.Snapshot(), table, visit)
+	return tables.HiddenLives(context.Background(), state, r.Log.Snapshot(), listed, visit)
 }
 
 // A breach is a row that some constraints hide or clear, in a table that is about to lose some.

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
@@ -13,11 +14,12 @@ import (
 var hiddenListing = listing{
 	name:    "tidewatch_hidden",
 	columns: "table_name TEXT, key TEXT, hidden INTEGER, reason TEXT, row TEXT, PRIMARY KEY (table_name, key)",
-	scan: func(ctx context.Context, device Device, catalog *schema.Catalog, t *schema.Table, visit func(*listedRow) bool) error {
-		if !t.MayHideRows() {
+	scan: func(ctx context.Context, device Device, catalog *schema.Catalog, tables []*schema.Table, visit func(*listedRow) bool) error {
+		tables = slices.DeleteFunc(slices.Clone(tables), func(t *schema.Table) bool { return !t.MayHideRows() })
+		if len(tables) == 0 {
 			return nil
 		}
-		return device.Conflicts(ctx, t.ID, func(c merge.Conflict) bool { return visit(describeConflict(catalog, t, c)) })
+		return device.Conflicts(ctx, tables, func(t *schema.Table, c merge.Conflict) bool { return visit(describeConflict(catalog, t, c)) })
 	},
 }
 

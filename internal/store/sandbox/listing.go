@@ -21,8 +21,8 @@ type listing struct {
 	name string
 	// columns begins with table_name, and ends with a primary key. Where SQLite combines scans, it tells rows apart by that key.
 	columns string
-	// scan visits the rows for one of the app's tables, until visit returns false.
-	scan func(ctx context.Context, device Device, catalog *schema.Catalog, t *schema.Table, visit func(*listedRow) bool) error
+	// scan visits the rows for some of the app's tables, until visit returns false.
+	scan func(ctx context.Context, device Device, catalog *schema.Catalog, tables []*schema.Table, visit func(*listedRow) bool) error
 }
 
 // A listedRow is one row of a listing. Its last column can take megabytes of JSON, so that is made only if the query reads it.
@@ -78,17 +78,12 @@ func (t listingTable) rows(tables []*schema.Table) iter.Seq2[*listedRow, error] 
 	ctx, device, catalog := t.conn.stop.Context, t.conn.device, t.conn.catalog
 	return func(yield func(*listedRow, error) bool) {
 		more := true
-		for _, table := range tables {
-			err := t.scan(ctx, device, catalog, table, func(row *listedRow) bool {
-				more = yield(row, nil)
-				return more
-			})
-			if more && err != nil {
-				yield(nil, err)
-			}
-			if !more || err != nil {
-				return
-			}
+		err := t.scan(ctx, device, catalog, tables, func(row *listedRow) bool {
+			more = yield(row, nil)
+			return more
+		})
+		if more && err != nil {
+			yield(nil, err)
 		}
 	}
 }

@@ -16,7 +16,7 @@ type ReturnCheck struct {
 	// Base is the schema that the transaction began with.
 	Base *schema.Catalog
 	// Conflicts visits the rows of a table that do not show as they were written, under that schema.
-	Conflicts func(table schema.TableID, visit func(merge.Conflict) bool) error
+	Conflicts func([]*schema.Table, func(*schema.Table, merge.Conflict) bool) error
 }
 
 // Transaction fails if a statement or a schema change of the open transaction has missed such rows.
@@ -74,7 +74,7 @@ func (r ReturnCheck) refuse(later *schema.Catalog, isHarmless func(failed [][16]
 			continue
 		}
 		missed := false
-		err := r.Conflicts(t.ID, func(c merge.Conflict) bool {
+		err := r.Conflicts([]*schema.Table{t}, func(_ *schema.Table, c merge.Conflict) bool {
 			failed := t.Releases(next, c.Values)
 			missed = len(failed) > 0 && (isHarmless == nil || !isHarmless(failed))
 			return !missed

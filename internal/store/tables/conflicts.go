@@ -14,25 +14,23 @@ import (
 	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// Unsettled visits a table's conflicts, in an order that is the same on every replica, until visit returns false.
+// Unsettled visits the conflicts of some of the state's tables, in an order that is the same on every replica, until visit returns false.
 // It reads the writes of each row whose past is not plain.
 // S must come from Flush. It is safe on any goroutine.
-func Unsettled(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(conflict.Conflict) bool) error {
-	if s.Catalog == nil || s.Catalog.TableByID(id) == nil {
-		return fmt.Errorf("there is no table with id %v", id)
-	}
+func Unsettled(ctx context.Context, s *State, log *oplog.Reader, listed []*schema.Table, visit func(conflict.Conflict) bool) error {
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		source, t := newConflictSource(f), f.tableOf(s.Catalog.TableByID(id))
-		for _, key := range source.conflictingKeys(ctx, t, s.cleared) {
-			for _, c := range source.conflictsAt(t, key, anyWrite) {
-				if !f.db.ok(log.Err()) || !visit(c) {
-					return
+		source, barred := newConflictSource(f), f.barredKeys()
+		for _, declared := range listed {
+			t := f.tableOf(f.catalog.TableByID(declared.ID))
+			for _, key := range source.conflictingKeys(ctx, s, t, barred[t.ID]) {
+				for _, c := range source.conflictsAt(t, key, anyWrite) {
+					if !f.db.ok(log.Err()) || !visit(c) {
+						return
+					}
 				}
+				f.db.ok(ctx.Err())
+				source.trim()
 			}
-			if !f.db.ok(ctx.Err()) {
-				return
-			}
-			source.trim()
 		}
 	})
 	if err != nil {

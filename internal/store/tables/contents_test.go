@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/long"
@@ -142,7 +143,7 @@ func (r *run) contents(tables *Tables) map[string][]string {
 		}
 		if hidden := "the hidden rows of " + t.Name; t.MayHideRows() {
 			all[hidden] = nil
-			check(r.t, Conflicts(r.t.Context(), s, r.log(), t.ID, func(c merge.Conflict) bool {
+			check(r.t, Conflicts(r.t.Context(), s, r.log(), []*schema.Table{t}, func(_ *schema.Table, c merge.Conflict) bool {
 				all[hidden] = append(all[hidden], fmt.Sprint(c))
 				return true
 			}))

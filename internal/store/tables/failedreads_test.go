@@ -73,10 +73,10 @@ var readingJobs = map[string]readingJob{
 		var list strings.Builder
 		s := r.flushes[0]
 		for _, t := range s.Catalog.Tables {
-			err = errors.Join(err, Conflicts(ctx, s, r.log(), t.ID, func(c merge.Conflict) bool {
+			err = errors.Join(err, Conflicts(ctx, s, r.log(), []*schema.Table{t}, func(_ *schema.Table, c merge.Conflict) bool {
 				fmt.Fprintln(&list, c.Values, c.Hidden)
 				return true
-			}), Unsettled(ctx, s, r.log(), t.ID, func(c conflict.Conflict) bool {
+			}), Unsettled(ctx, s, r.log(), []*schema.Table{t}, func(c conflict.Conflict) bool {
 				fmt.Fprintln(&list, c.Kind, c.Write.ID)
 				return true
 			}))

@@ -7,30 +7,31 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/lsm"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/pages"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
-// Conflicts visits each row of a table that exists, and breaks a foreign key, fails a filter or has lost
-// a UNIQUE value, until visit returns false. It reads the merge state of every row. S must
-// come from Flush. It is safe on any goroutine.
-func Conflicts(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(merge.Conflict) bool) error {
-	isConflicting := func(t *table, row *merge.Row) bool {
-		return !row.Shown || slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
-	}
-	return visitRows(ctx, s, log, id, isConflicting, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
-		return visit(f.conflictOf(t, key, row))
+// Conflicts visits each row of some of the state's tables that exists, and breaks a foreign key, fails a filter or has lost
+// a UNIQUE value, until visit returns false. S must come from Flush. It is safe on any goroutine.
+func Conflicts(ctx context.Context, s *State, log *oplog.Reader, listed []*schema.Table, visit func(*schema.Table, merge.Conflict) bool) error {
+	return visitSuspects(ctx, s, log, listed, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
+		return row.Shown && !t.hasNulled(row) || visit(t.Table, f.conflictOf(t, key, row))
 	})
 }
 
 // HiddenLives is Conflicts for the hidden lives of the keys that have had several.
-func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID, visit func(merge.Conflict) bool) error {
-	isDivided := func(_ *table, row *merge.Row) bool { return row.IsDivided() }
-	return visitRows(ctx, s, log, id, isDivided, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
+func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, listed []*schema.Table, visit func(*schema.Table, merge.Conflict) bool) error {
+	return visitSuspects(ctx, s, log, listed, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
+		if !row.IsDivided() {
+			return true
+		}
 		family := f.fetchedFamilyOf(t, key, row)
 		for _, life := range family.lives {
 			if row.Shown && row.IsMember(life.Name) {
@@ -38,7 +39,7 @@ func HiddenLives(ctx context.Context, s *State, log *oplog.Reader, id schema.Tab
 			}
 			c := f.conflictOfLife(t, key, row, family, life)
 			c.Life, c.Hidden = op.MakeLives(life.Name), true
-			if !visit(c) {
+			if !visit(t.Table, c) {
 				return false
 			}
 		}
@@ -54,22 +55,32 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 		return err
 	}
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+		m := f.planMigration(next, forwards)
+		var shaken []string
 		var suspects []lsm.Entry
-		f.rows.eachShard(f.options.CacheBytes, func(rows []lsm.Entry) {
-			for _, row := range rows {
-				if f.numbered[tableNumber(row.Key)] != nil && !f.own.decode(row.Value).IsOneLife() {
-					suspects = append(suspects, lsm.Entry{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value)})
-				}
+		for _, t := range f.tables {
+			if m.rejudged[t.layout] {
+				m.addDescendants(t)
 			}
-		})
+		}
+		for _, t := range f.tables {
+			if !m.rejudged[t.layout] {
+				continue
+			}
+			f.eachSuspect(t, func(key string, row *merge.Row) bool {
+				if shaken = append(shaken, key); !row.IsOneLife() {
+					suspects = append(suspects, lsm.Entry{Key: []byte(key), Value: row.Append(nil)})
+				}
+				return true
+			})
+		}
 		if len(suspects) == 0 {
 			return
 		}
 		slices.SortFunc(suspects, func(a, b lsm.Entry) int { return bytes.Compare(a.Key, b.Key) })
 		former, source := maps.Clone(f.numbered), newConflictSource(f)
 		f.db.begin()
-		f.adopt(next, forwards)
-		f.parted.review(f)
+		f.rehearse(next, shaken)
 		for _, suspect := range suspects {
 			t := former[tableNumber(suspect.Key)]
 			for _, c := range f.rejoined(suspect, source) {
@@ -81,6 +92,24 @@ func Rejoining(ctx context.Context, s *State, log *oplog.Reader, next *schema.Ca
 		return fmt.Errorf("rehearse the schema change: %w", err)
 	}
 	return nil
+}
+
+// rehearse adopts a catalog under which every row that shows stays so, and judges only some keys again. Those must include every suspect
+// whose constraints change. Afterwards the merge state is right, and the app's tables are of no use.
+func (f *fold) rehearse(next *schema.Catalog, keys []string) {
+	f.db.forget()
+	f.describe(next)
+	f.db.do(sandbox.DropDerived)
+	for _, l := range f.layouts {
+		f.db.do(l.Shape.Abandon)
+		l.Columns, l.Constraints = nil, nil
+	}
+	for _, t := range f.tables {
+		f.db.do(func(conn *sqlite3.Conn) error { return t.layout.Shape.Complete(conn, t.Table, func() {}) })
+	}
+	f.unshow(keys)
+	f.rejudge(keys)
+	f.parted.review(f)
 }
 
 // rejoined compares a row with the state that it had before the change. See Rejoining.
@@ -129,28 +158,19 @@ func (s *conflictSource) mayHaveReplaced(inserts []merge.Stamp, hidden *merge.Li
 	})
 }
 
-// visitRows visits the wanted ones among a table's rows that exist, in an order that is the same on every replica.
-func visitRows(ctx context.Context, s *State, log *oplog.Reader, id schema.TableID,
-	isWanted func(*table, *merge.Row) bool, visit func(*fold, *table, []op.Value, *merge.Row) bool,
-) error {
-	if s.Catalog == nil || s.Catalog.TableByID(id) == nil {
-		return fmt.Errorf("there is no table with id %v", id)
-	}
+// visitSuspects visits the suspects of some tables that exist and are followed, in an order that is the same on every replica.
+func visitSuspects(ctx context.Context, s *State, log *oplog.Reader, listed []*schema.Table, visit func(*fold, *table, []op.Value, *merge.Row) bool) error {
 	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
-		t := f.tableOf(s.Catalog.TableByID(id))
-		var keys []string
-		f.scanRows(t, func(key []op.Value, row *merge.Row) {
-			if row.Exists() && isWanted(t, row) && !f.hides(t, key) {
-				keys = append(keys, string(t.layout.appendKey(nil, key)))
-			}
-		})
-		slices.Sort(keys)
-		for _, key := range keys {
-			row := f.own.decode(f.rows.peek(key))
-			if f.db.err != nil || !visit(f, t, decodeKey(nil, []byte(key)), row) {
+		for _, declared := range listed {
+			t := f.tableOf(f.catalog.TableByID(declared.ID))
+			wantsMore := f.eachSuspect(t, func(key string, row *merge.Row) bool {
+				defer f.rows.trim(f.options.CacheBytes)
+				primary := decodeKey(nil, []byte(key))
+				return f.hides(t, primary) || visit(f, t, primary, row)
+			})
+			if !wantsMore {
 				return
 			}
-			f.rows.trim(f.options.CacheBytes)
 		}
 	})
 	if err != nil {

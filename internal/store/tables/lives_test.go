@@ -221,7 +221,7 @@ func TestTheConflictsOfACrowdedRowShareTheirEarlierCounts(t *testing.T) {
 	r, send := crowdedStock(t)
 	send(slices.Repeat(op.Rows{waterWith(op.First)}, crowd))
 	s, listed, lists := r.flushed(), 0, map[**conflict.Write]bool{}
-	check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.TableByNumber(waterWith(op.First).Table).ID, func(c conflict.Conflict) bool {
+	check(t, Unsettled(t.Context(), s, r.log(), []*schema.Table{s.Catalog.TableByNumber(waterWith(op.First).Table)}, func(c conflict.Conflict) bool {
 		others := c.Others()
 		if listed++; len(others) != listed {
 			t.Fatalf("conflict %d has clashed with %d writes", listed, len(others))

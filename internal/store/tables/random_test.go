@@ -556,7 +556,7 @@ func (r *run) conflicts() string {
 	var list strings.Builder
 	s := r.flushed()
 	for _, t := range s.Catalog.Tables {
-		check(r.t, Conflicts(context.Background(), s, r.log(), t.ID, func(c merge.Conflict) bool {
+		check(r.t, Conflicts(context.Background(), s, r.log(), []*schema.Table{t}, func(_ *schema.Table, c merge.Conflict) bool {
 			fmt.Fprintf(&list, "%s %v %v %x\n", t.Name, c.Values, c.Hidden, c.Broken)
 			return true
 		}))

@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
+	"golang.org/x/sync/errgroup"
 
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/store/pages"
 )
 
-// _tw_suspects lists the keys that may have conflicts, so that a list of those need not read the others. A key is
-// added once it has been hidden, deleted or inserted twice, or a change has saved its counter back. None is taken out.
+// _tw_suspects lists the keys that may have conflicts or several lives, so that a search for those need not read the others. A key is added
+// once it has been hidden, deleted or inserted twice, a foreign key of it has read NULL, or a change has saved its counter back. None is taken out.
 const (
 	addSuspect  literal = `INSERT OR IGNORE INTO _tw_suspects VALUES (?)`
 	getSuspects literal = `SELECT key FROM _tw_suspects WHERE key > ? AND key < ?`
@@ -45,33 +49,73 @@ func (f *fold) suspectsIn(t *table) (keys []string) {
 	return keys
 }
 
-// barredKeysIn has the keys of a table that barred operations write, unless no query shows their groups.
-func (f *fold) barredKeysIn(t *table) map[string]bool {
-	keys := map[string]bool{}
+// eachSuspect visits the suspects of a table that exist, in the order of their keys, until visit returns false.
+func (f *fold) eachSuspect(t *table, visit func(key string, row *merge.Row) bool) bool {
+	for _, key := range f.suspectsIn(t) {
+		if row := f.own.decode(f.rows.peek(key)); f.db.err != nil || row.Exists() && !visit(key, row) {
+			return false
+		}
+	}
+	return true
+}
+
+// barredKeys has, by table, the keys that barred operations write, unless no query shows their groups.
+func (f *fold) barredKeys() map[schema.TableID]map[string]bool {
+	keys := map[schema.TableID]map[string]bool{}
 	f.readEach(slices.Collect(f.view.Barred().All()), func(o *rowsOp) bool {
 		for i := range o.rows {
-			if c := &o.rows[i]; o.catalog.TableByNumber(c.Table).ID == t.ID && !f.hides(t, op.ReadValues(nil, c.Key)) {
-				keys[f.keyOfChange(o, c)] = true
+			c := &o.rows[i]
+			t := f.catalog.TableByID(o.catalog.TableByNumber(c.Table).ID)
+			if t == nil || f.hides(f.tableOf(t), op.ReadValues(nil, c.Key)) {
+				continue
 			}
+			if keys[t.ID] == nil {
+				keys[t.ID] = map[string]bool{}
+			}
+			keys[t.ID][f.keyOfChange(o, c)] = true
 		}
 		return true
 	})
 	return keys
 }
 
-// conflictingKeys lists, in order, the keys of a table that have conflicts, and those that have barred writes.
-func (s *conflictSource) conflictingKeys(ctx context.Context, t *table, cleared *clearedKeys) (keys []string) {
-	const batch = 1 << 17 // so that some keys are cleared, however many there are to sort
+// conflictingKeys lists, in order, the keys of a table that have conflicts, and those that have barred writes. The source is a fork of state.
+// Many suspects are shared out among further forks.
+func (s *conflictSource) conflictingKeys(ctx context.Context, state *State, t *table, barred map[string]bool) []string {
+	const share, mostForks = 8192, 8
 	f := s.fold
-	barred := f.barredKeysIn(t)
-	suspects := slices.DeleteFunc(f.suspectsIn(t), func(key string) bool { return barred[key] || cleared.has(key, f.position) })
-	keys = slices.Collect(maps.Keys(barred))
+	suspects := slices.DeleteFunc(f.suspectsIn(t), func(key string) bool { return barred[key] || state.cleared.has(key, f.position) })
+	found := make([][]string, max(1, min(len(suspects)/share, runtime.NumCPU(), mostForks)))
+	partOf := func(n int) []string { return suspects[len(suspects)*n/len(found) : len(suspects)*(n+1)/len(found)] }
+	var forks errgroup.Group
+	for n := 1; n < len(found); n++ {
+		forks.Go(func() error {
+			return onFork(ctx, state, f.log, func(fork *fold, _ *pages.Conn) {
+				found[n] = newConflictSource(fork).conflictingAmong(ctx, fork.tableOf(t.Table), partOf(n), state.cleared)
+			})
+		})
+	}
+	defer forks.Wait() // The fold's guard ends this call at an error.
+	found[0] = s.conflictingAmong(ctx, t, partOf(0), state.cleared)
+	f.db.ok(forks.Wait())
+	keys := slices.AppendSeq(slices.Concat(found...), maps.Keys(barred))
+	slices.Sort(keys)
+	return keys
+}
+
+// conflictingAmong lists those of some suspects that have conflicts, and clears those that have been removed on purpose.
+func (s *conflictSource) conflictingAmong(ctx context.Context, t *table, suspects []string, cleared *clearedKeys) (keys []string) {
+	const batch = 1 << 15 // so that some keys are cleared, however many there are to sort
+	f := s.fold
 	for some := range slices.Chunk(suspects, batch) {
-		for _, key := range s.byFirstInsert(t, some) {
+		for _, suspect := range s.byFirstInsert(t, some) {
 			if !f.db.ok(ctx.Err()) {
 				return nil
 			}
-			row := s.rowWith(t, key)
+			if suspect.state != nil {
+				s.lastKey, s.lastState = suspect.key, suspect.state
+			}
+			row := s.rowWith(t, suspect.key)
 			var restsOn []string
 			for table, primary := range s.scan.GroundsOfRemoval(row, mostKeysCleared-1) {
 				restsOn = append(restsOn, string(f.layoutFor(table).appendKey(nil, primary)))
@@ -80,29 +124,41 @@ func (s *conflictSource) conflictingKeys(ctx context.Context, t *table, cleared 
 				partition, _ := t.PartitionOf(row.Key)
 				cleared.add(append(restsOn, partition), f.position)
 			} else if len(s.scan.In(row, anyWrite)) > 0 {
-				keys = append(keys, key)
+				keys = append(keys, suspect.key)
 			}
 			s.trim()
 		}
 	}
-	slices.Sort(keys)
 	return keys
 }
 
+// A readSuspect is a key with its merge state, unless that is large, and the position of its first insert.
+type readSuspect struct {
+	key   string
+	state []byte
+	first Pos
+}
+
 // byFirstInsert sorts those of some keys that may have conflicts, so that a large operation is decoded once for all its rows.
-func (s *conflictSource) byFirstInsert(t *table, keys []string) []string {
-	f, first := s.fold, map[string]Pos{}
+func (s *conflictSource) byFirstInsert(t *table, keys []string) (suspects []readSuspect) {
+	const keptBytes = 256
+	f := s.fold
 	for _, key := range keys {
-		if row := s.rowAt(key); !f.hides(t, decodeKey(nil, []byte(key))) && s.isSuspect(key, row) {
-			inserts, err := row.Inserts(&f.own.archive, f.own)
-			f.db.ok(asDamage(err))
-			first[key] = f.position
-			for _, insert := range inserts {
-				first[key] = min(first[key], insert.Pos)
-			}
+		row := s.rowAt(key)
+		if f.following.Limited && f.hides(t, decodeKey(nil, []byte(key))) || !s.isSuspect(key, row) {
+			continue
 		}
+		inserts, err := row.Inserts(&f.own.archive, f.own)
+		f.db.ok(asDamage(err))
+		suspect := readSuspect{key: key, first: f.position}
+		if len(s.lastState) <= keptBytes {
+			suspect.state = s.lastState
+		}
+		for _, insert := range inserts {
+			suspect.first = min(suspect.first, insert.Pos)
+		}
+		suspects = append(suspects, suspect)
 	}
-	keys = slices.DeleteFunc(keys, func(key string) bool { return first[key] == 0 })
-	slices.SortFunc(keys, func(a, b string) int { return cmp.Compare(first[a], first[b]) })
-	return keys
+	slices.SortStableFunc(suspects, func(a, b readSuspect) int { return cmp.Compare(a.first, b.first) })
+	return suspects
 }

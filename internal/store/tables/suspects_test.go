@@ -6,6 +6,7 @@ import (
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
@@ -28,7 +29,7 @@ func withReadings(t testing.TB, days, each int, isRemoved bool) (list func()) {
 	}
 	s := r.flushed()
 	return func() {
-		check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.Table("readings").ID, func(c conflict.Conflict) bool {
+		check(t, Unsettled(t.Context(), s, r.log(), []*schema.Table{s.Catalog.Table("readings")}, func(c conflict.Conflict) bool {
 			t.Errorf("%v is listed", c.Write.ID)
 			return false
 		}))
@@ -67,7 +68,7 @@ func TestAMergeInOneGroupHasNoOtherGroupsRemovedRowsExaminedAgain(t *testing.T) 
 			must(author.New(r.ledger.Desk()).WriteAnswer(founder, 2, op.Merge{}, op.Receipt{}, group))
 			r.commit()
 			s := r.flushed()
-			check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.Table("t").ID, func(conflict.Conflict) bool { return true }))
+			check(t, Unsettled(t.Context(), s, r.log(), []*schema.Table{s.Catalog.Table("t")}, func(conflict.Conflict) bool { return true }))
 		})
 	}
 	if other, own := mergeAndList("south"), mergeAndList("north"); other > 5*rows || own < 5*rows {
@@ -98,7 +99,7 @@ func TestListingConflictsTakesWorkInProportionToTheUsesOfAKey(t *testing.T) {
 		return testing.AllocsPerRun(1, func() {
 			listed := 0
 			for table := range 2 {
-				check(t, Unsettled(t.Context(), s, r.log(), s.Catalog.TableByNumber(table).ID, func(conflict.Conflict) bool {
+				check(t, Unsettled(t.Context(), s, r.log(), []*schema.Table{s.Catalog.TableByNumber(table)}, func(conflict.Conflict) bool {
 					listed++
 					return true
 				}))
@@ -123,5 +124,15 @@ func TestBugTheFirstListOfConflictsExaminesNoRemovedRow(t *testing.T) {
 	})
 	if first > 5*rows {
 		t.Errorf("the first list takes %.0f allocations for %d rows", first, rows)
+	}
+}
+
+func BenchmarkFirstListOfConflicts(b *testing.B) {
+	const days, each = 30, 10_000
+	for range b.N {
+		b.StopTimer()
+		list := withReadings(b, days, each, true)
+		b.StartTimer()
+		list()
 	}
 }

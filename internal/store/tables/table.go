@@ -100,6 +100,11 @@ func (t *table) null(values []op.Value, row *merge.Row) {
 	}
 }
 
+// hasNulled reports whether one of a row's foreign keys reads NULL.
+func (t *table) hasNulled(row *merge.Row) bool {
+	return slices.ContainsFunc(t.parents, func(fk *foreignKey) bool { return row.Nulled(fk.slot) })
+}
+
 // A columnMask has a bit for each of the first 63 columns, and one for the rest.
 type columnMask uint64
 

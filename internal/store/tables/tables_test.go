@@ -400,7 +400,7 @@ func TestConflictsListsWhatIsHiddenOrNulled(t *testing.T) {
 	r.expect(`SELECT * FROM t`, `2 7 NULL NULL`, `4 NULL 2 NULL`)
 
 	var got []string
-	check(t, Conflicts(context.Background(), r.flushed(), r.log(), r.state.Catalog.Tables[0].ID, func(c merge.Conflict) bool {
+	check(t, Conflicts(context.Background(), r.flushed(), r.log(), []*schema.Table{r.state.Catalog.Tables[0]}, func(_ *schema.Table, c merge.Conflict) bool {
 		got = append(got, fmt.Sprint(c.Values, c.Hidden, len(c.Broken), len(c.Lost)))
 		return true
 	}))
