@@ -124,6 +124,30 @@ func migrating(ctx context.Context, s *shown, request func() (replica.Result, er
 	return result, err
 }
 
+// scanAhead runs a check of a schema change against the rows, if those are many, with no lock and no limit of time. A check
+// under the context that it returns reads only the rows that have been written since.
+func scanAhead(ctx context.Context, s *shown, check func(context.Context) error) (context.Context, error) {
+	latest := s.current()
+	isLarge := latest.IsLarge()
+	if latest.Release(); !isLarge {
+		return ctx, nil
+	}
+	ctx = sandbox.RememberingScans(ctx)
+	return ctx, check(ctx)
+}
+
+// scanAheadOf is scanAhead for the changes of the schema with which a transaction begins.
+func scanAheadOf(ctx context.Context, s *shown, statements []sandbox.Statement) (context.Context, error) {
+	return scanAhead(ctx, s, func(ctx context.Context) error {
+		draft, err := s.newDraft(sandbox.Client)
+		if err != nil {
+			return err
+		}
+		defer draft.Close()
+		return draft.RunWhile(ctx, statements, changesSchema)
+	})
+}
+
 // rebuilt is the latest snapshot once no rebuild is under way, for work on all the tables. The caller releases it.
 func (s *shown) rebuilt(ctx context.Context) (*replica.Snapshot, error) {
 	return s.watch(isRebuilt).wait(ctx)

@@ -210,3 +210,24 @@ func TestACrashDuringARebuildLosesNothing(t *testing.T) {
 		t.Errorf("verifying gave %+v", report)
 	}
 }
+
+func TestARowThatIsWrittenAfterTheScanForAChangeIsCheckedToo(t *testing.T) {
+	t.Parallel()
+	for change, meanwhile := range map[string]string{
+		`ALTER TABLE site ALTER CHECK (name <> 'x') TO (name <> 'y')`: `UPDATE site SET name = 'y' WHERE id = 2`,
+		`CREATE UNIQUE INDEX one ON other (a)`:                        `INSERT INTO other (id, a) VALUES (1, 1)`,
+		`CREATE INDEX size ON item (abs(n))`:                          `INSERT INTO item (name, n) VALUES ('pit', -9223372036854775808)`,
+	} {
+		h := withRows(t, 1)
+		must(h.answer(h.ctx(), `INSERT INTO other (id, b) VALUES (7, zeroblob(900000))`))
+		must(h.answer(h.ctx(), `INSERT INTO other (id, b) VALUES (8, zeroblob(900000))`))
+		ctx := must(scanAheadOf(h.ctx(), &h.shown, statementsOf(change)))
+		if !h.shown.last().IsLarge() {
+			t.Fatal("the database is too small for a scan ahead")
+		}
+		must(h.answer(h.ctx(), meanwhile))
+		if _, err := h.writeSlowly(&write{ctx: ctx, statements: statementsOf(change)}); err == nil {
+			t.Errorf("%s was taken after %s", change, meanwhile)
+		}
+	}
+}

@@ -156,7 +156,12 @@ func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Resu
 	return result, rows, err
 }
 
-func (t *Tx) run(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+func (t *Tx) run(ctx context.Context, st sandbox.Statement) (_ sandbox.Result, err error) {
+	if !t.isWriting() && t.mode != ReadOnly && changesSchema(st) {
+		if ctx, err = scanAheadOf(ctx, &t.node.shown, []sandbox.Statement{st}); err != nil {
+			return sandbox.Result{Tally: st.Tally}, err
+		}
+	}
 	if !t.isWriting() && sandbox.IsWrite(st.SQL) {
 		if err := t.lock(ctx); err != nil {
 			return sandbox.Result{Tally: st.Tally}, err

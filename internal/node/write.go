@@ -44,7 +44,12 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
 		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
 		if slices.ContainsFunc(statements, changesSchema) {
-			return migrating(ctx, &n.shown, func() (replica.Result, error) { return n.writeSlowly(w) })
+			return migrating(ctx, &n.shown, func() (_ replica.Result, err error) {
+				if w.ctx, err = scanAheadOf(ctx, &n.shown, statements); err != nil {
+					return replica.Result{}, err
+				}
+				return n.writeSlowly(w)
+			})
 		}
 		if len(statements) > limit.QuickStatements {
 			return n.writeSlowly(w)

@@ -149,8 +149,8 @@ func (t *Table) NewRisks(old *Table) []Risk {
 }
 
 // RowsOf spells a query that gives the rows of an earlier state of the table with this one's columns, for Risks to be tried on.
-// Literal spells a value.
-func (t *Table) RowsOf(old *Table, literal func(op.Value) string) string {
+// From names the table, with any condition on its rows. Literal spells a value.
+func (t *Table) RowsOf(old *Table, from string, literal func(op.Value) string) string {
 	s := speller{catalog: t.catalog, table: t, dialect: storedDialect}
 	var list []string
 	var waiting []*Column
@@ -163,7 +163,7 @@ func (t *Table) RowsOf(old *Table, literal func(op.Value) string) string {
 			waiting = append(waiting, c)
 		}
 	}
-	query := "SELECT " + strings.Join(list, ", ") + " FROM main." + s.name(old.Name)
+	query := "SELECT " + strings.Join(list, ", ") + " FROM " + from
 	for len(waiting) > 0 { // Each round adds the new generated columns that read none that is still missing.
 		isMissing := func(id ColumnID) bool { return slices.Contains(waiting, t.anyColumnByID(id)) }
 		var later []*Column
