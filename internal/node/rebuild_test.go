@@ -219,8 +219,9 @@ func TestARowThatIsWrittenAfterTheScanForAChangeIsCheckedToo(t *testing.T) {
 		`CREATE INDEX size ON item (abs(n))`:                          `INSERT INTO item (name, n) VALUES ('pit', -9223372036854775808)`,
 	} {
 		h := withRows(t, 1)
-		must(h.answer(h.ctx(), `INSERT INTO other (id, b) VALUES (7, zeroblob(900000))`))
-		must(h.answer(h.ctx(), `INSERT INTO other (id, b) VALUES (8, zeroblob(900000))`))
+		for range 5 {
+			must(h.answer(h.ctx(), `INSERT INTO other (b) VALUES (zeroblob(500000))`))
+		}
 		ctx := must(scanAheadOf(h.ctx(), &h.shown, statementsOf(change)))
 		if !h.shown.last().IsLarge() {
 			t.Fatal("the database is too small for a scan ahead")
