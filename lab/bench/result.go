@@ -144,7 +144,7 @@ func printTable(w io.Writer, list reflect.Value) {
 }
 
 // moreIsBetter lists the figures whose worst is their least.
-var moreIsBetter = []string{"rate_reached", "join_ops_per_s", "machine_idle_percent"}
+var moreIsBetter = []string{"rate_reached", "join_ops_per_s", "calls_per_s", "machine_idle_percent"}
 
 // Combine gives the median of each figure (the worse of the middle two, of an
 // even number), with the worst under "worst" and everything under "runs".

@@ -32,7 +32,7 @@ func main() {
 	root := &cobra.Command{Use: "tidewatch-lab", Short: "Benchmarks for Tidewatch", SilenceUsage: true, SilenceErrors: true}
 	benchmarks := &cobra.Command{Use: "bench", Short: "Run a benchmark", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	benchmarks.AddCommand(fieldCommand(), overloadCommand(), crowdCommand(), hubsCommand(), rejoinCommand(), photosCommand(), backlogCommand(),
+	benchmarks.AddCommand(fieldCommand(), overloadCommand(), crowdCommand(), hubsCommand(), decisionsCommand(), rejoinCommand(), photosCommand(), backlogCommand(),
 		stormCommand(), equivocateCommand(), hostileCommand(), thiefCommand(), historyCommand(), callsCommand(), migrateCommand())
 	root.AddCommand(benchmarks, reportCommand(), pastCommand(), publishCommand(), simCommand())
 	err := root.ExecuteContext(ctx)
