@@ -1,0 +1,404 @@
+package decide
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/testing/long"
+)
+
+// This is a model check of the handover. It explores every history of up to so many writes by a decider, a witness, two superiors and
+// their successors. Before each write, its device may have received any part of the history that is closed under ancestry. That
+// covers every delay, split and crash: a device that dies is one that writes no more, and a superior may begin again after any step.
+//
+// Each device acts by the methods of group, as the service does. Only the order of Appoint's steps is written here again.
+
+// An actor is a running device.
+type actor uint8
+
+const (
+	desk      actor = iota // the first decider
+	office                 // the first witness, whom the lead appoints again
+	lead                   // who made the first appointment
+	chief                  // another superior
+	van                    // whom the lead appoints to decide
+	boat                   // whom the chief appoints to decide and to witness
+	deskAgain              // the desk's key, on a disk from before the first call
+	actors
+)
+
+var actorNames = [actors]string{"desk", "office", "lead", "chief", "van", "boat", "desk again"}
+
+func (a actor) key() op.Key {
+	if a == deskAgain {
+		return desk.key()
+	}
+	return op.Key{byte(a) + 1}
+}
+
+type verb uint8
+
+const (
+	decides verb = iota + 1
+	witnesses
+	asks
+	stops
+	passes // The superior finds that it may go ahead. That is no write, and no other device learns of it.
+	revokes
+	appoints
+	withdraws
+)
+
+var verbNames = []string{"", "decides", "witnesses", "asks", "stops for", "goes ahead", "revokes", "appoints", "withdraws"}
+
+// A slot names an event by its actor and its place among the actor's, so that one history has one spelling.
+type slot uint8
+
+const slotsEach = 8
+
+func (s slot) actor() actor     { return actor(s / slotsEach) }
+func (s slot) pos() replica.Pos { return replica.Pos(s) + 2 } // The first term is at 1.
+func (s slot) tag() string      { return string(rune('A' + s)) }
+
+// A slots is a set.
+type slots uint64
+
+func (s slots) has(at slot) bool { return s&(1<<at) != 0 }
+
+func (s slots) all(yield func(slot) bool) {
+	for ; s != 0 && yield(slot(bits.TrailingZeros64(uint64(s)))); s &= s - 1 {
+	}
+}
+
+func slotsOf(a actor) slots { return (1<<slotsEach - 1) << (a * slotsEach) }
+
+type event struct {
+	past   slots
+	keeps  slots // what a revocation keeps of its target's
+	verb   verb
+	of     slot  // the decision that is witnessed, or the request that is answered
+	number uint8 // the turn of a decision, or the term of a request or an appointment
+	after  uint8 // an appointment's last turn
+	target actor // whom a revocation ends, or whom a superior that goes ahead must fence; actors for nobody
+}
+
+// rules says which fault the model has, and which safeguard a control takes away.
+type rules struct {
+	mostWrites int
+	hasTwin    bool // deskAgain runs
+
+	needsWitness                                       bool // A superior goes ahead only if the witness has stopped.
+	ignoresRivals, ignoresQuorum, skipsFence, keepsAny bool
+}
+
+type checker struct {
+	rules
+	events  [actors * slotsEach]event
+	written slots
+	writes  int
+
+	histories, handovers int
+	violation            string
+}
+
+func (c *checker) withPast(at slot) slots { return c.events[at].past | 1<<at }
+
+func (c *checker) isCancelled(at slot, known slots) bool {
+	for r := range known.all {
+		if e := &c.events[r]; e.verb == revokes && e.target.key() == at.actor().key() && !e.keeps.has(at) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) inCausalOrder(known slots) []slot {
+	return slices.SortedStableFunc(known.all, func(a, b slot) int {
+		return bits.OnesCount64(uint64(c.events[a].past)) - bits.OnesCount64(uint64(c.events[b].past))
+	})
+}
+
+// groupOf is what an audit makes of some events.
+func (c *checker) groupOf(known slots) *group {
+	g := newGroup("north")
+	g.addTerm(term{signed: signed{pos: 1, signer: lead.key()}, number: 1, decider: desk.key(), witness: office.key()})
+	for _, at := range c.inCausalOrder(known) {
+		if c.isCancelled(at, known) {
+			continue
+		}
+		switch e, by := &c.events[at], (signed{pos: at.pos(), signer: at.actor().key()}); e.verb {
+		case decides:
+			g.addBlock(block{signed: by, batch: at.tag(), first: int64(e.number), last: int64(e.number)})
+		case witnesses:
+			g.addWitness(e.of.tag(), int64(c.events[e.of].number))
+		case asks:
+			g.addRequest(request{by, int64(e.number), at.tag()})
+		case stops:
+			g.addStop(e.of.tag(), by.signer)
+		case withdraws:
+			g.dropRequests(func(r request) bool { return r.signer == by.signer })
+		case appoints:
+			t := term{signed: by, number: int64(e.number), decider: van.key(), witness: office.key(), after: int64(e.after)}
+			if at.actor() == chief {
+				t.decider, t.witness = boat.key(), boat.key()
+			}
+			g.addTerm(t)
+		}
+	}
+	return g
+}
+
+func (c *checker) precedes(earlier, later replica.Pos) bool {
+	return later > 1 && c.withPast(slot(later-2)).has(slot(earlier-2))
+}
+
+// eachView calls f with each set of events that a device could hold.
+func (c *checker) eachView(from actor, known, mustHave slots, f func(slots)) {
+	if from == actors {
+		if mustHave&^known == 0 {
+			f(known)
+		}
+		return
+	}
+	c.eachView(from+1, known, mustHave, f)
+	for at := range (c.written & slotsOf(from)).all {
+		known |= 1 << at
+		c.eachView(from+1, known, mustHave|c.events[at].past, f)
+	}
+}
+
+// pairMoves lists what a device's service would write.
+func (c *checker) pairMoves(a actor, g *group) (moves []event) {
+	if tags := g.owedStops(a.key()); len(tags) > 0 {
+		return []event{{verb: stops, of: slot(tags[0][0] - 'A')}}
+	}
+	if blocks := g.toWitness(); g.mayWitness(a.key()) && len(blocks) > 0 {
+		moves = append(moves, event{verb: witnesses, of: slot(blocks[0].pos - 2)})
+	}
+	if g.mayDecide(a.key()) && g.turns < 2 {
+		moves = append(moves, event{verb: decides, number: uint8(g.turns + 1)})
+	}
+	return moves
+}
+
+// superiorMoves lists the next steps of Appoint.
+func (c *checker) superiorMoves(a actor, known slots, g *group) []event {
+	var asked, passed *event
+	var tag string
+	for at := range (known & slotsOf(a)).all {
+		switch e := &c.events[at]; e.verb {
+		case asks:
+			asked, passed, tag = e, nil, at.tag()
+		case passes:
+			passed = e
+		case withdraws:
+			asked = nil
+		case appoints:
+			return nil
+		}
+	}
+	moves := []event{{verb: asks, number: uint8(g.number())}}
+	if asked == nil {
+		return moves
+	}
+	moves = append(moves, event{verb: withdraws})
+	isUnchanged := len(g.terms) == 1 && g.number() == int64(asked.number)
+	if passed == nil {
+		isFree := isUnchanged && (g.rivalOf(a.key()) == nil || c.ignoresRivals)
+		if isFree && (g.hasQuorum(tag) || c.ignoresQuorum) && (!c.needsWitness || g.hasStopped(tag, g.terms[0].witness)) {
+			pass := event{verb: passes, target: actors}
+			if silent := g.silentDeciders(tag); len(silent) > 0 && !c.skipsFence {
+				pass.target = actor(silent[0][0] - 1)
+			}
+			moves = append(moves, pass)
+		}
+		return moves
+	}
+	isRevoked := slices.ContainsFunc(slices.Collect(known.all), func(at slot) bool { return c.events[at].verb == revokes && c.events[at].target == passed.target })
+	if passed.target != actors && !isRevoked {
+		return append(moves, event{verb: revokes, target: passed.target, keeps: known})
+	}
+	if cuts := g.repairs(c.precedes); len(cuts) > 0 {
+		return append(moves, c.revocationOf(cuts[0], g))
+	}
+	if isUnchanged && g.isMended() {
+		moves = append(moves, event{verb: appoints, number: uint8(g.nextNumber()), after: uint8(g.turns)})
+	}
+	return moves
+}
+
+func (c *checker) revocationOf(each cut, g *group) event {
+	doomed := slot(each.firstDoomed - 2)
+	e := event{verb: revokes, target: actor(each.key[0] - 1), keeps: c.events[doomed].past & slotsOf(doomed.actor())}
+	if c.keepsAny {
+		each.lastKept = g.blocks[0].pos
+	}
+	if kept := slot(each.lastKept - 2); each.lastKept != 0 {
+		e.keeps |= c.withPast(kept) & slotsOf(kept.actor())
+	}
+	return e
+}
+
+// judge checks the promise: no witnessed decision is cancelled, and each has all the earlier ones in its past, so no turn has two.
+// Unless a key runs twice, no history halts the group either.
+func (c *checker) judge() string {
+	var told []slot
+	for at := range c.written.all {
+		if c.events[at].verb == witnesses {
+			told = append(told, c.events[at].of)
+		}
+	}
+	for _, a := range told {
+		if c.isCancelled(a, c.written) {
+			return "a witnessed decision is cancelled"
+		}
+		for _, b := range told {
+			if a != b && c.events[a].number <= c.events[b].number && (c.events[a].number == c.events[b].number || !c.events[b].past.has(a)) {
+				return "two witnessed decisions clash"
+			}
+		}
+	}
+	switch g := c.groupOf(c.written); {
+	case len(g.terms) > 1:
+		return "two terms have one number"
+	case g.fault() != "" && !c.hasTwin:
+		return "the group halts, since " + g.fault()
+	}
+	return ""
+}
+
+// isCanonical has each history explored once: by adding last the highest of the events that no other follows.
+func (c *checker) isCanonical(at slot, past slots) bool {
+	var followed slots
+	for other := range c.written.all {
+		followed |= c.events[other].past
+	}
+	return (c.written&^followed&^past)>>at == 0
+}
+
+func (c *checker) explore() {
+	c.histories++
+	if problem := c.judge(); problem != "" {
+		c.violation = problem + ":" + c.tell()
+	}
+	if c.writes == c.mostWrites {
+		return
+	}
+	c.eachView(0, 0, 0, func(known slots) {
+		var g *group
+		for a := range actors {
+			own := c.written & slotsOf(a)
+			at := slot(int(a)*slotsEach + bits.OnesCount64(uint64(own)))
+			if c.violation != "" || own&^known != 0 || at.actor() != a || a == deskAgain && !c.hasTwin || !c.isCanonical(at, known) || !c.canHold(a, known) {
+				continue
+			}
+			if g == nil {
+				g = c.groupOf(known)
+			}
+			c.move(at, known, g)
+		}
+	})
+}
+
+// canHold reports whether an actor could hold just some events: a revoked device that has heard writes nothing, and nobody
+// hears of a superior's going ahead but by its next write.
+func (c *checker) canHold(a actor, known slots) bool {
+	for at := range known.all {
+		e := &c.events[at]
+		if e.verb == revokes && e.target.key() == a.key() || e.verb == passes && at.actor() != a && !(known&slotsOf(at.actor())).has(at+1) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *checker) move(at slot, known slots, g *group) {
+	moves := c.pairMoves(at.actor(), g)
+	if at.actor() == lead || at.actor() == chief {
+		moves = append(moves, c.superiorMoves(at.actor(), known, g)...)
+	}
+	for _, e := range moves {
+		if c.violation != "" || e.verb == asks && c.requests() == 2 {
+			continue
+		}
+		writes := c.writes
+		if e.verb != passes {
+			c.writes++
+		}
+		if e.verb == appoints {
+			c.handovers++
+		}
+		e.past = known
+		c.events[at], c.written = e, c.written|1<<at
+		c.explore()
+		c.events[at], c.written, c.writes = event{}, c.written&^(1<<at), writes
+	}
+}
+
+func (c *checker) requests() (count int) {
+	for at := range c.written.all {
+		if c.events[at].verb == asks {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *checker) tell() string {
+	var story strings.Builder
+	for _, at := range c.inCausalOrder(c.written) {
+		e := &c.events[at]
+		fmt.Fprintf(&story, "\n%d: the %s %s", at, actorNames[at.actor()], verbNames[e.verb])
+		if e.verb == witnesses || e.verb == stops {
+			fmt.Fprintf(&story, " %d", e.of)
+		}
+		fmt.Fprintf(&story, ", having %v", slices.Collect(e.past.all))
+	}
+	return story.String()
+}
+
+func TestNoHandoverChangesAnAnswer(t *testing.T) {
+	for name, r := range map[string]rules{
+		"with two superiors":             {mostWrites: long.Count(8, 6)},
+		"with a decider that runs twice": {mostWrites: long.Count(7, 5), hasTwin: true, needsWitness: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &checker{rules: r}
+			c.explore()
+			t.Logf("%d histories of up to %d writes, of which %d end with a new term", c.histories, r.mostWrites, c.handovers)
+			if c.violation != "" || c.handovers == 0 {
+				t.Error(c.violation)
+			}
+		})
+	}
+}
+
+func TestTheModelFindsEachMissingSafeguard(t *testing.T) {
+	for want, r := range map[string]rules{
+		"two terms have one number":         {mostWrites: 7, ignoresRivals: true},
+		"a witnessed decision is cancelled": {mostWrites: 4, ignoresQuorum: true},
+		"the group halts":                   {mostWrites: 4, skipsFence: true},
+		// A repair must keep the witnessed branch.
+		"is cancelled": {mostWrites: 7, hasTwin: true, needsWitness: true, keepsAny: true},
+		// This is the promise's limit: a restored decider and a silent witness are two faults.
+		"witnessed decision": {mostWrites: 7, hasTwin: true},
+	} {
+		t.Run(want, func(t *testing.T) {
+			if r.mostWrites > 6 {
+				long.Test(t)
+			}
+			t.Parallel()
+			c := &checker{rules: r}
+			c.explore()
+			if t.Log(c.violation); !strings.Contains(c.violation, want) {
+				t.Errorf("none of %d histories shows it", c.histories)
+			}
+		})
+	}
+}
