@@ -23,3 +23,8 @@ var Photos string
 //
 //go:embed decisions.sql
 var Decisions string
+
+// Taking is a procedure to add to Flood, by which a volunteer takes a task that nobody has.
+//
+//go:embed taking.sql
+var Taking string

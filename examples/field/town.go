@@ -43,7 +43,8 @@ func (p *phone) call(method, path string, in, out any) error {
 // A town is the devices of the example, each with a folder under root.
 type town struct {
 	root string
-	hq   *phone // the founder
+	hq   *phone // the founder, and the witness of who gets a task
+	desk *phone // decides that, and belongs to nobody
 
 	mu     sync.Mutex
 	phones []*phone
@@ -55,13 +56,16 @@ func (t *town) found() (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := mobile.Found(dir, examples.Flood+examples.Photos); err != nil {
+	if _, err := mobile.Found(dir, examples.Flood+examples.Photos+examples.Taking); err != nil {
 		return err
 	}
 	if t.hq, err = start(dir, "", true); err != nil {
 		return err
 	}
 	if err := t.hq.call("POST", "/v1/names", map[string]string{"key": t.hq.Key(), "name": "Headquarters"}, nil); err != nil {
+		return err
+	}
+	if err := t.appointDesk(); err != nil {
 		return err
 	}
 	carla, err := t.enrol(t.hq, "Carla Moreno", "coordinator")
@@ -80,6 +84,21 @@ func (t *town) found() (err error) {
 		return err
 	}
 	return t.awaitAll()
+}
+
+func (t *town) appointDesk() error {
+	var hq tidewatch.Status
+	dir, err := os.MkdirTemp(t.root, "desk")
+	if err := errors.Join(err, t.hq.call("GET", "/v1/status", nil, &hq)); err != nil {
+		return err
+	}
+	if t.desk, err = start(dir, hq.DB.String(), false); err != nil {
+		return err
+	}
+	if _, err := t.hq.Appoint("north", t.desk.Key(), t.hq.Key(), false); err != nil {
+		return err
+	}
+	return t.desk.AddPeer(hq.Addrs[0])
 }
 
 // start opens a replica that stays on this machine.
@@ -186,7 +205,7 @@ func (t *town) find(id string) (*phone, error) {
 }
 
 func (t *town) close() {
-	for _, p := range append(t.list(), t.hq) {
+	for _, p := range append(t.list(), t.desk, t.hq) {
 		if p != nil && p.Replica != nil {
 			p.Close()
 		}

@@ -107,10 +107,13 @@ export interface Person {
   left: number | null;
 }
 
-/** The schema's roles, from the highest. */
+/** The roles that people have, from the highest. */
 const ranks = ["founder", "steward", "lead", "coordinator", "volunteer", "observer"];
 
-export const outranks = (role: string, other: string) => ranks.indexOf(role) < ranks.indexOf(other);
+/** Any other role, such as a decider's, gives nothing in the app. */
+const rankOf = (role: string) => ranks.includes(role) ? ranks.indexOf(role) : ranks.length;
+
+export const outranks = (role: string, other: string) => rankOf(role) < rankOf(other);
 export const rolesBelow = (role: string) => ranks.filter((other) => outranks(role, other));
 
 export const peopleSql = (where: string) => `
@@ -144,6 +147,8 @@ interface World {
   /** The groups of which this phone may lack rows. "*" stands for any that it does not know. */
   unsynced: string[];
   layout: Layout;
+  /** Whether the schema has examples/taking.sql. */
+  hasTaking: boolean;
 }
 
 const context = createContext<World | null>(null);
@@ -211,11 +216,12 @@ interface WorldProps extends Pick<World, "status" | "isStopped"> {
 }
 
 export function WorldProvider(props: WorldProps) {
-  const { rows, loading } = useLive("SELECT name FROM sqlite_master WHERE name = 'reports'");
-  return loading ? <p className="empty">Starting…</p> : <LaidOutWorld {...props} layout={rows.length > 0 ? withGroups : withoutGroups} />;
+  const { rows, loading } = useLive<{ name: string }>("SELECT name FROM sqlite_master WHERE name IN ('reports', 'takers')");
+  const has = (table: string) => rows.some(({ name }) => name === table);
+  return loading ? <p className="empty">Starting…</p> : <LaidOutWorld {...props} layout={has("reports") ? withGroups : withoutGroups} hasTaking={has("takers")} />;
 }
 
-function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { layout: Layout }) {
+function LaidOutWorld({ status, isStopped, layout, hasTaking, children }: WorldProps & Pick<World, "layout" | "hasTaking">) {
   const { key, allowance } = status;
   const listed = useLive<Person>(peopleSql("key = ?"), [key]);
   const { shelters, unsynced } = useShelters(layout, status);
@@ -237,14 +243,14 @@ function LaidOutWorld({ status, isStopped, layout, children }: WorldProps & { la
 
   const holds = (role: string, group: string) => group !== "" && live.some((grant) => covers(grant, group) && !outranks(role, grant.role));
   const orgs = [...new Set(live.flatMap(groupsOf))].toSorted();
-  const best = grants.filter((grant) => !org || covers(grant, org)).toSorted((a, b) => b.live - a.live || ranks.indexOf(a.role) - ranks.indexOf(b.role))[0];
+  const best = grants.filter((grant) => !org || covers(grant, org)).toSorted((a, b) => b.live - a.live || rankOf(a.role) - rankOf(b.role))[0];
   const me: Me = {
     ...best ?? nobody, // a grant that was cancelled is not listed
     acts_as: grants.find((grant) => covers(grant, org) && grant.acts_as === status.acts_as)?.acts_as ?? key, // a later group may know only the key
     name: status.name ?? null, left: allowance && Number(allowance.left) / Number(allowance.each),
     org, orgs, chooseOrg, holds, reports: holds("volunteer", org), coordinates: holds("coordinator", org),
   };
-  return <context.Provider value={{ me, status, isStopped, shelters, unsynced, layout }}>{children}</context.Provider>;
+  return <context.Provider value={{ me, status, isStopped, shelters, unsynced, layout, hasTaking }}>{children}</context.Provider>;
 }
 
 export const nameOf = ({ key, name }: { key: string; name?: string | null }) => name ?? `Device ${key.slice(0, 6)}`;

@@ -70,6 +70,7 @@ export function yourChange(change?: RowChange): string {
 }
 
 export function describeChange({ table, verb, row, sets }: RowChange): string {
+  if (table === "calls") return "Asked for a task";
   const what = { shelters: "the shelter", reports: "the headcount", supplies: String(row[3]), tasks: "a task", assignments: "an assignment", photos: "a photo" }[table] ?? "a name";
   if (verb === "delete") return `Removed ${what}`;
   if (verb === "insert" && table !== "supplies" && table !== "reports") return `Added ${what}`;

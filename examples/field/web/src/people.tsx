@@ -20,7 +20,7 @@ export function People() {
   const [search, setSearch] = useState("");
   const [picked, setPicked] = useState<Person>();
   const [inviting, setInviting] = useState(false);
-  const everyone = useRows<Person>(peopleSql("scope = ?"), [me.org]);
+  const everyone = useRows<Person>(peopleSql("scope = ? AND role <> 'decider'"), [me.org]);
   const found = everyone.filter((p) => nameOf(p).toLowerCase().includes(search.trim().toLowerCase()));
   const open = everyone.find((p) => p.key === picked?.key && p.role === picked.role);
   const namesakes = (person: Person) => everyone.filter((p) => p.live && p.name && p.name === person.name && p.key !== person.key).length;

@@ -1,4 +1,4 @@
-import { ChevronRight, MapPin, Plus, X } from "lucide-react";
+import { ChevronRight, Plus, X } from "lucide-react";
 import { useState } from "react";
 import { useTidewatch } from "tidewatch/react";
 
@@ -6,14 +6,8 @@ import { Empty, nameOf, nameSql, peopleSql, type Person, useRows, useWorld, useW
 import { Choice, Confirm, Form, type Option, Sheet, useAttempt } from "./parts";
 import { Photos } from "./photos";
 import { useSteady } from "./steady";
-
-interface Task {
-  org: string;
-  id: string;
-  title: string;
-  priority: number;
-  place: string;
-}
+import { isWaiting, taker, TasksToTake } from "./taking";
+import { Heading, idOf, openTasks, type Task } from "./task";
 
 type Move = [status: string, action: string];
 
@@ -26,6 +20,13 @@ const stages: Record<string, { label: string; tone: string; next?: Move; back?: 
   declined: { label: "Declined", tone: "off", back: ["accepted", "I can after all"] },
 };
 
+/** A task that volunteers have taken is had again only by taking it again, since another may have done so meanwhile. */
+function stageOf({ status, taker }: { status: string; taker: string | null }, me: string) {
+  const stage = stages[status]!;
+  if (status === "accepted" && taker === me) return { ...stage, label: "Yours", tone: "good" };
+  return status === "declined" && taker !== null ? { ...stage, back: undefined } : stage;
+}
+
 interface Assignment {
   task: string;
   key: string;
@@ -35,30 +36,18 @@ interface Assignment {
   live: number;
 }
 
-const idOf = ({ org, id }: Pick<Task, "org" | "id">) => JSON.stringify([org, id]);
-
-const openTasks = "tasks t JOIN shelters s ON (s.org, s.id) = (t.shelter_org, t.shelter) AND t.status = 'open'";
-
 export function useMyTasks() {
-  return useRows<Task & { status: string }>(
-    `SELECT t.org, t.id, t.title, t.priority, s.name AS place, a.status
-     FROM ${openTasks} JOIN assignments a ON (a.org, a.task) = (t.org, t.id) WHERE a.volunteer = ?
+  const { me, hasTaking } = useWorld();
+  return useRows<Task & { status: string; taker: string | null }>(
+    `SELECT t.org, t.id, t.title, t.priority, s.name AS place, a.status, ${hasTaking ? taker : "NULL"} AS taker
+     FROM ${openTasks} JOIN assignments a ON (a.org, a.task) = (t.org, t.id) WHERE a.volunteer = ? ${hasTaking ? `AND NOT ${isWaiting}` : ""}
      ORDER BY a.status IN ('done', 'declined'), t.priority, t.title`,
-    [useWorld().me.acts_as],
-  );
-}
-
-function Heading({ task }: { task: Task }) {
-  return (
-    <span className="grow">
-      <b>{task.title}</b>
-      <small><MapPin />{task.place}{task.priority === 1 && <em> · Urgent</em>}</small>
-    </span>
+    [me.acts_as],
   );
 }
 
 export function Tasks() {
-  const { me } = useWorld(), write = useWrite(), mine = useSteady(useMyTasks(), idOf);
+  const { me, hasTaking } = useWorld(), write = useWrite(), mine = useSteady(useMyTasks(), idOf);
   const [attempt, problem] = useAttempt();
   const answer = (task: Task, status: string) =>
     attempt(() => write("UPDATE assignments SET status = ? WHERE org = ? AND task = ? AND volunteer = ?", [status, task.org, task.id, me.acts_as]));
@@ -68,7 +57,7 @@ export function Tasks() {
       {problem}
       {mine.length === 0 && !me.coordinates && <Empty>Nothing is assigned to you.</Empty>}
       {mine.map((task) => {
-        const { label, tone, next, back } = stages[task.status]!;
+        const { label, tone, next, back } = stageOf(task, me.acts_as);
         return (
           <article className="card" data-steady key={`${task.org}/${task.id}`}>
             <div className="spread"><Heading task={task} /><span className={`chip ${tone}`}>{label}</span></div>
@@ -82,6 +71,7 @@ export function Tasks() {
           </article>
         );
       })}
+      {hasTaking && me.reports && !me.coordinates && <TasksToTake />}
       {me.coordinates ? <Board /> : <WhoMakesTasks />}
       <DoneLately />
     </section>

@@ -1,0 +1,66 @@
+package field_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/e2e/internal/browser"
+	"tidewatch.example/tidewatch/examples"
+)
+
+func TestOfTwoVolunteersWhoTakeATaskOneGetsIt(t *testing.T) {
+	const take = "Take: Set up a phone-charging table"
+	b := browser.New(t)
+	town := start(t, "field").URL
+	sam, vera := pickUp(b, town+"sam", "light"), pickUp(b, town+"vera", "light")
+	for _, control := range []string{"Up to date", "Work offline", "Tasks", take} {
+		vera.Press(control)
+	}
+	vera.See("Highfield Leisure Waiting It is not yours yet")
+	vera.Picture("field-waiting")
+
+	sam.Front().Press("Tasks")
+	sam.Press(take)
+	sam.See("Highfield Leisure Yours")
+	vera.Front().Press("Offline")
+	vera.Press("Go back online")
+	vera.See("Highfield Leisure Taken")
+	vera.Picture("field-taken")
+
+	sam.Front().Press("I can't: Set up")
+	vera.Front().Press(take)
+	vera.See("Highfield Leisure Yours")
+	sam.Front().See("Highfield Leisure Declined")
+	sam.SeeNo("I can after all")
+}
+
+func TestATaskIsNotYoursUntilItsDecisionIsWitnessed(t *testing.T) {
+	schema := examples.FloodGroups + strings.Replace(examples.Taking, ") DECIDED BY", ") PARTITION BY (org) DECIDED BY", 1)
+	b, w := browser.New(t), foundHamletWith(t, schema)
+	desk, _ := w.enrol(w.hq, "volunteer", "north", "Desk")
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	w.exec(w.hq, `INSERT INTO tasks (org, id, title, shelter_org, shelter) VALUES ('north', 'roof', 'Mend the roof', 'north', 'gym')`)
+	must(w.hq.Appoint(t.Context(), tidewatch.Appointment{Group: "north", Decider: desk.Key(), Witness: w.hq.Key()}))
+	must(w.hq.Grant(t.Context(), tidewatch.Grant{Key: vera.Key(), Role: "decider", Scope: "north"})) // A spare's role makes nobody a coordinator.
+	w.carry(w.hq, vera)
+	phone := w.hold(b, vera, dir)
+	phone.pressEach("Tasks", "Take: Mend the roof")
+	phone.See("Waiting", "Only a coordinator")
+
+	must(desk.Import(t.Context(), bytes.NewReader(must(phone.replica.CallBytes("POST", "/v1/export", nil))), 0, nil))
+	has := func(db *tidewatch.DB, table string) func() bool {
+		return func() bool { return len(must(db.Query(t.Context(), "SELECT 1 FROM "+table)).Rows) > 0 }
+	}
+	phone.Until("the desk has decided", has(desk, "takers"))
+	w.exec(w.hq, `UPDATE tasks SET title = 'Mend the roof today'`)
+	phone.receive(desk)
+	phone.receive(w.hq)
+	phone.See("Nothing is assigned to you", "Mend the roof today Riverside Gym Waiting")
+
+	w.carry(desk, w.hq)
+	phone.Until("the decision is witnessed", has(w.hq, "witnessed"))
+	phone.receive(w.hq)
+	phone.See("Riverside Gym Yours")
+}

@@ -1,0 +1,56 @@
+// Taking a task that nobody has, with the procedure of examples/taking.sql. The group's decider gives it to one volunteer.
+
+import { useTidewatch } from "tidewatch/react";
+
+import { useRows, useWorld } from "./data";
+import { useAttempt } from "./parts";
+import { useSteady } from "./steady";
+import { Heading, idOf, openTasks, type Task } from "./task";
+
+/** The answers to this phone's calls for the task `t`. */
+const myCalls = "answers c WHERE c.org = t.org AND c.caller = author() AND c.name = 'take_task' AND c.args ->> 'task' = t.id";
+
+/** The decider's assignment shows before it is witnessed, and may yet be cancelled. So the task is not this phone's while its call is pending. */
+export const isWaiting = `EXISTS (SELECT 1 FROM ${myCalls} AND c.state = 'pending')`;
+
+/** Who last took the task `t`. */
+export const taker = "(SELECT volunteer FROM takers WHERE org = t.org AND task = t.id)";
+
+const assigned = "SELECT 1 FROM assignments a WHERE (a.org, a.task) = (t.org, t.id) AND a.status <> 'declined'";
+
+type Standing = "free" | "waiting" | "taken";
+
+export function TasksToTake() {
+  const db = useTidewatch(), { me } = useWorld();
+  const [attempt, problem, busy] = useAttempt();
+  const listed = useRows<Task & { standing: Standing }>(
+    `SELECT * FROM (
+       SELECT t.org, t.id, t.title, t.priority, s.name AS place, CASE
+         WHEN ${isWaiting} THEN 'waiting'
+         WHEN NOT EXISTS (${assigned}) THEN 'free'
+         WHEN EXISTS (SELECT 1 FROM ${myCalls} AND c.state = 'refused') AND NOT EXISTS (${assigned} AND a.volunteer = author()) THEN 'taken'
+       END AS standing FROM ${openTasks} WHERE t.org = ?
+     ) WHERE standing NOT NULL ORDER BY priority, title`,
+    [me.org],
+  );
+  const tasks = useSteady(listed, idOf);
+  const take = (task: Task) => attempt(() => db.call("take_task", task.org, { task: task.id }, { waitMs: 0, stale: true }));
+  return (
+    <>
+      {tasks.length > 0 && <h3>Tasks to take</h3>}
+      {problem}
+      {tasks.map((task) => (
+        <article className="card" data-steady key={task.id}>
+          <div className="spread">
+            <Heading task={task} />
+            {task.standing === "waiting" && !task.isGone && <span className="chip warn">Waiting</span>}
+            {task.standing === "taken" && <span className="chip off">Taken</span>}
+            {task.standing === "free" && <button className="small" disabled={task.isGone || busy} aria-label={`Take: ${task.title}`} onClick={() => take(task)}>Take</button>}
+          </div>
+          {task.standing === "waiting" && !task.isGone && <p className="quiet">It is not yours yet. The answer comes once this phone reaches your group's desk.</p>}
+          {task.standing === "taken" && <p className="quiet">Someone else has this task.</p>}
+        </article>
+      ))}
+    </>
+  );
+}
