@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/decide"
+	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -78,4 +80,18 @@ func (d deciding) stageSeries(ctx context.Context, now time.Time, latest *replic
 	})
 }
 
-func (d deciding) Attend() (done func()) { return func() {} }
+func (d deciding) Attend() (done func()) {
+	d.attention.waiters.Add(1)
+	return func() { d.attention.waiters.Add(-1) }
+}
+
+// attention counts those who wait for a call, a decision or an answer. An answer takes three hops, and would wait at each.
+type attention struct{ waiters atomic.Int32 }
+
+// apply has a replica that someone waits for go by its own spare time alone, unless it has a hub's many links.
+func (a *attention) apply(c pace.Conditions, links int) pace.Conditions {
+	if a.waiters.Load() > 0 && links <= limit.StepLinks {
+		c.Cadence.IsThrifty, c.MachineLoad = false, 0
+	}
+	return c
+}

@@ -185,6 +185,7 @@ type Node struct {
 	sought      atomic.Pointer[soughtPeers] // as of the last review
 
 	inbox       *inbox
+	attention   attention
 	projector   *projector
 	speculator  *speculator
 	forecaster  forecaster

@@ -52,7 +52,7 @@ func (n *Node) step() *transport.Mesh {
 	} else {
 		n.pacer.NoteStep(wasDue, time.Now())
 	}
-	n.gaps = n.pacer.Gaps(pace.Conditions{Cadence: n.engine.Cadence(), MachineLoad: tuning.MachineLoad(), DiskTakes: n.load.diskTook})
+	n.gaps = n.pacer.Gaps(n.attention.apply(pace.Conditions{Cadence: n.engine.Cadence(), MachineLoad: tuning.MachineLoad(), DiskTakes: n.load.diskTook}, len(n.links)))
 	n.history.ShowEvery = n.gaps.Save
 	n.load.noteStep(now, more || n.pacer.IsStarved())
 	strain := n.pacer.Strain(now, more && n.history.Lag(now) > 0)
