@@ -9,6 +9,7 @@ import "slices"
 // A search that has read a good share of what lies between the two gives way to one pass over all of that, in order.
 type Ancestry struct {
 	lacks map[wordAndChain]lack
+	spare []Pos // for the parents of the operation that is being visited
 }
 
 // A word is 64 adjacent positions, named by the first. A search may meet millions, and has a bit for each.
@@ -66,10 +67,11 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		if e.Depth <= sought.Depth || isOutsideGroup {
 			continue
 		}
-		record, err := log.Read(p)
+		record, err := log.readInto(a.spare, p)
 		if err != nil {
 			return false
 		}
+		a.spare = record.Parents
 		visited[w] = spent(w) | bit
 		from := len(stack)
 		if !hasLeapt[e.Author] {

@@ -237,12 +237,15 @@ func (r *Reader) frameOf(p Pos) (int64, error) {
 var frameBuffers = sync.Pool{New: func() any { return new([frameBytes]byte) }}
 
 // Read returns the record at p.
-func (r *Reader) Read(p Pos) (Record, error) {
+func (r *Reader) Read(p Pos) (Record, error) { return r.readInto(nil, p) }
+
+// readInto uses the memory of spare for the Parents.
+func (r *Reader) readInto(spare []Pos, p Pos) (Record, error) {
 	s, err := r.SkimAt(p)
 	if err != nil {
 		return Record{}, err
 	}
-	return r.withParents(nil, &s)
+	return r.withParents(spare, &s)
 }
 
 // SkimAt is Read for a caller that needs few of the parents, or none. At the peak rate they are most of a Read's cost.
