@@ -2,16 +2,19 @@ package authority
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync"
+
+	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 // A spending is the sum of some changes to accounts' live costs. It is immutable, and nil if nothing has been spent.
 //
 // It is a list of layers, the newest first, each under half as large as the next. An account's cost is the sum of its
-// changes in all of them. So a write's change is copied about once for each layer, and the collector has few pointers to follow.
+// changes in all of them. So a write's change is copied about once for each layer, and the large layers lie outside the collected heap.
 type spending struct {
-	changes []costChange // by grant and chain, at most one for each account
+	changes flat.Array[costChange] // by grant and chain, at most one for each account
 	older   *spending
 }
 
@@ -36,10 +39,14 @@ func (s *spending) plus(changes []costChange) *spending {
 	layer := slices.Clone(changes)
 	slices.SortFunc(layer, costChange.compare)
 	layer = sumChanges(layer[:0], layer, nil)
-	for ; s != nil && 2*len(layer) >= len(s.changes); s = s.older {
-		layer = sumChanges(make([]costChange, 0, len(layer)+len(s.changes)), layer, s.changes)
+	merged := flat.Of(layer)
+	for ; s != nil && 2*merged.Len() >= s.changes.Len(); s = s.older {
+		sums := flat.Make[costChange](merged.Len() + s.changes.Len())
+		sums.Shorten(len(sumChanges(sums.Items()[:0], merged.Items(), s.changes.Items())))
+		runtime.KeepAlive(merged)
+		merged = sums
 	}
-	return &spending{layer, s}
+	return &spending{merged, s}
 }
 
 // sumChanges merges two sorted lists into an empty one, which then has one change for each account.
@@ -64,12 +71,13 @@ func sumChanges(sums, a, b []costChange) []costChange {
 // under lists the live cost of each of a grant's accounts.
 func (s *spending) under(g GrantID) (costs []costChange) {
 	for ; s != nil; s = s.older {
-		from, _ := slices.BinarySearchFunc(s.changes, costChange{accountKey: accountKey{grant: g}}, costChange.compare)
+		changes := s.changes.Items()
+		from, _ := slices.BinarySearchFunc(changes, costChange{accountKey: accountKey{grant: g}}, costChange.compare)
 		to := from
-		for to < len(s.changes) && s.changes[to].grant == g {
+		for to < len(changes) && changes[to].grant == g {
 			to++
 		}
-		costs = sumChanges(nil, costs, s.changes[from:to])
+		costs = sumChanges(nil, costs, changes[from:to])
 	}
 	return costs
 }

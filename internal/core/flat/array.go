@@ -36,6 +36,9 @@ func Make[T any](length int) Array[T] {
 	return Array[T]{items: make([]T, length)}
 }
 
+// Of returns an array that takes over a slice, which stays in the heap.
+func Of[T any](items []T) Array[T] { return Array[T]{items: items} }
+
 // Reserve returns an empty array with room for so many items.
 func Reserve[T any](room int) Array[T] { return new(Array[T]).withCapacity(room) }
 
@@ -94,6 +97,9 @@ func (a *Array[T]) Truncate(length int) {
 		*a = a.withCapacity(2 * length)
 	}
 }
+
+// Shorten is Truncate for an array whose later items have never been set. It leaves their memory untouched.
+func (a *Array[T]) Shorten(length int) { a.items = a.items[:length] }
 
 // Reuse empties the array. Unlike Truncate, it keeps the room if that was well used.
 func (a *Array[T]) Reuse() {
