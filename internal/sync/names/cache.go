@@ -71,6 +71,16 @@ func (c *Cache) find(name *wire.Name) *slot {
 	return nil
 }
 
+// Warm warms what Get will read for the names of some entries: see package flat.
+func (c *Cache) Warm(entries []wire.Entry) {
+	for i := range entries {
+		flat.Touch(c.newestLike(&entries[i].Name))
+	}
+	for i := range entries {
+		flat.Touch(c.slot(*c.newestLike(&entries[i].Name)))
+	}
+}
+
 // Get returns an operation's index and its id, which is valid until the next Put. The index is
 // zero if the name is not cached.
 func (c *Cache) Get(name *wire.Name) (dag.Index, *op.ID) {
