@@ -103,8 +103,7 @@ func (l *latest) copyIDs(ids []op.ID, of []Index) int {
 		if end-i >= Index(len(known)) {
 			return n
 		}
-		id := known[(i-first)&mask] // A direct copy would be a call, since the two might overlap.
-		ids[n] = id
+		ids[n].Set(&known[(i-first)&mask])
 	}
 	return len(of)
 }

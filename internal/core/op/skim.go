@@ -1,6 +1,7 @@
 package op
 
 import (
+	"slices"
 	"unsafe"
 
 	"tidewatch.example/tidewatch/internal/core/codec"
@@ -18,11 +19,24 @@ func Skim(b []byte) (*Op, error) { return parse(b, true) }
 // the Parents, which at the peak rate are twenty times the size of all else. The caller
 // knows them in some shorter way, and must call WithParents before Encode.
 func SkimParts(h Header, parents []ID, rest []byte) (*Op, error) {
+	return skimParts(h, listOf(parents), rest)
+}
+
+func skimParts(h Header, parents parentList, rest []byte) (*Op, error) {
 	o, err := assemble(h, parents, rest, true)
 	if err == nil {
 		o.Parents = nil
 	}
 	return o, err
+}
+
+// A Skimmer keeps its memory from one operation to the next. The zero Skimmer is ready for use.
+type Skimmer struct{ sorted []ID }
+
+// Skim is SkimParts for parents in any order. It keeps neither slice.
+func (s *Skimmer) Skim(h Header, parents []ID, rest []byte) (*Op, error) {
+	s.sorted = slices.Grow(s.sorted[:0], len(parents))[:len(parents)]
+	return skimParts(h, sortInto(s.sorted, parents), slices.Clone(rest))
 }
 
 // WithParents returns o with the parents that SkimParts was given, which it keeps.

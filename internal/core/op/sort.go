@@ -12,19 +12,45 @@ import (
 // Every operation that arrives has its parents sorted, and they are hundreds. Ids are
 // hashes, so a radix sort on their first two bytes leaves hardly any out of place.
 func AppendSorted(dst, ids []ID) []ID {
-	const few = 10
 	dst = slices.Grow(dst, len(ids))[:len(dst)+len(ids)]
-	sorted := dst[len(dst)-len(ids):]
+	sortInto(dst[len(dst)-len(ids):], ids)
+	return dst
+}
+
+// A parentList is an operation's parents, with what one pass over them finds.
+type parentList struct {
+	ids         []ID
+	sum         uint64 // see Op.ParentsSum
+	isAscending bool   // strictly
+}
+
+func listOf(ids []ID) parentList {
+	list := parentList{ids: ids, isAscending: true}
+	var last uint64
+	for i := range ids {
+		word := ids[i].Word()
+		if last >= word && i > 0 && !less(&ids[i-1], &ids[i]) {
+			list.isAscending = false
+		}
+		list.sum, last = list.sum+word, word
+	}
+	return list
+}
+
+// sortInto fills sorted with ids.
+func sortInto(sorted, ids []ID) parentList {
+	const few = 10
 	if few < len(ids) && len(ids) <= limit.Parents {
 		sortByTwoBytes(sorted, ids)
 	} else {
 		copy(sorted, ids)
 	}
 	// Ids can be ground to share their first bytes, which must not make this quadratic.
-	if !insertionSort(sorted, few*few) {
-		slices.SortFunc(sorted, ID.Compare)
+	if sum, isSorted := insertionSort(sorted, few*few); isSorted {
+		return parentList{sorted, sum, true}
 	}
-	return dst
+	slices.SortFunc(sorted, ID.Compare)
+	return listOf(sorted)
 }
 
 // sortByTwoBytes fills sorted with ids, in the order of their first two bytes.
@@ -41,16 +67,15 @@ func sortByTwoBytes(sorted, ids []ID) {
 		bySecond[second.take(ids[i][1])%limit.Parents] = uint16(i)
 	}
 	for _, i := range bySecond[:len(ids)] {
-		// Go would copy an array through the stack, or by a call, since the two might overlap.
-		from, to := halves(&ids[i]), halves(&sorted[first.take(ids[i][0])])
-		*to.low = *from.low
-		*to.high = *from.high
+		sorted[first.take(ids[i][0])].Set(&ids[i])
 	}
 }
 
-type idHalves struct{ low, high *[16]byte }
-
-func halves(id *ID) idHalves { return idHalves{(*[16]byte)(id[:]), (*[16]byte)(id[16:])} }
+// Set copies another id, for a loop over hundreds. An assignment would go through the stack, or be a call, since the two might overlap.
+func (id *ID) Set(other *ID) {
+	*(*[16]byte)(id[:]) = *(*[16]byte)(other[:])
+	*(*[16]byte)(id[16:]) = *(*[16]byte)(other[16:])
+}
 
 // A tally has 16 bits for each value of a byte. They count the ids that have it, and then give the next such id's place.
 type tally [2 * 256]byte
@@ -74,21 +99,23 @@ func (t *tally) accumulate() {
 	}
 }
 
-// insertionSort reports whether it could sort ids in about so many swaps.
-func insertionSort(ids []ID, swaps int) bool {
+// insertionSort reports whether it could sort ids in about so many swaps, and found no two equal. It then gives the sum of their words.
+func insertionSort(ids []ID, swaps int) (sum uint64, isSorted bool) {
 	var greatest uint64
 	for i := range ids {
-		if word := ids[i].Word(); word > greatest {
+		word := ids[i].Word()
+		if sum += word; word > greatest {
 			greatest = word
 			continue
 		}
-		for j := i; j > 0 && less(&ids[j], &ids[j-1]); j-- {
+		j := i
+		for ; j > 0 && less(&ids[j], &ids[j-1]); j-- {
 			ids[j], ids[j-1] = ids[j-1], ids[j]
 			swaps--
 		}
-		if swaps < 0 {
-			return false
+		if swaps < 0 || j > 0 && ids[j] == ids[j-1] {
+			return 0, false
 		}
 	}
-	return true
+	return sum, true
 }

@@ -151,7 +151,10 @@ func (p *Pool) Awaited() *pipeline.Batch {
 }
 
 // A builder works out arrivals' forms and ids. It uses nothing of the Pool or the history.
-type builder struct{ ids, sorted []op.ID }
+type builder struct {
+	ids     []op.ID
+	skimmer op.Skimmer
+}
 
 // build builds an arrival's form, unless that has been done. The form stays nil if the record is malformed.
 func (b *builder) build(a *arrival) {
@@ -170,8 +173,7 @@ func (b *builder) build(a *arrival) {
 	if len(ids) > 0 { // Only the genesis has no parents, and its header names no database.
 		header.DB = *a.db
 	}
-	b.sorted = op.AppendSorted(b.sorted[:0], ids)
-	if form, err := op.SkimParts(header, b.sorted, a.rest); err == nil {
+	if form, err := b.skimmer.Skim(header, ids, a.rest); err == nil {
 		a.form, a.copy.ID, form.Hint = form, form.ID, &a.hint
 	}
 	a.rest, a.heldIDs = nil, nil

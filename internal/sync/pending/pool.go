@@ -117,6 +117,7 @@ type arrival struct {
 
 	// It came as a record under that catalog, or else in full form, which is verified at once.
 	record  []byte
+	room    []byte // is empty, and has the memory of record
 	catalog *[32]byte
 	hint    op.Hint
 
@@ -348,6 +349,9 @@ func (p *Pool) release(a *arrival) {
 	a.source.arrivals--
 	p.disassemble(a)
 	a.record, a.form, a.verified = nil, nil, op.Verified{}
+	if cap(a.room) > keptRecord {
+		a.room = nil
+	}
 	p.spares.arrivals.put(a, p.spares.most())
 }
 

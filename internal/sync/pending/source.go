@@ -134,6 +134,9 @@ func (s *Source) OnCatalog(m *wire.Catalog) {
 // OnHint takes the hint for the next record.
 func (s *Source) OnHint(hint *op.Hint) { s.hint = *hint }
 
+// An arrival's room has little more than twice the bytes that its link is charged for, and is used again up to keptRecord.
+const smallRecord, keptRecord = 128, 2 << 10
+
 // mostParentsBytes bounds all of a record but its rest.
 const mostParentsBytes = 48 << 10
 
@@ -147,7 +150,7 @@ func (s *Source) OnRecord(d fetch.Delivery, record []byte, hops uint8) error {
 		s.list.WantAgain(d.Number)
 		s.Waste += wasteOf(len(record))
 	default:
-		s.take(arrival{Delivery: d, hops: hops, record: slices.Clone(record), catalog: s.catalog, hint: s.hint}, len(record))
+		s.take(arrival{Delivery: d, hops: hops, record: record, catalog: s.catalog, hint: s.hint}, len(record))
 		s.hint = op.Hint{}
 	}
 	return nil
@@ -184,10 +187,17 @@ func (s *Source) OnFull(d fetch.Delivery, encoded []byte) error {
 	return nil
 }
 
+// take copies an arrival, and its record.
 func (s *Source) take(come arrival, size int) {
 	a := s.pool.spares.arrivals.take()
 	if a == nil {
 		a = new(arrival)
+	}
+	if come.room = a.room; come.record != nil {
+		if len(come.record) > cap(come.room) || len(come.record) < cap(come.room)/2-smallRecord {
+			come.room = make([]byte, 0, len(come.record)+min(len(come.record)/4, smallRecord))
+		}
+		come.record = append(come.room, come.record...)
 	}
 	*a = come
 	a.source, a.bytes = s, size+arrivalBytes
