@@ -21,7 +21,7 @@ import (
 // An overwriteWatch finds out when a concurrent write beats one of this device's latest changes.
 //
 // The tables decide that, but asking them takes a flush. So the watch asks about a change only if a writer who had not
-// seen the change has touched its row or its UNIQUE value, the fold has disturbed the row, or a verdict has changed.
+// seen the change has touched its columns or its UNIQUE value, the fold has disturbed the row, or a verdict has changed.
 // Asking needlessly costs only time.
 type overwriteWatch struct {
 	self    op.Key
@@ -44,8 +44,9 @@ type overwriteWatch struct {
 
 type ownChange struct {
 	conflict.Spot
-	key    string
-	claims []merge.Claim
+	key     string
+	columns columnSet
+	claims  []merge.Claim
 	// A change descends from the earlier ones that have the same chain and run.
 	chain     oplog.Author
 	run       int
@@ -125,7 +126,7 @@ func (w *overwriteWatch) scan(s *replica.Snapshot, tips func() []oplog.Pos) erro
 func (w *overwriteWatch) compare(log *oplog.Reader, table *schema.Table, c *op.RawChange, at merge.Stamp) {
 	if len(w.byClaim) > 0 {
 		for _, claim := range merge.Claims(table, c) {
-			w.suspectUnseen(log, w.byClaim[claim], at.Pos, math.MaxInt64)
+			w.suspectUnseen(log, w.byClaim[claim], at.Pos, wholeRow, math.MaxInt64)
 		}
 	}
 	rivals := w.byKey[string(c.Key)]
@@ -133,31 +134,30 @@ func (w *overwriteWatch) compare(log *oplog.Reader, table *schema.Table, c *op.R
 		return
 	}
 	if c.Verb != op.Update {
-		w.suspectUnseen(log, rivals, at.Pos, math.MaxInt64)
+		w.suspectUnseen(log, rivals, at.Pos, wholeRow, math.MaxInt64)
 		return
 	}
 	latestMs := at.Time + c.Lift
 	for _, anchor := range c.Anchors {
 		latestMs = max(latestMs, anchor.To)
 	}
-	for set := range c.Sets.All() {
-		if !set.Add {
-			w.suspectUnseen(log, rivals, at.Pos, latestMs)
-			return
-		}
+	if _, replaced := columnsOf(table, c); replaced != 0 {
+		w.suspectUnseen(log, rivals, at.Pos, replaced, latestMs)
 	}
 }
 
-// suspectUnseen suspects those of some changes that the operation at p had not seen, and that may not be later than a time.
-func (w *overwriteWatch) suspectUnseen(log *oplog.Reader, changes []*ownChange, p oplog.Pos, latestMs int64) {
+// suspectUnseen suspects those of some changes that the operation at p had not seen, that write one of some columns,
+// and that may not be later than a time.
+func (w *overwriteWatch) suspectUnseen(log *oplog.Reader, changes []*ownChange, p oplog.Pos, replaced columnSet, latestMs int64) {
 	var seen *ownChange // the latest that the operation had seen
 	for _, own := range slices.Backward(changes) {
 		switch {
-		case own.isSuspect || own.isSpent || own.timeMs > latestMs:
+		case own.isSuspect || own.isSpent || own.columns&replaced == 0 || own.timeMs > latestMs:
 		case seen != nil && seen.follows(own):
 		case w.hasSeen(log, p, own):
 			seen = own
 		default:
+			w.pasts[[2]oplog.Pos{p, own.Pos}] = false // which spares the tables a search
 			w.suspect(own)
 		}
 	}
@@ -219,6 +219,7 @@ func (w *overwriteWatch) readOwn(s *replica.Snapshot, p oplog.Pos, isSuspect boo
 			return
 		}
 		own := &ownChange{Spot: conflict.Spot{Pos: p, Place: at.Place}, key: string(c.Key), chain: e.Author, run: w.runs, timeMs: at.Time + c.Lift}
+		own.columns, _ = columnsOf(table, c)
 		for _, claim := range merge.Claims(table, c) {
 			own.claims = append(own.claims, claim)
 		}

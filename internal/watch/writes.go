@@ -59,3 +59,22 @@ func (r *writeReader) visitRecord(log *oplog.Reader, view *ledger.View, p oplog.
 	}
 	return nil
 }
+
+// A columnSet has a bit for each column's id. Some columns share a bit, so sets that meet may have no column in common.
+type columnSet uint64
+
+const wholeRow = ^columnSet(0)
+
+// columnsOf gives the columns that a change writes, and those of them in which it can replace another change's value.
+func columnsOf(table *schema.Table, c *op.RawChange) (written, replaced columnSet) {
+	if c.Verb != op.Update {
+		return wholeRow, wholeRow
+	}
+	for set := range c.Sets.All() {
+		bit := columnSet(1) << (table.Columns[set.Column].ID[0] % 64)
+		if written |= bit; !set.Add {
+			replaced |= bit
+		}
+	}
+	return written, replaced
+}
