@@ -106,7 +106,7 @@ func TestPhones(t *testing.T) {
 	}
 	t.Parallel()
 	if netns.IsIsolated() {
-		play(t, story.Phones, program(t))
+		play(t, story.Phones(12), program(t))
 		return
 	}
 	ran, err := netns.IsolateWith(t.Context(), t.Output(), "-test.run=^TestPhones$")

@@ -14,14 +14,16 @@ import (
 	"tidewatch.example/tidewatch/check/wire"
 )
 
-// Phones is played in a process that netns.Isolate has started.
-var Phones = Story{"under load: phones behind NAT, on hubs that lie and fail", []int{1, 4, 6, 7, 8, 17, 23, 25, 42, 83, 114, 122, 128, 129}, phonesBehindNAT}
+// Phones is a story of so many phones, from 12 to 240. It is played in a process that netns.Isolate has started.
+func Phones(count int) Story {
+	promises := []int{1, 4, 6, 7, 8, 17, 23, 25, 42, 83, 114, 122, 128, 129}
+	return Story{"under load: phones behind NAT, on hubs that lie and fail", promises, func(s *stage) { phonesBehindNAT(s, count) }}
+}
 
 const (
-	honestHubs    = 4
-	phonesInGroup = 4
-	// reportGap is how long a phone rests between writes.
-	reportGap = 60 * time.Millisecond
+	honestHubs = 4
+	// reportGap is the time between the writes of all the phones together.
+	reportGap = 5 * time.Millisecond
 )
 
 var phoneGroups = []string{"north", "south", "east"}
@@ -37,12 +39,13 @@ type field struct {
 	backups map[*device]func()
 }
 
-func phonesBehindNAT(s *stage) {
+func phonesBehindNAT(s *stage, phones int) {
+	require(phones >= 12 && phones <= 240, "the story takes 12 to 240 phones, and not %d", phones)
 	f := &field{stage: s, random: rand.New(rand.NewPCG(s.Seed, 0)), reporters: map[string]*reporter{}, backups: map[*device]func(){}}
 	net := newInternet()
 	defer net.close()
 	defer f.close()
-	f.setUp(net)
+	f.setUp(net, phones)
 	faults := f.faults()
 	for _, name := range shuffled(f.random, slices.Sorted(maps.Keys(faults))) {
 		f.lie()
@@ -75,7 +78,7 @@ func shuffled[T any](random *rand.Rand, list []T) []T {
 	return list
 }
 
-func (f *field) setUp(net *internet) {
+func (f *field) setUp(net *internet, phones int) {
 	founder := f.found(tallies)
 	for n := range honestHubs {
 		hub := f.device(fmt.Sprint("hub ", n))
@@ -92,7 +95,7 @@ func (f *field) setUp(net *internet) {
 		must(err)
 		f.liars = append(f.liars, hub)
 	}
-	for n := range phonesInGroup * len(phoneGroups) {
+	for n := range phones {
 		phone := f.device(fmt.Sprint("phone ", n))
 		phone.host = net.hiddenHost()
 		founder.grant(phone, "member", groupOfPhone(n))
@@ -110,7 +113,7 @@ func (f *field) setUp(net *internet) {
 	}
 	founder.kill()
 	for n, phone := range f.phones {
-		f.reporters[phone.name] = phone.startReporter(groupOfPhone(n), reportGap)
+		f.reporters[phone.name] = phone.startReporter(groupOfPhone(n), time.Duration(phones)*reportGap)
 	}
 	f.awaitDelivery()
 	for _, d := range []*device{f.hubs[0], f.phones[1]} {

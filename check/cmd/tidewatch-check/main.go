@@ -182,22 +182,23 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 }
 
 func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	return play(ctx, flags, args, story.All)
+	return play(ctx, flags, args, func() []story.Story { return story.All })
 }
 
 func values(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	return play(ctx, flags, args, story.Values)
+	return play(ctx, flags, args, func() []story.Story { return story.Values })
 }
 
 func phones(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	if ran, err := netns.Isolate(ctx); ran {
 		return err
 	}
-	return play(ctx, flags, args, []story.Story{story.Phones})
+	count := flags.Int("phones", 12, "how many phones; with 120, each hub has so many links that it serves them in turns")
+	return play(ctx, flags, args, func() []story.Story { return []story.Story{story.Phones(*count)} })
 }
 
-// play plays some stories, a few at a time, and prints a line for each.
-func play(ctx context.Context, flags *flag.FlagSet, args []string, list []story.Story) error {
+// play plays some stories, a few at a time, and prints a line for each. It asks for the stories once it has parsed the flags.
+func play(ctx context.Context, flags *flag.FlagSet, args []string, stories func() []story.Story) error {
 	var c local.Config
 	only := flags.String("only", "", "just the stories whose names contain this")
 	flags.StringVar(&c.Released, "released", "", "the binary of the first release, for the stories of upgrades")
@@ -210,7 +211,7 @@ func play(ctx context.Context, flags *flag.FlagSet, args []string, list []story.
 	var all sync.WaitGroup
 	var broken atomic.Bool
 	slots := make(chan struct{}, max(1, *atOnce))
-	played := 0
+	list, played := stories(), 0
 	if c.Released != "" {
 		list = slices.Concat(story.Upgrades, list)
 	}
