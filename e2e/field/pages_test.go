@@ -79,7 +79,7 @@ func TestAPageFromAnotherOriginFollowsFiftyQueries(t *testing.T) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(fifty)) }))
 	defer site.Close()
 	schema := filepath.Join(t.TempDir(), "list.sql")
-	must(0, os.WriteFile(schema, guide("sql"), 0o600))
+	must(0, os.WriteFile(schema, []byte(`CREATE TABLE groceries (item TEXT PRIMARY KEY, wanted COUNTER);`), 0o600))
 	start(t, "tidewatch", "init", "--dir", dir, "--schema", schema)
 	start(t, "tidewatch", "serve", "--dir", dir, "--no-discovery", "--allow-origin", site.URL)
 
