@@ -132,15 +132,15 @@ func TestNobodyMayReadByAnOperationThatIsStillBeingSaved(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			r := ledgertest.New(t, r.Ops()...)
 			must(r.Write(g.lead.Signer, r.Now, c.body))
-			must(r.CommitAside(r.Now, func(save func()) {
-				if r.Access(c.reader, c.credentials...).Member {
-					t.Error("the key may read before the save has ended")
-				}
-				if !r.Access(g.lead.Key()).Member {
-					t.Error("a member may not read during the save")
-				}
-				save()
-			}))
+			commit := r.Seal(r.Now)
+			if r.Access(c.reader, c.credentials...).Member {
+				t.Error("the key may read before the save has ended")
+			}
+			if !r.Access(g.lead.Key()).Member {
+				t.Error("a member may not read during the save")
+			}
+			commit.Write()
+			must(commit.Finish())
 			if !r.Access(c.reader, c.credentials...).Member {
 				t.Error("the key may not read after the save")
 			}

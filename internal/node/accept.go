@@ -90,7 +90,7 @@ func GoOn(ctx context.Context, n *Node, words coverage.Words) error {
 			}
 			n.peers.changed = true
 			n.reviewPeers(time.Now())
-			n.inbox.wake()
+			n.inbox.Wake()
 			return struct{}{}, nil
 		})
 		return n.floor.save()

@@ -29,7 +29,7 @@ func TestAnAddressOutlastsALongCutAndARestart(t *testing.T) {
 			if _, isSeen := shelter.peers.seen[hq.key]; isSeen {
 				shelter.peers.seen[hq.key] = time.Now().Add(-2 * limit.PeerMemory)
 			}
-			shelter.inbox.wake()
+			shelter.inbox.Wake()
 			return true, nil
 		}))
 		return !hasKey(hq)()

@@ -15,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/decide"
 	"tidewatch.example/tidewatch/internal/node/alert"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/transport"
@@ -39,7 +40,7 @@ type reporter struct {
 	// These have the alerts that do not follow from the log.
 	engine     *engine.Engine
 	readiness  *readiness
-	trouble    *saveTrouble
+	trouble    *save.Trouble
 	otherBuild *otherBuild
 	crowding   *transport.Crowding
 	values     *valueHost
@@ -66,7 +67,7 @@ func (r *reporter) expire() {
 
 // recent returns a recent report, which the caller must not modify.
 func (r *reporter) recent() alert.Report {
-	position, timeout := r.shown.position(), time.After(alertWait)
+	position, timeout := r.shown.Position(), time.After(alertWait)
 	for making := r.refresh(position); making != nil; {
 		select {
 		case <-making:
@@ -89,7 +90,7 @@ func (r *reporter) recent() alert.Report {
 		report.Alerts = slices.Clone(report.Alerts)
 		report.Add(a)
 	}
-	return r.trouble.addTo(r.readiness.get().addTo(report, r.key), r.key)
+	return r.trouble.AddTo(r.readiness.get().addTo(report, r.key), r.key)
 }
 
 // refresh returns nil if the last report will do for a position, and otherwise sees that a new report is being made. Making a report
@@ -106,7 +107,7 @@ func (r *reporter) refresh(wanted replica.Pos) <-chan struct{} {
 	if r.making != nil {
 		return r.making
 	}
-	position := r.shown.position()
+	position := r.shown.Position()
 	r.making = make(chan struct{})
 	r.busy.Go(func() {
 		var began time.Time
@@ -143,7 +144,7 @@ func (r *reporter) logAlerts() {
 	}
 	var logged map[subject]bool
 	for {
-		position := r.shown.position()
+		position := r.shown.Position()
 		standing := map[subject]bool{}
 		report := r.recent()
 		for _, a := range report.Alerts {
@@ -156,7 +157,7 @@ func (r *reporter) logAlerts() {
 				"enrolled_by", a.EnrolledBy.Short(), "command", a.Command)
 		}
 		logged = standing
-		if r.shown.reach(r.life, position+1) != nil {
+		if r.shown.Reach(r.life, position+1) != nil {
 			return
 		}
 		if !sleep(r.life, logGap(report.Keys)) {

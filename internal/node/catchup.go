@@ -96,7 +96,7 @@ func (c *catchUp) hasNews() bool {
 func (c *catchUp) canSave() bool {
 	n := c.node
 	isBehind := n.history.Len() > n.history.Saved() || n.engine.Orphans() > 0
-	return !(n.saves.failing && isBehind) && !c.seeker.awaitsRoom()
+	return !(n.saves.IsFailing && isBehind) && !c.seeker.awaitsRoom()
 }
 
 // hasGivenUp reports whether a replica whose floor had no objection has stopped waiting for its peers only because the time was up.
@@ -107,7 +107,7 @@ func (c *catchUp) hasGivenUp() bool {
 // beforeCommit makes durable what the peers have stated ahead of the operations that are staged. It lets go of the step's lock meanwhile.
 func (c *catchUp) beforeCommit() (err error) {
 	if c.hear(nil); !c.floor.isSaved() {
-		c.node.waitAside(func() { err = c.floor.save() })
+		c.node.saver.Aside(func() { err = c.floor.save() })
 	}
 	return err
 }
@@ -281,8 +281,8 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	if !was.caughtUp {
 		// What others have written in the root is no sign that the replica has its own groups.
 		following := n.following.Load()
-		isCurrent := !n.saves.heard.IsZero() && (following.All || len(following.unsynced) == 0)
-		deliveringUntil = earlier(deliveringUntil, n.saves.lag.until(now, peers, c.deliveries.count(now), isCurrent))
+		isCurrent := !n.saves.Heard.IsZero() && (following.All || len(following.unsynced) == 0)
+		deliveringUntil = earlier(deliveringUntil, n.lag.until(now, peers, c.deliveries.count(now), isCurrent))
 	}
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
@@ -309,7 +309,7 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 		if p.StatedUpTo > n.history.Saved() {
 			if !p.IsBusy && slices.ContainsFunc(p.Statement.Parts, isAwaited) {
 				n.history.Hurry(p.StatedUpTo)
-				isPending = isPending || !n.saves.failing
+				isPending = isPending || !n.saves.IsFailing
 			}
 			continue
 		}

@@ -40,7 +40,7 @@ func hubAndPhone(t *testing.T) (hub, phone *host) {
 func playStart(h *host, remembered ...op.Key) *playedStart {
 	h.mu.Lock()
 	h.t.Cleanup(h.mu.Unlock)
-	h.saves.heard = time.Time{}
+	h.saves.Heard = time.Time{}
 	h.floor.InheritKeepers(remembered)
 	h.catchUp = &catchUp{
 		node: h.Node, floor: h.floor, seeker: h.catchUp.seeker, isRestored: true,
@@ -242,12 +242,12 @@ func TestEndlessBacklog(t *testing.T) {
 			hub, _ := hubAndPhone(t)
 			s, second := playStart(hub), 0
 			if test.isWriting {
-				s.saves.heard = gateStart
+				s.saves.Heard = gateStart
 			}
 			for ; second < never; second++ {
 				peers := []engine.PeerStatus{delivering(second, 200, 1e9), s.whole(3, "north"), s.whole(4, "north")}[:1+test.others]
 				for range 200 * oneIf(!test.isLive) {
-					s.saves.lag.noteBacklog(after(second), 100)
+					s.lag.noteBacklog(after(second), 100)
 				}
 				state := s.review(second, peers...)
 				if state.waited != (second >= 5) || second >= 5 && s.vouches() != state.inTouch {
@@ -273,7 +273,7 @@ func TestAnOwnerWhoAcceptsAnOldDiskEndsTheWaitForTheOnlySource(t *testing.T) {
 	s.catchUp.deliveries.beginOvertime(gateStart)
 	for ; second < 1000; second++ {
 		for range 25 {
-			s.saves.lag.noteBacklog(after(second), 100)
+			s.lag.noteBacklog(after(second), 100)
 		}
 		if s.review(second, delivering(second, 25, 1e6)).waited {
 			break
@@ -302,7 +302,7 @@ func TestADroppedGroupIsNotBackUntilItsOldHeadsAreSaved(t *testing.T) {
 	}
 	i, err := phone.history.Admit(time.Now(), must(op.Verify(head)), parents, history.Arrival{})
 	isSaved, isBackEarly := phone.history.IsSaved(i), isBack()
-	phone.inbox.wake()
+	phone.inbox.Wake()
 	phone.mu.Unlock()
 	if err != nil || isSaved || isBackEarly {
 		t.Fatalf("the old head is saved: %t, and the group is back: %t, %v", isSaved, isBackEarly, err)

@@ -19,7 +19,7 @@ func (n *Node) Settle(ctx context.Context, s replica.Settlement) (replica.Result
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
 		return n.saveAct(ctx, func(now time.Time) (result replica.Result, err error) {
-			err = n.projector.withTables(func(latest *replica.Snapshot) error {
+			err = n.projector.WithTables(func(latest *replica.Snapshot) error {
 				result, err = n.replica.StageSettlement(ctx, latest, now, s)
 				return err
 			})

@@ -60,7 +60,7 @@ func (d deciding) WriteSeries(ctx context.Context, f func(*replica.Snapshot, dec
 			if err := d.CatchingUp(); err != nil {
 				return err
 			}
-			return d.projector.withTables(func(latest *replica.Snapshot) error { return d.stageSeries(ctx, now, latest, f) })
+			return d.projector.WithTables(func(latest *replica.Snapshot) error { return d.stageSeries(ctx, now, latest, f) })
 		})
 	})
 	return err

@@ -85,7 +85,7 @@ func (e enrolling) noteTickets(enrolments ...invite.Enrolment) {
 func (n *Node) Accept(ctx context.Context, maker op.ID) error {
 	return n.do(ctx, func(context.Context) error {
 		defer n.alerts.expire()
-		defer n.shown.askAgain() // The grant may change what author() gives.
+		defer n.shown.AskAgain() // The grant may change what author() gives.
 		return n.save(func(time.Time) error { return n.replica.Accept(maker) })
 	})
 }

@@ -271,7 +271,7 @@ func (w *eventfulPast) syncWith(other *host, then func(context.Context, *Node) (
 		if err := n.AddPeer(must(peer.Status()).Addrs[0]); err != nil {
 			return nil, err
 		}
-		for n.shown.position() != peer.shown.position() && ctx.Err() == nil && sleep(n.life, 5*time.Millisecond) {
+		for n.shown.Position() != peer.shown.Position() && ctx.Err() == nil && sleep(n.life, 5*time.Millisecond) {
 		}
 		return then(ctx, n)
 	}

@@ -151,7 +151,7 @@ func (w *valuedPast) drop(ctx context.Context, n *Node) (any, error) {
 	fs := n.config.Folder.(*disktest.FS).Kill()
 	aside, log := must(replica.SetAsideTips(fs, n.key)), must(oplog.Open(fs, oplog.Options{Own: n.key}))
 	defer log.Close()
-	if left := log.Len(); left < peer.shown.position() && len(aside) == 0 {
+	if left := log.Len(); left < peer.shown.Position() && len(aside) == 0 {
 		w.t.Errorf("a drop that gave %v has left %d operations, and set none aside", dropErr, left)
 	}
 	return []any{log.Len(), aside}, dropErr

@@ -154,7 +154,7 @@ func (h *host) eventually(what string, holds func() bool) {
 }
 
 func (h *host) failures() uint64 {
-	return must(locked(h.Node, func() (uint64, error) { return h.saves.failures, nil }))
+	return must(locked(h.Node, func() (uint64, error) { return h.saves.Failures, nil }))
 }
 
 func TestAFullDisk(t *testing.T) {
@@ -341,7 +341,7 @@ func TestARunawayWriteHoldsUpNeitherSyncNorClose(t *testing.T) {
 		_, err := b.Execute(b.ctx(), []sandbox.Statement{{SQL: endless}}, nil, "")
 		failed <- err
 	}()
-	b.eventually("the write starts", func() bool { return len(b.writes.turn) == 1 })
+	b.eventually("the write starts", func() bool { return len(b.saver.Queue.Turn) == 1 })
 	b.wantNotes("a", a.note("a"))
 	must(b.Begin(b.ctx())) // never ended
 	b.Close()
@@ -387,7 +387,7 @@ func TestStatusIsOfOneMoment(t *testing.T) {
 	go func() {
 		defer close(done)
 		for range 6 {
-			must(0, a.stepWith(func(now time.Time) error {
+			must(0, a.saver.Save(func(now time.Time) error {
 				for range limit.InlineShowOps + 1 {
 					must(a.replica.Author.Write(a.replica.Signer, now.UnixMilli(), op.Merge{}))
 				}
@@ -416,15 +416,15 @@ func TestNoRefusalRestsOnAWriteThatWasNotSaved(t *testing.T) {
 	a := foundHost(t)
 	a.fs.SetLimit(1)
 	failed := make(chan error)
-	a.saveMu.Lock() // so that both share a save
+	a.saver.Lock() // so that both share a save
 	for range 2 {
 		go func() {
 			_, err := a.tryNote("x")
 			failed <- err
 		}()
 	}
-	a.eventually("both are queued", func() bool { return a.writes.len() == 2 })
-	a.saveMu.Unlock()
+	a.eventually("both are queued", func() bool { return a.saver.Queue.Len() == 2 })
+	a.saver.Unlock()
 	for range 2 {
 		if err := <-failed; !disk.IsFull(err) {
 			t.Error(err)
@@ -438,7 +438,7 @@ func TestAnEmptyFolderRefusesAFileWithAnotherHeader(t *testing.T) {
 	must(0, a.Export(a.ctx(), &file, apitype.Holdings{}))
 	file.Bytes()[20] ^= 1
 	b := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
-	if _, err := b.Import(b.ctx(), &file, 0, nil); !errors.Is(err, op.ErrMalformed) || b.shown.position() > 0 {
+	if _, err := b.Import(b.ctx(), &file, 0, nil); !errors.Is(err, op.ErrMalformed) || b.shown.Position() > 0 {
 		t.Error(err)
 	}
 }

@@ -117,13 +117,13 @@ func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64,
 		n.catchUp.seeker.wake()
 		n.peers.changed = true
 		n.reviewPeers(time.Now()) // the file may have brought the database, and made the replica ready
-		n.inbox.wake()
+		n.inbox.Wake()
 		return report, err
 	})
 }
 
 func (n *Node) importChunk(ctx context.Context, im *replica.Importer, c transfer.Chunk) error {
-	take := n.appendWith
+	take := n.saver.Append
 	if c.Err != nil {
 		take = n.save // the last batch is shown before the answer
 	}

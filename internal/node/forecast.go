@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -29,7 +30,7 @@ type change struct {
 type forecaster struct {
 	ledger    *ledger.Ledger
 	shown     *shown
-	saves     *saveCounts
+	saves     *save.Meter
 	estimator replica.Estimator
 
 	// foresight is the time that the save in progress has spent on what barriers would change.
@@ -57,7 +58,7 @@ func (f *forecaster) ofImported(v ledger.Valid) *change {
 }
 
 func (f *forecaster) forecast(v ledger.Valid, isOverdue bool) (rows int, costly *change) {
-	if !f.saves.anyoneWroteLately() {
+	if !f.saves.AnyoneWroteLately() {
 		return 0, nil
 	}
 	if v.Revises() {
@@ -85,7 +86,7 @@ func (f *forecaster) forecastBarrier(v ledger.Valid, isOverdue bool) (rows int, 
 // forecastCascade counts an operation together with the others that have yet to be shown.
 func (f *forecaster) forecastCascade(v ledger.Valid) (rows int, costly *change) {
 	changes, _ := v.Op().Body.(op.Rows)
-	latest := f.shown.current()
+	latest := f.shown.Current()
 	defer latest.Release()
 	mayCascade := latest.MayCascade(v.Catalog(), changes)
 	if !mayCascade && !latest.Awaits() {
@@ -118,7 +119,7 @@ func (f *forecaster) changeOfVerdicts(next ...ledger.Valid) (rows int, costly *c
 	}
 	changed := slices.Concat(bitmap.Diff(f.ledger.Cancelled(), foreseen))
 	if len(changed) <= limit.CostlyVerdicts {
-		latest := f.shown.current()
+		latest := f.shown.Current()
 		defer latest.Release()
 		if rows := f.estimator.VerdictChanges(latest, changed, limit.CostlyRows); rows < limit.CostlyRows {
 			return rows, nil
@@ -142,7 +143,7 @@ func (f *forecaster) reconsider(v ledger.Valid) *change {
 			return costly
 		}
 	}
-	latest := f.shown.current()
+	latest := f.shown.Current()
 	defer latest.Release()
 	if f.estimator.Cascade(latest, v.Catalog(), v.Op(), limit.CostlyRows) < limit.CostlyRows {
 		return nil

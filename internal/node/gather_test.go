@@ -35,7 +35,7 @@ func TestASaveOnASlowDiskGathersAncestorsOnlyForAWhile(t *testing.T) {
 	dealer.Deal(store.Add(pens[1].Next(op.Merge{}, append(parents, withheld)...))...)
 
 	victim.mu.Lock()
-	victim.load.diskTook = 10 * diskTakes // The quick saves that come first lower it.
+	victim.saves.DiskTook = 10 * diskTakes // The quick saves that come first lower it.
 	victim.mu.Unlock()
 	status, began := must(victim.Status()), time.Now()
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)

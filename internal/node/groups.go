@@ -175,7 +175,7 @@ func (n *Node) reviewLingering() {
 	slices.Sort(lingering)
 	lingering = slices.Compact(lingering)
 	if !slices.Equal(lingering, n.replica.Ledger.Lingering()) {
-		n.inbox.wake() // The engine asks for another scope only in a step, and on an idle link none may be due.
+		n.inbox.Wake() // The engine asks for another scope only in a step, and on an idle link none may be due.
 	}
 	n.history.Linger(lingering)
 

@@ -102,10 +102,10 @@ func ExplainStale(ctx context.Context, n *Node, id op.ID) (apitype.Explanation, 
 		})
 		switch {
 		case err != nil:
-		case e.Position > int64(n.shown.position()) || isJoining:
+		case e.Position > int64(n.shown.Position()) || isJoining:
 			e.Status, e.Reason = apitype.Waiting, ""
 		default: // no verdict is told before the tables show it
-			err = n.shown.reach(ctx, saved)
+			err = n.shown.Reach(ctx, saved)
 		}
 		return e, err
 	})
@@ -127,7 +127,7 @@ func (n *Node) Log(ctx context.Context, f apitype.LogFilter) (apitype.LogPage, e
 // History lists the writes to a row.
 func (n *Node) History(ctx context.Context, table string, key []op.Value) ([]apitype.RowWrite, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) ([]apitype.RowWrite, error) {
-		latest, err := n.projector.withMergeState(ctx)
+		latest, err := n.projector.WithMergeState(ctx)
 		if err != nil {
 			return nil, err
 		}

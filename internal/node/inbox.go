@@ -12,10 +12,11 @@ import (
 
 // A plan says when the next step may begin.
 type plan struct {
-	began  time.Time // when the last step did
-	news   time.Time // the earliest, if a frame has come
-	upkeep time.Time // the earliest, if the step is only asked for
-	due    time.Time // when it begins if nothing happens, or zero for never
+	began  time.Time     // when the last step did
+	news   time.Time     // the earliest, if a frame has come
+	upkeep time.Time     // the earliest, if the step is only asked for
+	write  time.Duration // how long after began it may, if a local write is to be sent
+	due    time.Time     // when it begins if nothing happens, or zero for never
 }
 
 // An urgency says what a step is wanted for. The greater ones bring the step sooner.
@@ -72,7 +73,7 @@ func newInbox() *inbox {
 
 func (in *inbox) Connected(l *transport.Link)              { in.put(event{connected, l, nil}) }
 func (in *inbox) Received(l *transport.Link, frame []byte) { in.put(event{received, l, frame}) }
-func (in *inbox) Drained(*transport.Link)                  { in.hasten() }
+func (in *inbox) Drained(*transport.Link)                  { in.Hasten() }
 func (in *inbox) Disconnected(l *transport.Link)           { in.put(event{disconnected, l, nil}) }
 
 // collected takes a frame that the step which is about to begin has read itself.
@@ -127,21 +128,25 @@ func (in *inbox) awaitTurn(ctx context.Context) error {
 	}
 }
 
-// wake asks for a step, which nobody is waiting for.
-func (in *inbox) wake() {
+// Wake asks for a step, which nobody is waiting for.
+func (in *inbox) Wake() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.want(forUpkeep, 0)
 }
 
-// hasten asks for a step as soon as may be.
-func (in *inbox) hasten() { in.wakeWithin(limit.LeastStep) }
-
-// wakeWithin asks for a step to begin so long after the last one did, or as soon as a frame would bring one.
-func (in *inbox) wakeWithin(interval time.Duration) {
+// Hasten asks for a step as soon as may be.
+func (in *inbox) Hasten() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.want(forNews, interval)
+	in.want(forNews, limit.LeastStep)
+}
+
+// WakeForWrite asks for a step that sends a local write.
+func (in *inbox) WakeForWrite() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.want(forNews, in.plan.write)
 }
 
 func (in *inbox) want(u urgency, within time.Duration) {

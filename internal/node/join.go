@@ -29,7 +29,7 @@ type join struct {
 // beginJoin takes in an enrolment. The caller holds the step's lock.
 func (n *Node) beginJoin(grant op.ID, scope string, inviter op.Key) {
 	n.peers.join = join{grant: grant, scope: scope, inviter: inviter, isFetching: n.floor.IsOpen()}
-	n.inbox.wake()
+	n.inbox.Wake()
 }
 
 // isJoiningBy reports whether an operation is the grant of a join that has yet to bring all that the inviter had.

@@ -54,7 +54,7 @@ func probe(ctx context.Context, n *Node, member op.Key) (heads []op.ID, hasAnswe
 			return nil, false
 		case number == 0:
 			number = n.engine.Probe()
-			n.inbox.wake()
+			n.inbox.Wake()
 		case peers[at].Probed >= number:
 			return n.history.AppendIDs(nil, n.history.Heads()), true
 		}

@@ -50,7 +50,7 @@ func (n *Node) checkSync(since uint64, named []string) (state apitype.SyncState,
 	if isFirstCall {
 		n.peers.probes = n.engine.Probe()
 		since = n.peers.probeBase + n.peers.probes
-		n.inbox.wake()
+		n.inbox.Wake()
 	}
 	state = apitype.SyncState{Since: since, Awaited: []op.Key{}, Unreached: []string{}}
 	peers := n.engine.Peers()

@@ -113,7 +113,7 @@ func (s *Subscription) run(ctx context.Context) error {
 		if err := s.runInLane(ctx); !errors.Is(err, sandbox.ErrRebuilding) {
 			return err
 		}
-		if err := s.node.shown.await(ctx, isRebuilt); err != nil {
+		if err := s.node.shown.Await(ctx, isRebuilt); err != nil {
 			return err
 		}
 	}
@@ -179,7 +179,7 @@ const coverageGap = time.Second
 func (s *Subscription) awaitNews(ctx context.Context) error {
 	for {
 		brief, cancel := context.WithTimeout(ctx, coverageGap)
-		err := s.node.shown.await(brief, s.outdated)
+		err := s.node.shown.Await(brief, s.outdated)
 		cancel()
 		switch {
 		case ctx.Err() != nil:

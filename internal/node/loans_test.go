@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/testing/liar"
@@ -61,7 +62,7 @@ func TestAnIdleReplicaSavesItsWaitForARaise(t *testing.T) {
 		victim.Close()
 		victim = startHost(t, victim.fs, victim.config)
 	}
-	size := func() int { return len(must(disk.ReadFile(victim.folder, loansFile))) }
+	size := func() int { return len(must(disk.ReadFile(victim.folder, save.LoansFile))) }
 	compacted := size()
 	offerUntil("saved its wait", func() bool { return size() > compacted })
 	if stored() != most {

@@ -1,10 +1,14 @@
 package node
 
-import "sync"
+import (
+	"sync"
+
+	"tidewatch.example/tidewatch/internal/node/save"
+)
 
 // locks are a node's two locks, as handed to a part that takes them.
 type locks struct {
-	save *sync.Mutex // Node.saveMu, which comes first
+	save *sync.Mutex // the saver's, which comes first
 	step *sync.Mutex // Node.mu
 }
 
@@ -18,10 +22,10 @@ func betweenSaves[T any](l locks, f func() (T, error)) (T, error) {
 }
 
 // onceShown is betweenSaves for an f that needs the tables to show the whole log.
-func onceShown[T any](l locks, p *projector, f func() (T, error)) (out T, err error) {
+func onceShown[T any](l locks, p *save.Projector, f func() (T, error)) (out T, err error) {
 	l.save.Lock()
 	defer l.save.Unlock()
-	if err := p.settle(); err != nil {
+	if err := p.Settle(); err != nil {
 		return out, err
 	}
 	l.step.Lock()

@@ -13,7 +13,7 @@ import (
 // Names says what each of some devices is called, even while the replica is catching up.
 func (n *Node) Names(ctx context.Context, keys []op.Key) (map[op.Key]string, error) {
 	return call(ctx, n, func(ctx context.Context) (map[op.Key]string, error) {
-		latest := n.shown.current()
+		latest := n.shown.Current()
 		defer latest.Release()
 		ctx, cancel := context.WithTimeout(ctx, limit.NamesTime)
 		defer cancel()
@@ -24,7 +24,7 @@ func (n *Node) Names(ctx context.Context, keys []op.Key) (map[op.Key]string, err
 // Named lists the devices that bear a name.
 func (n *Node) Named(ctx context.Context, name string) ([]apitype.Namesake, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) ([]apitype.Namesake, error) {
-		latest, err := n.projector.withMergeState(ctx)
+		latest, err := n.projector.WithMergeState(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -44,7 +44,7 @@ func (n *Node) Named(ctx context.Context, name string) ([]apitype.Namesake, erro
 // stageAction stages an action within a save.
 func (n *Node) stageAction(now time.Time, a replica.Action) (replica.Result, error) {
 	if a.WritesNames() || a.Schema != "" {
-		if err := n.projector.settle(); err != nil {
+		if err := n.projector.Settle(); err != nil {
 			return replica.Result{}, err
 		}
 	}

@@ -132,7 +132,7 @@ func (n *Node) leaveNetwork() error {
 	was := n.readiness.get()
 	apart := was
 	apart.inTouch = false
-	n.changeReadiness(now, was, apart, n.shown.position())
+	n.changeReadiness(now, was, apart, n.shown.Position())
 	n.mu.Unlock()
 	if m == nil {
 		return nil
@@ -180,7 +180,7 @@ func (n *Node) DropPeer(k op.Key) error {
 			}
 		}
 		n.reviewPeers(time.Now())
-		n.inbox.wake()
+		n.inbox.Wake()
 		err := transport.ErrNoSuchPeer
 		if m != nil {
 			err = m.Drop(k)

@@ -9,22 +9,9 @@
 // link. It holds the step's lock (Node.mu), and never waits under it for an fsync, the tables or
 // a slow client. What it admits goes into the history's window, and is relayed from there.
 //
-// A save (save.go) moves operations into the log and the tables:
-//
-//	stage    local writes or a batch of an import, and then what is due from the window
-//	commit   with one fsync, of the folder's journal
-//	show     in the tables, and wake whoever waits for that
-//
-// So nothing is shown, answered or acknowledged before it is durable. One save runs at a
-// time, under the save lock, and it takes the step's lock only to change the ledger. Local
-// writes are staged first: one descends from the whole log, so it must have seen it all in
-// the tables.
-//
-// A writer makes a save itself, for all who are queued behind it, and the saver's goroutine makes one only
-// while no write is queued. So a write waits for the save in progress, and twice for a part of a step: before
-// it is staged, and after its fsync. A large batch is shown on a goroutine of its
-// own, while the next is saved. A revocation that changes many verdicts is applied speculatively before it
-// is staged (speculation.go). Readers use immutable snapshots, and take neither lock.
+// A save (package save) moves operations into the log and the tables, with one fsync. One runs at a time, under the
+// save lock, and it takes the step's lock only to change the ledger. A revocation that changes many verdicts is applied
+// speculatively before it is staged (speculation.go). Readers use immutable snapshots, and take neither lock.
 //
 // # Faults
 //
@@ -56,6 +43,7 @@ import (
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/node/pace"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -143,17 +131,7 @@ type Node struct {
 	busy  sync.WaitGroup // calls and goroutines that use the files
 	close func() error
 
-	locks locks // points to saveMu and mu
-
-	// saveMu is the save lock. Only its holder may append to the ledger or use the tables.
-	// It comes before mu.
-	saveMu   sync.Mutex
-	writers  atomic.Int32  // local writes that hold it or wait for it
-	stuck    bool          // history.Stuck as of the last save; guarded by saveMu
-	saverDue chan struct{} // holds a token if the saver has work
-	loans    loansLog      // guarded by saveMu
-	// hasDeferred is history.Deferred as of the saver's last waking.
-	hasDeferred atomic.Bool
+	locks locks // points to the save lock and mu
 
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
 	mu        sync.Mutex
@@ -168,7 +146,6 @@ type Node struct {
 	load      loadMeter
 	backlog   backlogWatch
 	pacer     pace.Pacer
-	gaps      pace.Gaps // as of the last step
 	heardAt   time.Time // when the last step began that found a frame
 	peers     peerWatch
 	floor     *floorKeeper
@@ -176,7 +153,8 @@ type Node struct {
 	notary    *notary
 	registrar *registrar
 	receipts  receipts
-	saves     saveCounts
+	saves     *save.Meter // the saver's
+	lag       lag
 	groups    groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
@@ -186,13 +164,13 @@ type Node struct {
 
 	inbox       *inbox
 	attention   attention
-	projector   *projector
+	saver       *save.Saver
+	projector   *save.Projector // the saver's
 	speculator  *speculator
 	forecaster  forecaster
 	shown       shown
 	querier     querier
 	readiness   readiness
-	writes      writeQueue
 	writeLock   writeLock
 	liveAnswers budget.Budget // for what live queries keep
 	requests    requestLocks
@@ -260,30 +238,14 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n := &Node{
 		logger: c.Logger, folder: c.Folder, scratch: c.Scratch, key: c.Signer.Key(), config: c,
 		replica: r, links: map[engine.LinkID]*transport.Link{}, inbox: newInbox(),
-		shown:     shown{latest: snapshot, watchers: map[*watcher]struct{}{}},
-		saves:     saveCounts{since: time.Now()},
+		shown:     shown{Shown: save.NewShown(snapshot)},
 		writeLock: writeLock{shares: semaphore.NewWeighted(exclusive)},
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
-	n.locks = locks{save: &n.saveMu, step: &n.mu}
-	n.projector = newProjector(n)
-	n.writes = writeQueue{
-		life: n.life, writeLock: &n.writeLock, replica: r, shown: &n.shown, projector: n.projector, pacer: &n.pacer,
-		stepWith: n.stepWith, asideIfSlow: n.asideIfSlow, turn: make(chan struct{}, 1),
-	}
-	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, catchingUp: n.CatchingUp, lanes: newLiveLanes()}
-	n.querier.past = &pastViews{life: n.life, busy: &n.busy}
-	n.saverDue, n.awaited = make(chan struct{}, 1), map[op.ID]int{}
-	r.Aside = n.waitAside
+	n.awaited = map[op.ID]int{}
 	n.history = history.New(r.Ledger, n.key, c.Folder)
 	n.history.Visits = n.forecaster.visits
-	n.forecaster.ledger, n.forecaster.shown, n.forecaster.saves = r.Ledger, &n.shown, &n.saves
-	n.speculator = &speculator{
-		life: n.life, logger: c.Logger, locks: n.locks, replica: r, history: n.history,
-		shown: &n.shown, projector: n.projector, forecaster: &n.forecaster, appender: n, wakeStep: n.inbox.wake,
-		turn: make(chan struct{}, 1), due: make(chan struct{}, 1),
-	}
 	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.stateFor(s) }}
 	n.notary, n.registrar = newNotary(n), newRegistrar(n)
 	n.receipts.node, n.receipts.issuer = n, receipt.NewIssuer(n.replica.Signer)
@@ -291,12 +253,22 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
-	n.loans = loansLog{folder: c.Folder, engine: n.engine, logger: c.Logger}
-	n.loans.restore()
+	n.speculator = new(speculator)
+	n.saver = newSaver(n)
+	n.projector, n.saves = n.saver.Projector, &n.saver.Meter
+	n.locks = locks{save: &n.saver.Mutex, step: &n.mu}
+	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, catchingUp: n.CatchingUp, lanes: newLiveLanes()}
+	n.querier.past = &pastViews{life: n.life, busy: &n.busy}
+	n.forecaster.ledger, n.forecaster.shown, n.forecaster.saves = r.Ledger, &n.shown, n.saves
+	*n.speculator = speculator{
+		life: n.life, logger: c.Logger, locks: n.locks, replica: r, history: n.history,
+		shown: &n.shown, projector: n.projector, forecaster: &n.forecaster, saver: n.saver, wakeStep: n.inbox.Wake,
+		turn: make(chan struct{}, 1), due: make(chan struct{}, 1),
+	}
 	n.voucher = voucher{life: n.life, stepLock: &n.mu, engine: n.engine, history: n.history}
 	n.alerts = reporter{
 		key: n.key, life: n.life, busy: &n.busy, logger: c.Logger, locks: n.locks, replica: r, shown: &n.shown, names: n.Names, fail: n.fail,
-		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.trouble, otherBuild: &n.otherBuild, crowding: &n.crowding, values: &n.values,
+		engine: n.engine, readiness: &n.readiness, trouble: &n.saves.Trouble, otherBuild: &n.otherBuild, crowding: &n.crowding, values: &n.values,
 	}
 	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}
 	n.values.isThrifty.Store(c.leaf)
@@ -337,7 +309,7 @@ func (n *Node) begin() error {
 	// The first step settles readiness, if there is nobody to wait for.
 	n.step()
 	n.busy.Go(n.loop)
-	n.busy.Go(n.saver)
+	n.busy.Go(n.saver.Run)
 	n.busy.Go(n.speculator.showCostly)
 	n.busy.Go(func() { n.speculator.rebuildWhenDue(n.fail) })
 	n.busy.Go(n.scrub)
@@ -405,7 +377,7 @@ func (n *Node) shutDown() error {
 		n.config.pulse.close() // before a drop begins the next generation, in which the log is shorter
 		err = errors.Join(n.leaveNetwork(), n.floor.close())
 	}
-	n.projector.close(context.Cause(n.life) == ErrStopped)
+	n.projector.Close(context.Cause(n.life) == ErrStopped)
 	n.forecaster.estimator.Close()
 	return errors.Join(err, n.history.Close(), n.replica.Close())
 }

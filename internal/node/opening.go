@@ -52,7 +52,7 @@ func (k *floorKeeper) planOpenings() error {
 	journal := n.replica.Log.Journal()
 	text, err := json.Marshal(plannedOpenings{sha256.Sum256(journal.Get(floorFact)), grants})
 	if err == nil {
-		n.waitAside(func() { err = journal.Put(openingsFact, text) })
+		n.saver.Aside(func() { err = journal.Put(openingsFact, text) })
 	}
 	return err
 }

@@ -194,7 +194,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	next, again := n.catchUp.review(now, peers, was)
 	n.sought.Store(new(n.catchUp.roll.sought()))
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
-	shown := n.shown.position()
+	shown := n.shown.Position()
 	again = earlier(again, n.groups.lacks.review(now, n, n.catchUp.lacks(), shown))
 	groupsShown := n.reviewGroups(peers, shown)
 	n.reviewDropped(now)
@@ -260,7 +260,7 @@ func (n *Node) changeReadiness(now time.Time, was, next readyState, shown histor
 		w.showing = milestone{}
 	} else {
 		// A replica that has given up on its peers need not show what they have brought. With a disk that fails, it cannot.
-		next.waited = next.waited && (was.waited || n.catchUp.hasGivenUp() || n.saves.failing)
+		next.waited = next.waited && (was.waited || n.catchUp.hasGivenUp() || n.saves.IsFailing)
 		next.inTouch = next.inTouch && was.inTouch
 	}
 	next.caughtUp = was.caughtUp || next.inTouch

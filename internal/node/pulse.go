@@ -12,7 +12,7 @@ type Pulse interface {
 }
 
 // A pulser notes the progress after each save of the device's own operations, and at the end of a run.
-// Only the start, the holder of saveMu and the shutdown use it, and never two of those at once.
+// Only the start, the holder of the save lock and the shutdown use it, and never two of those at once.
 type pulser struct {
 	out Pulse // If it is nil, the pulser does nothing.
 	// These are nil until begin is called.

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -23,7 +24,7 @@ type querier struct {
 	locks      locks
 	replica    *replica.Replica
 	shown      *shown
-	projector  *projector
+	projector  *save.Projector
 	coverage   func() Coverage
 	catchingUp func() error
 	past       *pastViews
@@ -35,7 +36,7 @@ type querier struct {
 // run answers q, and says which later snapshots might answer otherwise.
 func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replica.Snapshot) bool, error) {
 	wasBehind := q.Stale && r.catchingUp() != nil
-	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.current(), nil })
+	rows, outdated, err := r.runOn(ctx, q, func() (*replica.Snapshot, error) { return r.shown.Current(), nil })
 	switch {
 	case wasBehind && mayNeedLaterSchema(q.Statement, err):
 		return apitype.Rows{}, nil, fmt.Errorf("%w: what has arrived so far does not fit this query (%v); try again", ErrCatchingUp, err)
@@ -45,7 +46,7 @@ func (r *querier) run(ctx context.Context, q *Query) (apitype.Rows, func(*replic
 		return apitype.Rows{}, nil, fmt.Errorf("%w: a past view cannot say who wrote a row or which are hidden; ask for the row's history", replica.ErrBadRequest)
 	}
 	// It has asked for the merge state, which takes a flush to read.
-	return r.runOn(ctx, q, r.projector.flushed)
+	return r.runOn(ctx, q, r.projector.Flushed)
 }
 
 // misfit matches SQLite's words for a statement that does not fit the schema, and captures any unknown name. SQLite gives those no code of their own.
@@ -146,7 +147,7 @@ func (r *querier) beginView(begin func() (*ledger.Past, error)) (latest *replica
 		}
 		r.locks.step.Unlock()
 		defer r.locks.step.Lock()
-		return r.projector.flush()
+		return r.projector.Flush()
 	})
 	return latest, past, err
 }

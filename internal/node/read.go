@@ -69,7 +69,7 @@ func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
 
 // checkFence refuses a query as a transaction would.
 func (s *shown) checkFence(ctx context.Context, st sandbox.Statement) error {
-	latest := s.current()
+	latest := s.Current()
 	defer latest.Release()
 	if !latest.IsFenced() {
 		return nil
@@ -95,7 +95,7 @@ func (n *Node) Catalog(ctx context.Context) (apitype.Catalog, error) {
 // reading is call for an f that reads the latest snapshot of a ready replica.
 func reading[T any](ctx context.Context, n *Node, f func(context.Context, *replica.Snapshot) (T, error)) (T, error) {
 	return ready(ctx, n, nil, func(ctx context.Context) (T, error) {
-		latest := n.shown.current()
+		latest := n.shown.Current()
 		defer latest.Release()
 		return f(ctx, latest)
 	})

@@ -111,7 +111,7 @@ func (n *Node) CatchingUp() error {
 		return context.Cause(n.life)
 	case s.waited:
 		return nil
-	case n.shown.position() == 0 && s.refusal != errRepairing:
+	case n.shown.Position() == 0 && s.refusal != errRepairing:
 		return errNoDatabase
 	default:
 		return s.explain(cmp.Or(s.refusal, errBehind))
@@ -139,7 +139,7 @@ func (n *Node) mayRunSQL() error {
 
 // mayReadStale is CatchingUp for a read that takes whatever the replica holds.
 func (n *Node) mayReadStale() error {
-	if n.shown.position() > 0 {
+	if n.shown.Position() > 0 {
 		return nil
 	}
 	return n.CatchingUp()
@@ -229,7 +229,7 @@ func (n *Node) waitVisible(ctx context.Context, ids []op.ID) error {
 		}
 		last = max(last, p)
 	}
-	return n.shown.reach(ctx, last)
+	return n.shown.Reach(ctx, last)
 }
 
 func (n *Node) waitSaved(ctx context.Context, id op.ID) (p replica.Pos, err error) {
@@ -243,7 +243,7 @@ func (n *Node) waitSaved(ctx context.Context, id op.ID) (p replica.Pos, err erro
 		}
 		n.saveWhenDue(time.Now())
 		next := n.history.Logged() + 1
-		n.aside(func() { err = n.shown.reach(ctx, next) })
+		n.aside(func() { err = n.shown.Reach(ctx, next) })
 	}
 	n.awaited[id]--
 	if n.awaited[id] == 0 {

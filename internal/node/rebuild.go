@@ -18,7 +18,7 @@ func isRebuilt(s *replica.Snapshot) bool { return !s.IsRebuilding() }
 
 // rebuildWhenDue runs each rebuild that the tables call for.
 func (s *speculator) rebuildWhenDue(fail func(error)) {
-	for s.shown.await(s.life, (*replica.Snapshot).IsRebuilding) == nil && s.life.Err() == nil {
+	for s.shown.Await(s.life, (*replica.Snapshot).IsRebuilding) == nil && s.life.Err() == nil {
 		began := time.Now()
 		s.logger.Info("rebuilding tables after a change of the schema")
 		if err := s.rebuild(); err == nil {
@@ -45,9 +45,9 @@ func (s *speculator) rebuild() error {
 			return err
 		}
 		_, err := withTablesOf(s, func() (none struct{}, _ error) {
-			snapshot, err := s.replica.ShowRebuilt(rebuild, s.shown.last())
+			snapshot, err := s.replica.ShowRebuilt(rebuild, s.shown.Last())
 			if err == nil {
-				s.projector.showRebuilt(snapshot)
+				s.projector.ShowRebuilt(snapshot)
 			}
 			return none, err
 		})
@@ -59,7 +59,7 @@ func (s *speculator) rebuild() error {
 func (s *speculator) closeIn(rebuild *replica.Speculation) error {
 	for {
 		began := time.Now()
-		if err := rebuild.Follow(s.life, s.shown.last()); err != nil {
+		if err := rebuild.Follow(s.life, s.shown.Last()); err != nil {
 			return err
 		}
 		if time.Since(began) < limit.RebuildLag {
@@ -75,26 +75,17 @@ func (s *speculator) closeIn(rebuild *replica.Speculation) error {
 func withTablesOf[T any](s *speculator, f func() (T, error)) (out T, err error) {
 	s.locks.save.Lock()
 	defer s.locks.save.Unlock()
-	if err := s.projector.settle(); err != nil {
+	if err := s.projector.Settle(); err != nil {
 		return out, err
 	}
 	return f()
-}
-
-// showRebuilt shows the same rows again from rebuilt tables, and begins to save those. Nothing waits for that, since a restart would use a stand-in again.
-func (p *projector) showRebuilt(snapshot *replica.Snapshot) {
-	p.node.shown.publish(snapshot)
-	<-p.checkpointing
-	p.checkpoint()
-	p.showCheckpointed()
-	p.tend()
 }
 
 // awaitRebuild waits until no rebuild is under way, for as long as a write would wait for a lock.
 func (s *shown) awaitRebuild(ctx context.Context) error {
 	patience, cancel := context.WithTimeout(ctx, limit.WriteLockWait)
 	defer cancel()
-	err := s.await(patience, isRebuilt)
+	err := s.Await(patience, isRebuilt)
 	if err != nil && ctx.Err() == nil {
 		return sandbox.ErrRebuilding
 	}
@@ -119,7 +110,7 @@ func despiteRebuild[T any](ctx context.Context, s *shown, f func() (T, error)) (
 func migrating(ctx context.Context, s *shown, request func() (replica.Result, error)) (replica.Result, error) {
 	result, err := request()
 	if err == nil {
-		_ = s.await(ctx, isRebuilt)
+		_ = s.Await(ctx, isRebuilt)
 	}
 	return result, err
 }
@@ -127,7 +118,7 @@ func migrating(ctx context.Context, s *shown, request func() (replica.Result, er
 // scanAhead runs a check of a schema change against the rows, if those are many, with no lock and no limit of time. A check
 // under the context that it returns reads only the rows that have been written since.
 func scanAhead(ctx context.Context, s *shown, check func(context.Context) error) (context.Context, error) {
-	latest := s.current()
+	latest := s.Current()
 	isLarge := latest.IsLarge()
 	if latest.Release(); !isLarge {
 		return ctx, nil
@@ -150,19 +141,5 @@ func scanAheadOf(ctx context.Context, s *shown, statements []sandbox.Statement) 
 
 // rebuilt is the latest snapshot once no rebuild is under way, for work on all the tables. The caller releases it.
 func (s *shown) rebuilt(ctx context.Context) (*replica.Snapshot, error) {
-	return s.watch(isRebuilt).wait(ctx)
-}
-
-// withMergeState is the latest snapshot in the form that conflicts and row histories need. It waits while a table is closed.
-func (p *projector) withMergeState(ctx context.Context) (*replica.Snapshot, error) {
-	for {
-		if err := p.node.shown.await(ctx, func(s *replica.Snapshot) bool { return !s.HasClosedTables() }); err != nil {
-			return nil, err
-		}
-		flushed, err := p.flushed()
-		if err != nil || !flushed.HasClosedTables() {
-			return flushed, err
-		}
-		flushed.Release()
-	}
+	return s.Watch(isRebuilt).Wait(ctx)
 }

@@ -50,7 +50,7 @@ func (h *host) migrateAndHold(script string) (finish func()) {
 		_, err := h.Execute(h.ctx(), statementsOf(script), nil, "")
 		answered <- err
 	}()
-	h.eventually("a stand-in shows the change", func() bool { return h.shown.last().IsRebuilding() || len(answered) > 0 })
+	h.eventually("a stand-in shows the change", func() bool { return h.shown.Last().IsRebuilding() || len(answered) > 0 })
 	if len(answered) > 0 {
 		h.t.Fatalf("the change was answered before its rebuild, with the error %v", <-answered)
 	}
@@ -223,7 +223,7 @@ func TestARowThatIsWrittenAfterTheScanForAChangeIsCheckedToo(t *testing.T) {
 			must(h.answer(h.ctx(), `INSERT INTO other (b) VALUES (zeroblob(500000))`))
 		}
 		ctx := must(scanAheadOf(h.ctx(), &h.shown, statementsOf(change)))
-		if !h.shown.last().IsLarge() {
+		if !h.shown.Last().IsLarge() {
 			t.Fatal("the database is too small for a scan ahead")
 		}
 		must(h.answer(h.ctx(), meanwhile))

@@ -37,7 +37,7 @@ func claimOfLog(log *oplog.Reader, generation uint64, upTo replica.Pos) receipt.
 // Only a durable generation is named, or a crash would pass for a rollback.
 func (rs *receipts) give(token *receipt.Token, answer any) {
 	n := rs.node
-	generation, latest := n.floor.savedGeneration.Load(), n.shown.current()
+	generation, latest := n.floor.savedGeneration.Load(), n.shown.Current()
 	defer latest.Release()
 	log, shown := latest.Log(), latest.Position()
 	if result, isWrite := answer.(replica.Result); isWrite && result.Op != nil {
@@ -110,7 +110,7 @@ func (rs *receipts) honour(ctx context.Context, may func() error) error {
 
 // unshown lists the receipts that the latest snapshot does not bear out. It takes no lock of the step's.
 func (rs *receipts) unshown(token *receipt.Token) ([]receipt.Receipt, error) {
-	latest, following := rs.node.shown.current(), rs.node.following.Load()
+	latest, following := rs.node.shown.Current(), rs.node.following.Load()
 	defer latest.Release()
 	if latest.Position() == 0 {
 		return nil, rs.node.CatchingUp()
@@ -191,7 +191,7 @@ func (rs *receipts) weigh(unshown []receipt.Receipt) (found findings, err error)
 		n.catchUp.noteRestored()
 		n.peers.changed = true
 		n.reviewPeers(time.Now())
-		n.inbox.wake()
+		n.inbox.Wake()
 		return true, nil
 	})
 	if isNews {
@@ -206,7 +206,7 @@ func (rs *receipts) await(ctx context.Context, token *receipt.Token, found findi
 	n := rs.node
 	brief, cancel := context.WithTimeout(ctx, limit.AfterWait)
 	defer cancel()
-	if n.shown.reach(brief, found.from) != nil {
+	if n.shown.Reach(brief, found.from) != nil {
 		return fmt.Errorf("%w: the tables do not show yet what this session has seen; try again", ErrCatchingUp)
 	}
 	var lost []receipt.Receipt

@@ -45,7 +45,7 @@ func (r *registrar) Meet(member op.Key) {
 	before := floor.Revision()
 	if floor.NoteKeeper(member); floor.Revision() != before {
 		floor.saveSoon()
-		r.node.inbox.wake()
+		r.node.inbox.Wake()
 	}
 }
 

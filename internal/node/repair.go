@@ -28,10 +28,10 @@ func sleep(life context.Context, d time.Duration) bool {
 
 // scrub reads the log slowly, to find decay while peers still have good copies.
 func (n *Node) scrub() {
-	next := scrubStart(n.shown.position())
+	next := scrubStart(n.shown.Position())
 	isPartial := next > 1
 	for pause := limit.ScrubGap; sleep(n.life, pause); {
-		latest := n.shown.last()
+		latest := n.shown.Last()
 		var err error
 		if next, err = latest.Log().Scrub(next, limit.ScrubOps); err != nil {
 			n.fail(err)

@@ -395,12 +395,12 @@ func TestAValueInATornWriteDoesNotPassForTheDevicesOwn(t *testing.T) {
 func tearImitation(t *testing.T, a *host, frame func(member *host) []byte) (victim *host) {
 	member, victim := a.enrol(), a.enrol()
 	member.wantNotes("a", a.note("a"))
-	victim.eventually("the victim is level", func() bool { return victim.shown.position() == a.shown.position() })
+	victim.eventually("the victim is level", func() bool { return victim.shown.Position() == a.shown.Position() })
 	victim.Node = must(victim.Restart())
 	must(0, victim.WaitReady(victim.ctx()))
 	before, journal := must(disk.ReadFile(victim.fs, logFile)), must(disk.ReadFile(victim.fs, journalFile))
 
-	blob := imitationFrames(frame(member), int64(len(before)), 1000, uint64(victim.shown.position()))
+	blob := imitationFrames(frame(member), int64(len(before)), 1000, uint64(victim.shown.Position()))
 	cut := make(chan *disktest.FS, 1)
 	var saves saveWatch
 	victim.fs.SetHook(func(c disktest.Call) error {

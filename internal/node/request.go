@@ -84,7 +84,7 @@ func (n *Node) once(ctx context.Context, requestID string, prepare func(context.
 		first, at, found, err := n.lookUp(requestID)
 		switch {
 		case err == nil && found, err != nil && !seemsNew:
-			n.shown.reach(n.life, at) // A write that has just been fetched may not show yet.
+			n.shown.Reach(n.life, at) // A write that has just been fetched may not show yet.
 			return first, err
 		case refusal != nil:
 			return replica.Result{}, refusal

@@ -24,7 +24,7 @@ func (s rowSource) Answering(ctx context.Context) (*replica.Snapshot, apitype.Ro
 		return nil, apitype.RowMark{}, err
 	}
 	covered := n.coverage() // before the snapshot is taken, so that it holds for it
-	latest, err := n.shown.watch(func(s *replica.Snapshot) bool { return !s.LacksHash() }).wait(ctx)
+	latest, err := n.shown.Watch(func(s *replica.Snapshot) bool { return !s.LacksHash() }).Wait(ctx)
 	if err != nil {
 		return nil, apitype.RowMark{}, err
 	}

@@ -156,7 +156,7 @@ func (s *seeker) round() (isDone bool, err error) {
 		n.logger.Info("the log is repaired", "position", n.history.Logged())
 	}
 	n.peers.changed = true
-	n.inbox.wake()
+	n.inbox.Wake()
 	return isOver && !isAsking && err == nil, err
 }
 
@@ -306,7 +306,7 @@ func (s *seeker) answersFor(ids []op.ID) iter.Seq[[][]byte] {
 		for until := time.Now().Add(s.patience); sleep(n.life, answerGap) && time.Now().Before(until); {
 			n.mu.Lock()
 			n.engine.AskRest(time.Now(), s.search)
-			n.inbox.wake()
+			n.inbox.Wake()
 			answers, open := s.search.Answers, s.search.Open+s.search.Unasked
 			s.search.Answers = nil
 			n.mu.Unlock()
@@ -334,5 +334,5 @@ func (n *Node) ask(q *engine.Question) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.engine.Ask(time.Now(), q)
-	n.inbox.wake()
+	n.inbox.Wake()
 }

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/node/tuning"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -36,9 +37,9 @@ type speculator struct {
 	replica    *replica.Replica
 	history    *history.History
 	shown      *shown
-	projector  *projector
+	projector  *save.Projector
 	forecaster *forecaster
-	appender   appender
+	saver      *save.Saver
 	wakeStep   func()
 
 	turn chan struct{} // holds a token while there is one
@@ -51,12 +52,6 @@ type speculator struct {
 	local   int             // how many actions and imports have the turn or wait for it
 	working *history.Costly // the peer's operation that has the turn, or nil
 	abandon func()          // ends the speculation of that
-}
-
-// An appender makes the save in which a peer's costly operation joins the log.
-type appender interface {
-	appendWith(stage func(now time.Time) error) error
-	admitAppending(now time.Time)
 }
 
 // claim hands over the speculation, if one is ready and wanted.
@@ -141,12 +136,12 @@ func (s *speculator) showNextCostly() error {
 	}
 	defer s.offerVerdicts(costly)()
 	return s.showWith(speculation, next.Op().Author, func() error {
-		return s.appender.appendWith(func(now time.Time) error {
+		return s.saver.Append(func(now time.Time) error {
 			s.working = nil
 			if err := s.history.StageCostly(now, next.Op().ID, took); err != nil {
 				return err
 			}
-			s.appender.admitAppending(now)
+			s.saver.AdmitAppending(now)
 			return nil
 		})
 	})
@@ -202,7 +197,7 @@ func (s *speculator) speculate(ctx context.Context, c *change) *replica.Speculat
 		speculation, err = s.branch(c)
 	}
 	if err == nil {
-		err = speculation.Follow(ctx, s.shown.last())
+		err = speculation.Follow(ctx, s.shown.Last())
 	}
 	if err == nil && c.cascade != nil {
 		err = speculation.ApplyAhead(ctx, c.cascade.Op(), c.cascade.Catalog())
@@ -273,7 +268,7 @@ func (s *speculator) branch(c *change) (*replica.Speculation, error) {
 // advanceSpeculation has a speculation follow what has been shown meanwhile, until it is close behind.
 func (s *speculator) advanceSpeculation(ctx context.Context, speculation *replica.Speculation) error {
 	for range limit.SpeculationRounds {
-		latest := s.shown.last()
+		latest := s.shown.Last()
 		if latest.Position()-speculation.Position() <= limit.SpeculationLag {
 			break
 		}
@@ -298,7 +293,7 @@ func (s *speculator) showWith(speculation *replica.Speculation, author op.Key, s
 	s.locks.step.Lock()
 	saved := s.history.Logged()
 	s.locks.step.Unlock()
-	s.shown.reach(s.life, saved)
+	s.shown.Reach(s.life, saved)
 	return err
 }
 

@@ -63,7 +63,7 @@ func TestAFailedReadAtTheStartLosesNothing(t *testing.T) {
 	}
 	a.Node = must(a.Restart())
 	a.grantStranger("*") // which is replayed on top of the checkpoint
-	length, killed := a.shown.position(), a.fs.Kill()
+	length, killed := a.shown.Position(), a.fs.Kill()
 
 	var reads atomic.Int64 // The fold reads on several goroutines.
 	for nth := int64(1); reads.Load() >= nth-1; nth++ {
@@ -185,11 +185,11 @@ func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T)
 	})
 	must(0, b.AddPeer(s.Addrs[0]))
 	restarted := must(b.startOffline(<-killed))
-	if restarted.shown.position() == 0 {
+	if restarted.shown.Position() == 0 {
 		t.Fatal("nothing was saved")
 	}
 	if err := restarted.CatchingUp(); !errors.Is(err, ErrCatchingUp) {
-		t.Errorf("it answers with %d operations", restarted.shown.position())
+		t.Errorf("it answers with %d operations", restarted.shown.Position())
 	}
 }
 

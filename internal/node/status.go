@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
@@ -46,10 +47,10 @@ func (n *Node) Status() (apitype.Status, error) {
 		if !s.Paused {
 			s.Addrs = append(s.Addrs, n.mesh.Addrs()...)
 		}
-		rate := n.saves.rate
+		rate := n.saves.Rate
 		// Commits may be shown together, so this can be later than the log is now.
 		logged := n.history.Logged()
-		whole := n.shown.watch(func(s *replica.Snapshot) bool { return s.Position() >= logged && !s.LacksHash() })
+		whole := n.shown.Watch(func(s *replica.Snapshot) bool { return s.Position() >= logged && !s.LacksHash() })
 		n.mu.Unlock()
 
 		snapshot, err := n.soonOrCurrent(ctx, whole)
@@ -88,12 +89,12 @@ func (n *Node) unacknowledged() int {
 
 // soonOrCurrent waits briefly for a snapshot, and otherwise takes the current one: the
 // status must answer while the tables are behind, in order to say so.
-func (n *Node) soonOrCurrent(ctx context.Context, w *watcher) (*replica.Snapshot, error) {
+func (n *Node) soonOrCurrent(ctx context.Context, w *save.Watcher) (*replica.Snapshot, error) {
 	brief, cancel := context.WithTimeout(ctx, limit.StatusWait)
 	defer cancel()
-	snapshot, err := w.wait(brief)
+	snapshot, err := w.Wait(brief)
 	if err != nil && ctx.Err() == nil {
-		return n.shown.current(), nil
+		return n.shown.Current(), nil
 	}
 	return snapshot, err
 }
@@ -102,7 +103,7 @@ func (n *Node) soonOrCurrent(ctx context.Context, w *watcher) (*replica.Snapshot
 // claim a backlog, so unless one is being delivered or awaited, it takes half of them.
 func (n *Node) lacking(now time.Time, peers []engine.PeerStatus) int {
 	var unsaved int
-	if n.saves.failing {
+	if n.saves.IsFailing {
 		unsaved, _ = n.history.Waiting()
 	}
 	if len(peers) == 0 {
@@ -149,7 +150,7 @@ func (n *Node) Metrics() []apitype.Metric {
 	for _, link := range n.links {
 		unsent += link.Queued()
 	}
-	shown := n.shown.position()
+	shown := n.shown.Position()
 	gauge("ready", oneIf(n.CatchingUp() == nil), "1 if the replica answers, 0 while it is catching up.")
 	gauge("synced", oneIf(n.syncing().everywhere()), "1 while it is level with a linked member, and is not known to lack anything.")
 	gauge("unacknowledged_ops", n.unacknowledged(), "This device's operations that no peer has saved.")
@@ -171,15 +172,15 @@ func (n *Node) Metrics() []apitype.Metric {
 	gauge("peers", len(n.links), "Open links.")
 	gauge("inbox_bytes", n.inbox.queued(), "Received from peers, and waiting for a step.")
 	gauge("unsent_bytes", unsent, "Queued for peers.")
-	gauge("queued_writes", n.writes.len(), "Local writes that are waiting for their turn.")
+	gauge("queued_writes", n.saver.Queue.Len(), "Local writes that are waiting for their turn.")
 	gauge("streams", int(n.shown.streams.Load()), "Live queries and change streams that are open.")
 	count("steps", float64(n.load.steps), "Steps taken.")
-	count("commits", float64(n.saves.commits), "Saves of operations.")
-	count("commit_failures", float64(n.saves.failures), "Saves that failed.")
-	count("commit_seconds", n.saves.time.Seconds(), "Time spent saving operations.")
-	count("show_seconds", float64(n.projector.busyNanos.Load())/1e9, "Time spent bringing the tables up to date.")
-	count("checkpoints", float64(n.projector.checkpoints.Load()), "Checkpoints of the tables.")
-	count("speculative_applies", float64(n.projector.adopted.Load()), "Large revocations and withdrawals that were applied while writes went on.")
+	count("commits", float64(n.saves.Commits), "Saves of operations.")
+	count("commit_failures", float64(n.saves.Failures), "Saves that failed.")
+	count("commit_seconds", n.saves.Time.Seconds(), "Time spent saving operations.")
+	count("show_seconds", float64(n.projector.BusyNanos.Load())/1e9, "Time spent bringing the tables up to date.")
+	count("checkpoints", float64(n.projector.Checkpoints.Load()), "Checkpoints of the tables.")
+	count("speculative_applies", float64(n.projector.Adopted.Load()), "Large revocations and withdrawals that were applied while writes went on.")
 	return metrics
 }
 

@@ -52,18 +52,18 @@ func (n *Node) step() *transport.Mesh {
 	} else {
 		n.pacer.NoteStep(wasDue, time.Now())
 	}
-	n.gaps = n.pacer.Gaps(n.attention.apply(pace.Conditions{Cadence: n.engine.Cadence(), MachineLoad: tuning.MachineLoad(), DiskTakes: n.load.diskTook}, len(n.links)))
-	n.history.ShowEvery = n.gaps.Save
+	gaps := n.pacer.Gaps(n.attention.apply(pace.Conditions{Cadence: n.engine.Cadence(), MachineLoad: tuning.MachineLoad(), DiskTakes: n.saves.DiskTook}, len(n.links)))
+	n.history.ShowEvery = gaps.Save
 	n.load.noteStep(now, more || n.pacer.IsStarved())
 	strain := n.pacer.Strain(now, more && n.history.Lag(now) > 0)
 	n.engine.SetStrain(strain)
 	tuning.SetShort(strain != engine.Easy)
 
-	next := plan{began: start, news: start.Add(n.gaps.News), upkeep: start.Add(n.gaps.Upkeep)}
+	next := plan{began: start, write: gaps.Write, news: start.Add(gaps.News), upkeep: start.Add(gaps.Upkeep)}
 	next.due = notBefore(earlier(n.reviewPeers(now), n.engine.Deadline()), next.upkeep)
 	next.due = earlier(next.due, notBefore(n.saveWhenDue(now), next.news))
 	if heard {
-		if framesKeepComing := start.Sub(n.heardAt) <= 2*n.gaps.News; framesKeepComing {
+		if framesKeepComing := start.Sub(n.heardAt) <= 2*gaps.News; framesKeepComing {
 			next.due = next.news
 		}
 		n.heardAt = start
@@ -81,7 +81,7 @@ func (n *Node) step() *transport.Mesh {
 // admit has the engine verify and validate operations, until it has no more or the time is
 // up. It lets go of the lock between batches, so that a backlog holds up no local write.
 func (n *Node) admit(now, until time.Time) (more bool) {
-	for n.engine.AdmitUpTo(now, n.admitSize()) {
+	for n.engine.AdmitUpTo(now, n.saver.AdmitSize(now)) {
 		now = time.Now()
 		if now.After(until) {
 			return true
@@ -98,15 +98,6 @@ func (n *Node) admit(now, until time.Time) (more bool) {
 	return false
 }
 
-// admitSize is the most operations for one batch. Large batches are cheaper, but a local
-// write waits for the one in progress.
-func (n *Node) admitSize() int {
-	if n.isWriting() {
-		return limit.AdmitWhileWriting
-	}
-	return limit.AdmitBatch
-}
-
 // aside runs f without the step's lock, which the caller holds.
 func (n *Node) aside(f func()) {
 	n.mu.Unlock()
@@ -114,21 +105,9 @@ func (n *Node) aside(f func()) {
 	f()
 }
 
-// asideIfSlow runs f, and lets go of the step's lock only if f takes long. Whoever lets go of
-// the lock may have to wait for a part of a step to get it back.
-func (n *Node) asideIfSlow(f func()) {
-	letGo := time.AfterFunc(n.pacer.Patience(), n.mu.Unlock)
-	defer func() {
-		if !letGo.Stop() {
-			n.mu.Lock()
-		}
-	}()
-	f()
-}
-
 // giveWay lets a local write have the step's lock, between two parts of a step.
 func (n *Node) giveWay() {
-	if n.writers.Load() > 0 {
+	if n.saver.HasWriters() {
 		start := time.Now()
 		n.aside(runtime.Gosched)
 		n.pacer.GaveWay(time.Since(start))

@@ -197,7 +197,7 @@ func (t *Tx) vet(ctx context.Context, st sandbox.Statement) error {
 	if !t.draft.MayMissRows(st.SQL) {
 		return nil
 	}
-	flushed, err := t.node.projector.flushed()
+	flushed, err := t.node.projector.Flushed()
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func TestAHubThatCannotSaveVouchesForNobody(t *testing.T) {
 	hub.eventually("the hub fails to save", func() bool { return hub.failures() > 0 })
 
 	phone = startHost(t, disktest.New(), Config{Signer: phone.config.Signer, DB: hq.db(), Peers: must(hub.Status()).Addrs})
-	phone.eventually("the phone has what the hub has", func() bool { return phone.shown.position() >= hub.shown.position() })
+	phone.eventually("the phone has what the hub has", func() bool { return phone.shown.Position() >= hub.shown.Position() })
 	for until := time.Now().Add(2 * limit.CatchUpPatience); time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
 		if notes, err := phone.notes(); !errors.Is(err, ErrCatchingUp) {
 			t.Fatalf("the phone answers %q, %v", notes, err)

@@ -67,7 +67,7 @@ func (v *valueHost) importAll(ctx context.Context, file *transfer.OpReader, repo
 	var keeper *values.Keeper
 	var leftOut error
 	isOwn := file.Writer() == v.node.key
-	backup := values.Backup{IsLatest: report.Imported+report.Known >= int(v.node.shown.last().Position())}
+	backup := values.Backup{IsLatest: report.Imported+report.Known >= int(v.node.shown.Last().Position())}
 	isAhead := false // The file is the device's own backup, and is newer than the folder was.
 	err := file.Values(func(entry opfile.Value) error {
 		if entry.Absence == opfile.Erased && (isOwn || backup.IsLatest) {

@@ -17,7 +17,7 @@ import (
 // Rejudged implements values.Host. If the log no longer has the prefix, any verdict may have changed unseen, so it lists all the values.
 func (v *valueHost) Rejudged(ctx context.Context, since values.Prefix, byGroup map[string][]value.Handle) (rejudged []value.Handle, now values.Prefix, err error) {
 	rejudged, err = call(ctx, v.node, func(ctx context.Context) ([]value.Handle, error) {
-		last := v.node.shown.last()
+		last := v.node.shown.Last()
 		now = prefixOf(last, last.Position())
 		length, waiting := replica.Pos(since.Length), slices.Concat(slices.Collect(maps.Values(byGroup))...)
 		if length == 0 || len(waiting) == 0 {
@@ -30,7 +30,7 @@ func (v *valueHost) Rejudged(ctx context.Context, since values.Prefix, byGroup m
 		if err != nil || flipped.Len() == 0 {
 			return nil, cmp.Or(err, last.Log().Err())
 		}
-		s, err := v.node.projector.withMergeState(ctx)
+		s, err := v.node.projector.WithMergeState(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -116,7 +116,7 @@ func (v *valueHost) warnAgainstWiping(a replica.Action, warning *string) {
 	r := a.Revoke
 	isLeaving := r != nil && (r.KeepAll || r.KeepLive || r.KeepCancelled) && !r.Move && !r.AbandonValues && r.Role == ""
 	isRetiring := a.Founders != nil && len(a.Founders.Retire) > 0
-	if catalog := v.node.shown.last().View().Catalog; (isLeaving || isRetiring) && catalog != nil && catalog.HasHadErasable() {
+	if catalog := v.node.shown.Last().View().Catalog; (isLeaving || isRetiring) && catalog != nil && catalog.HasHadErasable() {
 		addWarning(warning, "the device may have the last copies of photos or other values, so its folder must stay until it has handed them over, as wipe does")
 	}
 }

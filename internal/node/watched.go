@@ -15,7 +15,7 @@ type watched struct{ node *Node }
 
 func (w watched) Key() op.Key               { return w.node.key }
 func (w watched) Life() context.Context     { return w.node.life }
-func (w watched) Latest() *replica.Snapshot { return w.node.shown.current() }
+func (w watched) Latest() *replica.Snapshot { return w.node.shown.Current() }
 
 func (w watched) Call(ctx context.Context, f func(context.Context) error) error {
 	return w.node.do(ctx, f)
@@ -29,11 +29,11 @@ func (w watched) Inspect(f func(*replica.Replica)) {
 }
 
 func (w watched) Flushed() (*replica.Snapshot, error) {
-	return w.node.projector.withMergeState(w.node.life)
+	return w.node.projector.WithMergeState(w.node.life)
 }
 
-func (w watched) Reach(ctx context.Context, p replica.Pos) error { return w.node.shown.reach(ctx, p) }
+func (w watched) Reach(ctx context.Context, p replica.Pos) error { return w.node.shown.Reach(ctx, p) }
 
 func (w watched) Follow(ctx context.Context, wants func(*replica.Snapshot) bool) error {
-	return w.node.shown.await(ctx, wants)
+	return w.node.shown.Await(ctx, wants)
 }

@@ -11,6 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/node/save"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/store/tables"
@@ -42,7 +43,7 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 	}
 	prepare := func(ctx context.Context) error { return n.prepareIf(ctx, after, may) }
 	result, err := n.once(ctx, requestID, prepare, func(ctx context.Context) (replica.Result, error) {
-		w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
+		w := &write{ctx: ctx, statements: statements, requestID: requestID}
 		if slices.ContainsFunc(statements, changesSchema) {
 			return migrating(ctx, &n.shown, func() (_ replica.Result, err error) {
 				if w.ctx, err = scanAheadOf(ctx, &n.shown, statements); err != nil {
@@ -54,8 +55,8 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 		if len(statements) > limit.QuickStatements {
 			return n.writeSlowly(w)
 		}
-		result, err := n.writes.writeQuickly(w)
-		if errors.Is(err, errTooSlow) {
+		result, err := n.writeQuickly(w)
+		if errors.Is(err, save.ErrTooSlow) {
 			return n.writeSlowly(w)
 		}
 		return result, err
@@ -64,6 +65,22 @@ func (n *Node) execute(ctx context.Context, statements []sandbox.Statement, afte
 		return replica.Result{}, err
 	}
 	return warnIfDisowned(result.WithResultsFor(statements), n.engine), nil
+}
+
+// A write is a transaction that was sent whole.
+type write struct {
+	ctx        context.Context
+	statements []sandbox.Statement
+	requestID  string
+}
+
+// writeQuickly runs w's SQL within the next save.
+func (n *Node) writeQuickly(w *write) (replica.Result, error) {
+	if err := n.writeLock.acquire(w.ctx, shared); err != nil {
+		return replica.Result{}, err
+	}
+	defer n.writeLock.release(shared)
+	return n.saver.Queue.Write(w.ctx, w.statements, w.requestID)
 }
 
 func changesSchema(st sandbox.Statement) bool { return sandbox.KindOf(st.SQL) == sandbox.Define }
@@ -91,7 +108,7 @@ func (n *Node) writeSlowly(w *write) (replica.Result, error) {
 
 // runAndStage runs w's SQL within a save, so nothing is shown until it ends.
 func (n *Node) runAndStage(w *write) (result replica.Result, err error) {
-	err = n.projector.withTables(func(latest *replica.Snapshot) error {
+	err = n.projector.WithTables(func(latest *replica.Snapshot) error {
 		draft, err := latest.NewDraftFor(sandbox.Writer)
 		if err != nil {
 			return err
@@ -99,7 +116,7 @@ func (n *Node) runAndStage(w *write) (result replica.Result, err error) {
 		defer draft.Close()
 		ctx, cancel := context.WithTimeout(w.ctx, limit.StatementTime)
 		defer cancel()
-		n.waitAside(func() { err = draft.RunAll(ctx, w.statements) })
+		n.saver.Aside(func() { err = draft.RunAll(ctx, w.statements) })
 		if err != nil {
 			return err
 		}
@@ -128,7 +145,7 @@ func (n *Node) runAndSave(w *write) (replica.Result, error) {
 
 func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID string) (replica.Result, error) {
 	return n.saveAct(ctx, func(now time.Time) (replica.Result, error) {
-		if err := n.projector.settle(); err != nil {
+		if err := n.projector.Settle(); err != nil {
 			return replica.Result{}, err
 		}
 		return draft.Stage(ctx, n.replica, now, requestID)
@@ -137,15 +154,15 @@ func (n *Node) saveDraft(ctx context.Context, draft *replica.Draft, requestID st
 
 // save makes a save, and waits until what stage staged or saw is shown. If the
 // node stops first, it is saved all the same, and shown before the next read.
-func (n *Node) save(stage func(now time.Time) error) error {
+func (n *Node) save(stage save.Stage) error {
 	var last replica.Pos
-	err := n.stepWith(func(now time.Time) error {
+	err := n.saver.Save(func(now time.Time) error {
 		err := stage(now)
 		last = n.replica.Log.Len()
 		return err
 	})
 	if err == nil {
-		n.shown.reach(n.life, last)
+		n.shown.Reach(n.life, last)
 	}
 	return err
 }
@@ -168,13 +185,13 @@ var errCostly = errors.New("the change must be applied speculatively first")
 func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.Result, error)) (replica.Result, error) {
 	var costly *change
 	result, err := n.saveOne(func(now time.Time) (replica.Result, error) {
-		n.replica.Postpones = n.saves.wroteLately()
+		n.replica.Postpones = n.saves.WroteLately()
 		result, err := stage(now)
 		n.replica.Postpones = false
 		if postponed, ok := errors.AsType[*replica.PostponedError](err); ok {
 			costly = &change{forecast: postponed.Forecast}
 		}
-		if err == nil && n.replica.Ledger.Revising() && n.saves.wroteLately() {
+		if err == nil && n.replica.Ledger.Revising() && n.saves.WroteLately() {
 			costly = n.forecaster.ofStaged()
 		}
 		if costly != nil {
@@ -196,8 +213,8 @@ func (n *Node) saveAct(ctx context.Context, stage func(now time.Time) (replica.R
 // inTurn runs f while no other local write is in progress.
 func inTurn[T any](ctx context.Context, n *Node, f func() (T, error)) (out T, err error) {
 	select {
-	case n.writes.turn <- struct{}{}:
-		defer func() { <-n.writes.turn }()
+	case n.saver.Queue.Turn <- struct{}{}:
+		defer func() { <-n.saver.Queue.Turn }()
 		return f()
 	case <-ctx.Done():
 		return out, ctx.Err()

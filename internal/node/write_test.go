@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
@@ -15,16 +14,16 @@ import (
 // writeTogether queues some transactions in order, before the save that could take them all begins.
 func (h *host) writeTogether(transactions []string) {
 	errs := make(chan error)
-	h.saveMu.Lock()
-	h.writes.leastTime = time.Minute // On a busy machine one would be too slow for the save, and run again after the others.
+	h.saver.Lock()
+	h.saver.Queue.LeastTime = time.Minute // On a busy machine one would be too slow for the save, and run again after the others.
 	for i, sql := range transactions {
 		go func() {
 			_, err := h.noteOnce("", sql)
 			errs <- err
 		}()
-		h.eventually("the write is queued", func() bool { return h.writes.len() == i+1 })
+		h.eventually("the write is queued", func() bool { return h.saver.Queue.Len() == i+1 })
 	}
-	h.saveMu.Unlock()
+	h.saver.Unlock()
 	for range transactions {
 		must(0, <-errs)
 	}
@@ -77,28 +76,6 @@ func TestARowEnteredAgainBesideACascadeIsWholeOnceThatIsCancelled(t *testing.T) 
 	}
 }
 
-func TestTheRowThatAWriteWasRefusedForShowsAtOnce(t *testing.T) {
-	h := foundHost(t)
-	h.writes.leastTime = time.Minute
-	for round := range 30 {
-		insert := fmt.Sprintf(`INSERT INTO notes VALUES ('%d', NULL)`, round)
-		shownAtAnswer := make(chan replica.Pos)
-		h.saveMu.Lock()
-		h.projector.generation++ // This leaves the next save to be shown in the background, as a large one is.
-		for i := range 2 {
-			go func() {
-				h.noteOnce("", insert)
-				shownAtAnswer <- h.shown.position()
-			}()
-			h.eventually("the write is queued", func() bool { return h.writes.len() == i+1 })
-		}
-		h.saveMu.Unlock()
-		if first, second := <-shownAtAnswer, <-shownAtAnswer; first != second {
-			t.Fatalf("of two inserts of one key, one was answered at position %d, and the other at %d", first, second)
-		}
-	}
-}
-
 func TestTheRetryOfAFetchedWriteWaitsUntilThatShows(t *testing.T) {
 	lost := foundHost(t)
 	must(lost.noteOnce("once", `INSERT INTO notes VALUES ('a', NULL)`))
@@ -110,7 +87,7 @@ func TestTheRetryOfAFetchedWriteWaitsUntilThatShows(t *testing.T) {
 		for found := false; !found; {
 			_, found, _ = restored.Answered(t.Context(), "once")
 		}
-		if shown := restored.shown.position(); shown < lost.shown.position() {
+		if shown := restored.shown.Position(); shown < lost.shown.Position() {
 			t.Errorf("the retry was answered at position %d, before its write", shown)
 		}
 		importing.Wait()

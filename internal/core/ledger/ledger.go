@@ -418,26 +418,54 @@ func (l *Ledger) anyUnsettledActs() bool {
 // Commit saves what is staged, and judges all its barriers together. If it
 // fails, the ledger is as it was after the last Commit that did not.
 func (l *Ledger) Commit(nowMs int64) (Batch, error) {
-	return l.CommitAside(nowMs, func(save func()) { save() })
+	c := l.Seal(nowMs)
+	c.Write()
+	return c.Finish()
 }
 
-// CommitAside is Commit, but has aside run the part that waits for the disk. While that
-// runs, others may read the ledger and call CheckAhead, and nobody may append or abort.
-func (l *Ledger) CommitAside(nowMs int64, aside func(save func())) (Batch, error) {
-	batch := Batch{From: l.view.Len, To: l.log.Len()}
+// A Commit is Ledger.Commit in three parts, for an owner that lets others use the ledger during the fsync. Between
+// Seal and Finish, others may read the ledger and call CheckAhead, and nobody may append or abort.
+type Commit struct {
+	ledger *Ledger
+	batch  Batch
+	flush  *oplog.Flush // nil if there is nothing to write
+	err    error
+}
+
+// Seal judges what is staged. The caller must then call Write and Finish.
+func (l *Ledger) Seal(nowMs int64) Commit {
+	c := Commit{ledger: l, batch: Batch{From: l.view.Len, To: l.log.Len()}}
 	if !l.log.HasStaged() {
-		return batch, l.failure()
+		return c
 	}
 	// Judging reads the log, and so can fail. It must come before anything is saved.
 	l.settle()
 	if l.isDearToReplay() {
 		l.log.CheckpointSoon()
 	}
-	err := l.failure()
-	if err == nil {
-		flush := l.log.Seal(nowMs)
-		aside(flush.Save)
-		err = l.log.Finish(flush)
+	if c.err = l.failure(); c.err == nil {
+		c.flush = l.log.Seal(nowMs)
+	}
+	return c
+}
+
+// NeedsDisk reports whether Write has anything to do.
+func (c Commit) NeedsDisk() bool { return c.flush != nil }
+
+// Write waits for the disk. It does not touch the ledger.
+func (c Commit) Write() {
+	if c.NeedsDisk() {
+		c.flush.Save()
+	}
+}
+
+// Finish returns what Ledger.Commit would.
+func (c Commit) Finish() (Batch, error) {
+	l, batch, err := c.ledger, c.batch, c.err
+	if c.NeedsDisk() {
+		err = l.log.Finish(c.flush)
+	} else if err == nil {
+		return batch, l.failure()
 	}
 	if err != nil {
 		l.Abort()

@@ -358,11 +358,11 @@ func (n *node) commit(p *process, wait func(time.Duration) bool) {
 		}
 	}
 	n.must(p.history.Stage(n.clock()))
-	saved, err := p.ledger.CommitAside(n.clock().UnixMilli(), func(write func()) {
-		if wait(n.w.UpTo(2 * n.w.costs.Fsync)) {
-			write()
-		}
-	})
+	commit := p.ledger.Seal(n.clock().UnixMilli())
+	if commit.NeedsDisk() && wait(n.w.UpTo(2*n.w.costs.Fsync)) {
+		commit.Write()
+	}
+	saved, err := commit.Finish()
 	if p.dying {
 		return
 	}

@@ -1,4 +1,4 @@
-package node
+package save
 
 import (
 	"errors"
@@ -9,11 +9,11 @@ import (
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-// loansFile has the engine's accounts of what peers have had stored for operations that were never
+// LoansFile has the engine's accounts of what peers have had stored for operations that were never
 // judged. Without it each liar gets its quota once more, which is no reason to stop the replica.
-const loansFile = "loans"
+const LoansFile = "loans"
 
-// A loansLog writes loansFile. Its first write replaces the file, and the others append.
+// A loansLog writes LoansFile. Its first write replaces the file, and the others append.
 type loansLog struct {
 	folder disk.FS
 	engine *engine.Engine
@@ -29,7 +29,7 @@ func (l *loansLog) write(changes []byte) (err error) {
 	switch {
 	case len(l.unsaved) == 0:
 	case l.size == 0:
-		err = disk.WriteFile(l.folder, loansFile, l.unsaved)
+		err = disk.WriteFile(l.folder, LoansFile, l.unsaved)
 	default:
 		err = l.appendUnsaved()
 	}
@@ -41,7 +41,7 @@ func (l *loansLog) write(changes []byte) (err error) {
 }
 
 func (l *loansLog) appendUnsaved() error {
-	file, err := l.folder.Open(loansFile)
+	file, err := l.folder.Open(LoansFile)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (l *loansLog) appendUnsaved() error {
 
 // restore hands the file to the engine. It also compacts the file, so that no save has to.
 func (l *loansLog) restore() {
-	saved, err := disk.ReadFile(l.folder, loansFile)
+	saved, err := disk.ReadFile(l.folder, LoansFile)
 	if err == nil {
 		err = l.engine.RestoreLoans(saved)
 	}

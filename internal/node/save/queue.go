@@ -1,4 +1,4 @@
-package node
+package save
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
-	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -25,36 +24,29 @@ type write struct {
 	seen   replica.Pos // what must be shown before the answer
 }
 
-// A writeQueue makes group commit out of waiting: whoever gets the turn saves all
+// A Queue makes group commit out of waiting: whoever gets the turn saves all
 // that is queued, and those who queue meanwhile share the next fsync.
-type writeQueue struct {
-	life        context.Context
-	writeLock   *writeLock
-	replica     *replica.Replica
-	shown       *shown
-	projector   *projector
-	pacer       *pace.Pacer
-	stepWith    func(stage func(now time.Time) error) error // makes a save
-	asideIfSlow func(sql func())
+type Queue struct {
+	saver *Saver
 
-	turn chan struct{} // holds a token while someone is writing
+	// Turn holds a token while someone is writing. A write that does not go through the queue takes it too.
+	Turn chan struct{}
 
 	mu     sync.Mutex
 	writes []*write
 
-	// leastTime, which only tests set, is how long a save may run SQL for at least. The save's lock guards it.
-	leastTime time.Duration
+	// LeastTime, which only tests set, is how long a save may run SQL for at least. The save's lock guards it.
+	LeastTime time.Duration
 }
 
-// push queues a write. The write lock bounds how many there can be.
-func (q *writeQueue) push(w *write) {
+func (q *Queue) push(w *write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.writes = append(q.writes, w)
 }
 
 // pop takes the first write, or returns nil.
-func (q *writeQueue) pop() *write {
+func (q *Queue) pop() *write {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.writes) == 0 {
@@ -67,7 +59,7 @@ func (q *writeQueue) pop() *write {
 }
 
 // remove reports whether w was still waiting.
-func (q *writeQueue) remove(w *write) bool {
+func (q *Queue) remove(w *write) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	i := slices.Index(q.writes, w)
@@ -77,38 +69,36 @@ func (q *writeQueue) remove(w *write) bool {
 	return i >= 0
 }
 
-func (q *writeQueue) len() int {
+// Len is how many writes are waiting.
+func (q *Queue) Len() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return len(q.writes)
 }
 
-// errTooSlow means that a write's SQL must run outside a save, which it would hold up.
-var errTooSlow = errors.New("the SQL is too slow for a step")
+// ErrTooSlow means that a write's SQL must run outside a save, which it would hold up.
+var ErrTooSlow = errors.New("the SQL is too slow for a save")
 
-// writeQuickly queues a write, whose SQL then runs within the next save.
-func (q *writeQueue) writeQuickly(w *write) (replica.Result, error) {
-	if err := q.writeLock.acquire(w.ctx, shared); err != nil {
-		return replica.Result{}, err
-	}
-	defer q.writeLock.release(shared)
+// Write queues a transaction, whose SQL then runs within the next save. The caller bounds how many may be queued.
+func (q *Queue) Write(ctx context.Context, statements []sandbox.Statement, requestID string) (replica.Result, error) {
+	w := &write{ctx: ctx, statements: statements, requestID: requestID, done: make(chan struct{})}
 	q.push(w)
 	q.await(w)
-	// A refusal waits too, since it may rest on an earlier write of its group. See save.
-	q.shown.reach(q.life, w.seen)
+	// A refusal waits too, since it may rest on an earlier write of its group.
+	q.saver.Shown.Reach(q.saver.Life, w.seen)
 	return w.result, w.err
 }
 
 // await takes turns at writing until w is done. Once it has been staged, the end
 // of its context no longer matters: an error must mean that it was not saved.
-func (q *writeQueue) await(w *write) {
+func (q *Queue) await(w *write) {
 	for {
 		select {
 		case <-w.done:
 			return
-		case q.turn <- struct{}{}:
+		case q.Turn <- struct{}{}:
 			q.takeTurn(w)
-			<-q.turn
+			<-q.Turn
 		}
 		if w.ctx.Err() != nil && q.remove(w) {
 			w.err = w.ctx.Err()
@@ -126,12 +116,12 @@ func (w *write) finished() bool {
 	}
 }
 
-func (q *writeQueue) takeTurn(own *write) {
+func (q *Queue) takeTurn(own *write) {
 	if own.finished() {
 		return
 	}
 	var g group
-	err := q.stepWith(func(now time.Time) (err error) {
+	err := q.saver.Save(func(now time.Time) (err error) {
 		g, err = q.stageQueued(now)
 		return err
 	})
@@ -161,11 +151,11 @@ func (g group) finish(err error) {
 }
 
 // stageQueued stages the writes at the front of the queue. Nothing may be staged.
-func (q *writeQueue) stageQueued(now time.Time) (g group, err error) {
-	if q.len() == 0 {
+func (q *Queue) stageQueued(now time.Time) (g group, err error) {
+	if q.Len() == 0 {
 		return nil, nil
 	}
-	err = q.projector.withTables(func(latest *replica.Snapshot) (err error) {
+	err = q.saver.Projector.WithTables(func(latest *replica.Snapshot) (err error) {
 		g, err = q.stageGroup(now, latest)
 		return err
 	})
@@ -174,15 +164,15 @@ func (q *writeQueue) stageQueued(now time.Time) (g group, err error) {
 
 // stageGroup runs queued transactions within a save, so each is exactly its
 // SQL run on its causal past. That holds up showing, so it is done only briefly.
-func (q *writeQueue) stageGroup(now time.Time, latest *replica.Snapshot) (staged group, err error) {
-	g, err := q.replica.NewGroup(latest)
+func (q *Queue) stageGroup(now time.Time, latest *replica.Snapshot) (staged group, err error) {
+	g, err := q.saver.Replica.NewGroup(latest)
 	if err != nil {
 		return nil, err
 	}
 	defer g.Close()
-	g.Aside = q.asideIfSlow
-	start, allowed := time.Now(), max(q.pacer.QuickWriteTime(), q.leastTime)
-	for len(staged) < limit.GroupWrites && q.len() > 0 && time.Since(start) < allowed && g.Err() == nil {
+	g.Aside = q.saver.asideIfSlow
+	start, allowed := time.Now(), max(q.saver.Pacer.QuickWriteTime(), q.LeastTime)
+	for len(staged) < limit.GroupWrites && q.Len() > 0 && time.Since(start) < allowed && g.Err() == nil {
 		w := q.pop()
 		if w == nil {
 			break
@@ -192,9 +182,9 @@ func (q *writeQueue) stageGroup(now time.Time, latest *replica.Snapshot) (staged
 		cancel()
 		w.result, w.err = result, err
 		if errors.Is(w.err, context.DeadlineExceeded) && w.ctx.Err() == nil {
-			w.err = errTooSlow
+			w.err = ErrTooSlow
 		}
-		w.seen = q.replica.Log.Len()
+		w.seen = q.saver.Replica.Log.Len()
 		staged = append(staged, w)
 	}
 	return staged, nil
