@@ -42,8 +42,9 @@ func (n *Node) forget(now time.Time, id engine.LinkID) {
 
 // An outgoing is a frame that the engine has made for a link.
 type outgoing struct {
-	link  *transport.Link
-	frame []byte
+	link      *transport.Link
+	frame     []byte
+	isBacklog bool
 }
 
 // framesPerWriter is how many frames of one step are worth a goroutine of their own. They take a millisecond or two.
@@ -77,7 +78,11 @@ func (o *outlet) write() {
 
 func writeFrames(frames []outgoing) {
 	for _, out := range frames {
-		out.link.SendCopy(out.frame)
+		if out.isBacklog {
+			out.link.SendBacklog(out.frame)
+		} else {
+			out.link.SendCopy(out.frame)
+		}
 	}
 	clear(frames)
 }
@@ -99,7 +104,7 @@ func (n *Node) send(now time.Time) {
 		}
 		link.Earn(out.Earned)
 		if out.Drop == nil {
-			frames = append(frames, outgoing{link, out.Frame})
+			frames = append(frames, outgoing{link, out.Frame, out.IsBacklog})
 			continue
 		}
 		if engine.IsOtherBuild(out.Drop) {

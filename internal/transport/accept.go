@@ -203,7 +203,7 @@ func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 		}
 		var notes []byte
 		for _, note := range m.discovery.referral(p) {
-			notes = append(message{note, true}.appendHeader(notes), note...)
+			notes = append(message{body: note, isNote: true}.appendHeader(notes), note...)
 		}
 		p.finish(ctx, notes)
 	}

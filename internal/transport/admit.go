@@ -164,6 +164,7 @@ func (m *Mesh) run(l, previous *Link) {
 		read()
 	}
 	l.writers.Wait()
+	l.packer.end(&m.compressors)
 
 	m.log.Debug("link down", "peer", l.Peer().Short(), "addr", l.Addr(), "reason", l.Err())
 	m.handler.Disconnected(l)

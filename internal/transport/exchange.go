@@ -50,6 +50,8 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 	case len(note) == 0: // a beat
 	case note[0] == noteHail:
 		l.sendNote(nil)
+	case note[0] == notePack:
+		l.packer.isAsked.Store(true)
 	case note[0] == noteFull:
 		return errFull
 	case note[0] == notePass:

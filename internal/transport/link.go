@@ -84,6 +84,8 @@ type Link struct {
 	challenged atomic.Bool  // the peer has asked for our credentials
 	valuesAt   atomic.Int64 // when a message about values last came, as a time.Duration since opened
 	meter      meter
+	packer     packer
+	unpacker   unpacker
 	exchangeState
 
 	// The tick owns these.
@@ -103,11 +105,16 @@ type Link struct {
 }
 
 type message struct {
-	body   []byte
-	isNote bool
+	body      []byte
+	isNote    bool
+	mayPack   bool // see packer.pack
+	standsFor int  // the size of the frame that body is the packing of, or 0
 }
 
 func (m message) appendHeader(b []byte) []byte {
+	if m.standsFor > 0 {
+		b = codec.AppendBytes(append(b, 0), packedNote(m.standsFor))
+	}
 	if m.isNote {
 		b = append(b, 0)
 	}
@@ -167,7 +174,7 @@ func (l *Link) SendCopy(frame []byte) {
 // SendValues sends a message of less than limit.NoteBytes to the peer's Config.Values.
 func (l *Link) SendValues(message []byte) { l.sendNote(append([]byte{noteValues}, message...)) }
 
-func (l *Link) sendNote(note []byte) { l.send(message{note, true}, false) }
+func (l *Link) sendNote(note []byte) { l.send(message{body: note, isNote: true}, false) }
 
 func (l *Link) send(m message, borrowed bool) {
 	l.mu.Lock()
@@ -176,7 +183,7 @@ func (l *Link) send(m message, borrowed bool) {
 		return
 	}
 	l.unsent.Store(0)
-	if !l.writing && l.pipe.socket != nil && len(m.body) <= inlineBytes {
+	if !l.writing && l.pipe.socket != nil && len(m.body) <= inlineBytes && !m.mayPack {
 		l.writeInline(m)
 		return
 	}
@@ -246,7 +253,7 @@ func (l *Link) write() {
 
 // writeBatch packs messages into few writes.
 func (l *Link) writeBatch(batch []message) error {
-	const header = 8
+	const header = 16
 	size := batchBytes
 	if l.pipe.socket == nil {
 		size = muxed.RecordBytes
@@ -256,6 +263,11 @@ func (l *Link) writeBatch(batch []message) error {
 	buf, payload := whole[:0], 0
 	for i, m := range batch {
 		batch[i] = message{}
+		if m.mayPack {
+			payload += len(m.body)
+			m = l.packer.pack(m.body, &l.mesh.compressors)
+			payload -= len(m.body)
+		}
 		buf = m.appendHeader(buf)
 		for rest, more := m.body, true; more; more = len(rest) > 0 {
 			n := min(len(rest), size-len(buf))
@@ -316,7 +328,7 @@ func (l *Link) abortOn(err error) {
 func (l *Link) read() error {
 	r := bufio.NewReaderSize(linkReader{l}, readBufferBytes)
 	for {
-		body, isNote, err := readMessage(r)
+		body, isNote, err := l.readUnpacked(r)
 		if err == nil && !isNote {
 			l.noteAccepted()
 			l.frames.Add(1)
@@ -366,6 +378,9 @@ func (l *Link) tick() {
 		l.Close(errSilent)
 	} else if l.unsent.Add(1) >= beatTicks {
 		l.sendNote(nil)
+	}
+	if l.packer.isIdle() {
+		l.send(message{mayPack: true}, false)
 	}
 	l.ticks++
 	if l.ticks%restartTicks == 0 && l.pipe.socket != nil {

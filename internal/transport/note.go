@@ -25,6 +25,8 @@ const (
 	noteHubs                   // here are the hubs' cards that you lack: see directory.go
 	noteCallMe                 // see whether you can call me at this port: see callback.go
 	noteOtherHubs              // I have so many hubs besides you: see claim.go
+	notePack                   // I take packed frames: see packing.go
+	notePacked                 // the next frame is one
 )
 
 const (

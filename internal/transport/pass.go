@@ -69,7 +69,7 @@ func (m *Mesh) hearOut(ctx context.Context, p *pipe) (from origin, err error) {
 func showsPass(r io.Reader, pass []byte) (bool, error) {
 	// The header comes byte by byte, since any other message may be shorter.
 	got := make([]byte, len(pass))
-	for _, want := range (message{pass, true}).appendHeader(nil) {
+	for _, want := range (message{body: pass, isNote: true}).appendHeader(nil) {
 		if _, err := io.ReadFull(r, got[:1]); err != nil || got[0] != want {
 			return false, err
 		}
@@ -81,7 +81,7 @@ func showsPass(r io.Reader, pass []byte) (bool, error) {
 // challenge asks a caller for its credentials, and reports whether they show it to be a member.
 func (m *Mesh) challenge(p *pipe, r *bufio.Reader) (vouched bool, err error) {
 	note := m.challengeNote(m.key, p.peer)
-	if err := p.writeAll(append(message{note, true}.appendHeader(nil), note...)); err != nil {
+	if err := p.writeAll(append(message{body: note, isNote: true}.appendHeader(nil), note...)); err != nil {
 		return false, err
 	}
 	var credentials []byte

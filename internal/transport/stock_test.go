@@ -250,7 +250,7 @@ func FuzzFrames(f *testing.F) {
 			if err != nil {
 				return
 			}
-			again := append(message{body, isNote}.appendHeader(nil), body...)
+			again := append(message{body: body, isNote: isNote}.appendHeader(nil), body...)
 			got, gotNote, err := readMessage(bufio.NewReader(bytes.NewReader(again)))
 			if err != nil || gotNote != isNote || !bytes.Equal(got, body) {
 				t.Fatalf("%x came back as %x, %v", body, got, err)

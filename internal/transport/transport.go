@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -127,6 +128,8 @@ type Mesh struct {
 	lobby     lobby
 	knocks    knocks
 	enrolling chan struct{} // has an item for each enrolment that has left the lobby
+
+	compressors atomic.Int32 // how many links have one
 
 	// Metered links draw on these for what they have not earned.
 	membersAllowance, strangersAllowance *allowance

@@ -13,6 +13,8 @@ import (
 type Output struct {
 	Link  LinkID
 	Frame []byte // may be empty
+	// IsBacklog says that the frame goes to a peer that is waiting for backlog, and so is worth packing.
+	IsBacklog bool
 	// Earned is how many more bytes the link may be read at full speed, since it brought what
 	// was asked for.
 	Earned int
@@ -190,7 +192,7 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 	l.earned = 0
 	l.engine.traffic.bytes += l.out.size()
 	for _, frame := range l.out.take(now) {
-		outputs = append(outputs, Output{Link: l.id, Frame: frame, Earned: earned})
+		outputs = append(outputs, Output{Link: l.id, Frame: frame, IsBacklog: l.share.Wants, Earned: earned})
 		earned = 0
 	}
 	if earned > 0 {
