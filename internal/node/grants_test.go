@@ -56,3 +56,36 @@ func TestAGrantThatARevocationInTheRootWouldOverruleIsRefused(t *testing.T) {
 	must(0, carryAll(a, lead))
 	must(lead.Do(a.ctx(), grant))
 }
+
+// BenchmarkGranting has a lead make and revoke a grant, once it and the grant's holder have had so many.
+func BenchmarkGranting(b *testing.B) {
+	for _, c := range []struct{ leads, holders, others int }{{1, 0, 0}, {1, 0, 400}, {1, 400, 0}, {600, 0, 0}} {
+		b.Run(fmt.Sprintf("%+v", c), func(b *testing.B) {
+			a := foundWith(b, `CREATE ROLE lead GRANTED BY founder; CREATE ROLE clerk GRANTED BY lead; CREATE TABLE notes (id TEXT PRIMARY KEY);`)
+			grant := func(by *host, k op.Key, role string, scope int) {
+				must(by.Do(a.t.Context(), replica.Action{Grants: []apitype.Grant{{Key: k, Role: role, Scope: fmt.Sprint(scope)}}}))
+			}
+			lead, holder := startHost(b, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true}), op.GenerateSigner().Key()
+			for i := range c.leads {
+				grant(a, lead.key, "lead", i)
+			}
+			must(0, carryAll(a, lead))
+			cycle := func(k op.Key) {
+				grant(lead, k, "clerk", 0)
+				must(lead.Do(a.t.Context(), replica.Action{Revoke: &apitype.Revocation{Key: k, KeepNone: true}}))
+			}
+			for range c.holders {
+				cycle(holder)
+			}
+			for range c.others {
+				cycle(op.GenerateSigner().Key())
+			}
+			for b.Loop() {
+				if c.holders == 0 {
+					holder = op.GenerateSigner().Key()
+				}
+				cycle(holder)
+			}
+		})
+	}
+}
