@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 )
 
 // ErrMalformed marks bytes that are not the canonical encoding of anything.
@@ -15,6 +16,7 @@ var ErrMalformed = errors.New("malformed")
 // zero, so a decoder may check once, at the end.
 type Reader struct {
 	buf []byte
+	at  int // how much of buf has been read. To reslice would store a pointer, for each of millions of numbers a second
 	err error
 }
 
@@ -22,7 +24,7 @@ type Reader struct {
 func NewReader(b []byte) Reader { return Reader{buf: b} }
 
 // Len is the number of unread bytes. It is zero after a failure.
-func (r *Reader) Len() int { return len(r.buf) }
+func (r *Reader) Len() int { return len(r.buf) - r.at }
 
 // Err is the first failure, if any.
 func (r *Reader) Err() error { return r.err }
@@ -32,37 +34,35 @@ func (r *Reader) Failf(format string, args ...any) {
 	if r.err == nil {
 		r.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
 	}
-	r.buf = nil
+	r.buf, r.at = nil, 0
 }
 
 // Finish is Err, but also fails if bytes are left over.
 func (r *Reader) Finish() error {
-	if len(r.buf) > 0 {
-		r.Failf("%d trailing bytes", len(r.buf))
+	if r.Len() > 0 {
+		r.Failf("%d trailing bytes", r.Len())
 	}
 	return r.err
 }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if len(r.buf) == 0 {
+	if uint(r.at) >= uint(len(r.buf)) {
 		r.Failf("truncated")
 		return 0
 	}
-	b := r.buf[0]
-	r.buf = r.buf[1:]
-	return b
+	r.at++
+	return r.buf[r.at-1]
 }
 
 // Take reads n bytes, or fails and returns nil.
 func (r *Reader) Take(n int) []byte {
-	if n > len(r.buf) {
+	if n > r.Len() {
 		r.Failf("truncated")
 		return nil
 	}
-	b := r.buf[:n:n]
-	r.buf = r.buf[n:]
-	return b
+	r.at += n
+	return r.buf[r.at-n : r.at : r.at]
 }
 
 // Fill reads len(dst) bytes into dst.
@@ -73,31 +73,18 @@ func (r *Reader) Uint64() uint64 { return r.LittleEndian(8) }
 
 // LittleEndian reads a number of up to eight bytes.
 func (r *Reader) LittleEndian(size int) uint64 {
-	if len(r.buf) < 8 {
+	if r.Len() < 8 {
 		var padded [8]byte
 		r.Fill(padded[:size])
 		return binary.LittleEndian.Uint64(padded[:])
 	}
-	word := binary.LittleEndian.Uint64(r.buf)
-	r.buf = r.buf[size:]
+	word := binary.LittleEndian.Uint64(r.buf[r.at:])
+	r.at += size
 	return word & (1<<(8*uint(size)) - 1)
 }
 
 // Uvarint reads an LEB128 number in its shortest form.
-func (r *Reader) Uvarint() uint64 {
-	if len(r.buf) > 0 && r.buf[0] < 0x80 {
-		v := r.buf[0]
-		r.buf = r.buf[1:]
-		return uint64(v)
-	}
-	v, n := binary.Uvarint(r.buf)
-	if n <= 0 || n > 1 && r.buf[n-1] == 0 {
-		r.Failf("bad varint")
-		return 0
-	}
-	r.buf = r.buf[n:]
-	return v
-}
+func (r *Reader) Uvarint() uint64 { return r.AtMost(math.MaxUint64, "") }
 
 // Varint reads a zigzag-encoded signed number.
 func (r *Reader) Varint() int64 {
@@ -107,8 +94,37 @@ func (r *Reader) Varint() int64 {
 
 // AtMost reads a Uvarint that may not exceed most. What names it in the error.
 func (r *Reader) AtMost(most uint64, what string) uint64 {
-	v := r.Uvarint()
-	if v > most {
+	if at := r.at; uint(at) < uint(len(r.buf)) && uint64(r.buf[at]) <= min(most, 0x7f) {
+		r.at++
+		return uint64(r.buf[at])
+	}
+	return r.longAtMost(most, what)
+}
+
+// longAtMost takes a number of up to eight bytes as one word, since the processor cannot predict its length.
+func (r *Reader) longAtMost(most uint64, what string) uint64 {
+	const continues = 0x80808080_80808080
+	unread := r.buf[r.at:]
+	var v, lasts uint64
+	var size int
+	if len(unread) >= 8 {
+		v = binary.LittleEndian.Uint64(unread)
+		lasts = continues &^ v
+	}
+	if lasts != 0 {
+		spelt := lasts ^ (lasts - 1) // the bits of the number's bytes
+		size, v = int(spelt&(continues>>7)*(continues>>7)>>56), v&spelt&^continues
+		v = v&0x007f007f_007f007f | v&0x7f007f00_7f007f00>>1
+		v = v&0x00003fff_00003fff | v&0x3fff0000_3fff0000>>2
+		v = v&0x00000000_0fffffff | v&0x0fffffff_00000000>>4
+	} else {
+		v, size = binary.Uvarint(unread)
+	}
+	if size <= 0 || size > 1 && unread[size-1] == 0 {
+		r.Failf("bad varint")
+		return 0
+	}
+	if r.at += size; v > most {
 		r.Failf("%s is %d, above the limit of %d", what, v, most)
 		return 0
 	}
@@ -119,7 +135,7 @@ func (r *Reader) AtMost(most uint64, what string) uint64 {
 // bytes each. The bytes must be there, so the result is safe to allocate for.
 func (r *Reader) Count(most, size int, what string) int {
 	n := int(r.AtMost(uint64(most), what))
-	if n*size > len(r.buf) {
+	if n*size > r.Len() {
 		r.Failf("truncated %s", what)
 		return 0
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -73,4 +74,22 @@ func FuzzReader(f *testing.F) {
 			t.Errorf("%x reads as %x does", input, again)
 		}
 	})
+}
+
+// A number is read as one word if eight bytes are left, and otherwise a byte at a time.
+func TestANumberReadsAlikeWhateverFollowsIt(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100_000 {
+		input := make([]byte, random.IntN(13))
+		for i := range input {
+			input[i] = []byte{0, 1, 0x7f, 0x80, 0x80, 0xff, byte(random.Uint32()), 0x80 | byte(random.Uint32())}[random.IntN(8)]
+		}
+		want, size := binary.Uvarint(input)
+		most := random.Uint64() >> random.IntN(64)
+		isGood := size > 0 && size == len(AppendInt(nil, want)) && want <= most
+		r := NewReader(input)
+		if got := r.AtMost(most, "it"); isGood != (r.Err() == nil) || isGood && (got != want || r.Len() != len(input)-size) {
+			t.Fatalf("%x with a limit of %d gave %d, %v, and left %d bytes", input, most, got, r.Err(), r.Len())
+		}
+	}
 }

@@ -202,13 +202,13 @@ func (d *decoder) saved() []Set {
 	return saved
 }
 
-// changeOpening reads all that comes before the key of the change at a place.
-func (d *decoder) changeOpening(time int64, place int) RawChange {
+// changeOpening reads all that comes before the key of the change at a place, into a zero RawChange.
+func (d *decoder) changeOpening(c *RawChange, time int64, place int) {
 	head := d.AtMost(limit.Tables<<tableShift-1, "a change's header")
-	c := RawChange{Table: int(head >> tableShift), Verb: Verb(head & verbMask)}
+	c.Table, c.Verb = int(head>>tableShift), Verb(head&verbMask)
 	c.Lift, c.Anchors = d.lift(time)
 	if head&flagExtra == 0 {
-		return c
+		return
 	}
 	extras := d.AtMost(allExtras, "a change's entry")
 	c.Entry = Entry(extras & entryMask)
@@ -245,7 +245,6 @@ func (d *decoder) changeOpening(time int64, place int) RawChange {
 	if isNeedless {
 		d.Failf("a change spells what it could leave out")
 	}
-	return c
 }
 
 // checkExtras checks that a change's extra fields suit its verb.

@@ -60,7 +60,9 @@ func AppendSplit(dst []RawChange, seq uint32, rest []byte) (time int64, changes 
 	count := d.some(limit.Changes, 5, "the number of changes")
 	changes = slices.Grow(dst, count)
 	for i := range count {
-		c := d.changeOpening(time, i)
+		changes = append(changes, RawChange{})
+		c := &changes[len(changes)-1]
+		d.changeOpening(c, time, i)
 		keys, from := d.some(limit.KeyColumns, 1, "the number of key columns"), len(rest)-d.Len()
 		for range keys {
 			skipValue(&d.Reader)
@@ -74,7 +76,6 @@ func AppendSplit(dst []RawChange, seq uint32, rest []byte) (time int64, changes 
 			return 0, dst, d.Err()
 		}
 		c.Key, c.Sets = rest[from:between], rest[between:len(rest)-d.Len()]
-		changes = append(changes, c)
 	}
 	return time, changes, d.Err()
 }
