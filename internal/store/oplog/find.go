@@ -15,9 +15,10 @@ import (
 // ever writing at a random place: new ones are in memory, until a checkpoint
 // seals them in a sorted run.
 type idIndex struct {
-	// mu guards changes to the next three fields against Reader.Find. The log itself reads them without it.
+	// mu guards the next three fields against Reader.Find. The log itself reads first and young without it.
 	mu sync.Mutex
-	// young has a hash of each id from position first on, and byHash finds their places in it.
+	// young has a hash of each id from position first on. ByHash finds the places of the first so many.
+	// A search adds the others, since most ids are sealed before anybody has looked for any.
 	first  Pos
 	young  flat.Array[uint32]
 	byHash flat.Index
@@ -35,7 +36,7 @@ func prefixOf(id *op.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 // stage takes the id at the position after the last.
 func (x *idIndex) stage(id *op.ID) { x.staged = append(x.staged, flat.Hash(*id)) }
 
-// flush adds the staged ids, of which the last is at a position. In one loop, their cache misses overlap.
+// flush adds the staged ids, of which the last is at a position.
 func (x *idIndex) flush(last Pos) {
 	if len(x.staged) == 0 {
 		return
@@ -46,21 +47,18 @@ func (x *idIndex) flush(last Pos) {
 		x.first = last + 1 - Pos(len(x.staged))
 	}
 	for _, hash := range x.staged {
-		x.addHash(hash)
+		x.young.Append(hash)
 	}
 	x.staged = x.staged[:0]
-}
-
-func (x *idIndex) addHash(hash uint32) {
-	x.byHash.Add(hash, x.young.Len())
-	x.young.Append(hash)
 }
 
 func (x *idIndex) removeLast() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	last := x.young.Len() - 1
-	x.byHash.Remove(x.young.Get(last), last)
+	if last < x.byHash.Len() {
+		x.byHash.Remove(x.young.Get(last), last)
+	}
 	x.young.Truncate(last)
 }
 
@@ -74,7 +72,7 @@ func (x *idIndex) forget(sealed Pos) {
 	old, dropped := x.young, int(sealed+1-x.first)
 	x.first, x.young, x.byHash = sealed+1, flat.Array[uint32]{}, flat.Index{}
 	for i := dropped; i < old.Len(); i++ {
-		x.addHash(old.Get(i))
+		x.young.Append(old.Get(i))
 	}
 }
 
@@ -84,8 +82,8 @@ func (x *idIndex) forget(sealed Pos) {
 func (l *Log) Find(id op.ID) Pos {
 	x, prefix := l.ids, prefixOf(&id)
 	x.flush(l.len)
-	for i := range x.byHash.Candidates(flat.Hash(id)) {
-		if p := x.first + Pos(i); l.ID(p) == id {
+	for _, p := range x.youngCandidates(make([]Pos, 0, 2), id) {
+		if l.ID(p) == id {
 			return p
 		}
 	}
@@ -116,7 +114,7 @@ func (r *Reader) Find(id op.ID) (found Pos) {
 		}
 		return found == 0
 	}
-	for _, p := range r.ids.youngCandidates(id) {
+	for _, p := range r.ids.youngCandidates(nil, id) {
 		if !isOther(p) {
 			return found
 		}
@@ -128,9 +126,13 @@ func (r *Reader) Find(id op.ID) (found Pos) {
 	return found
 }
 
-func (x *idIndex) youngCandidates(id op.ID) (positions []Pos) {
+// youngCandidates appends the positions of the young ids that have the hash of another.
+func (x *idIndex) youngCandidates(positions []Pos, id op.ID) []Pos {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	for i := x.byHash.Len(); i < x.young.Len(); i++ {
+		x.byHash.Add(x.young.Get(i), i)
+	}
 	for i := range x.byHash.Candidates(flat.Hash(id)) {
 		positions = append(positions, x.first+Pos(i))
 	}
