@@ -194,7 +194,7 @@ func (s *Source) take(come arrival, size int) {
 		a = new(arrival)
 	}
 	if come.room = a.room; come.record != nil {
-		if len(come.record) > cap(come.room) || len(come.record) < cap(come.room)/2-smallRecord {
+		if come.room == nil || len(come.record) > cap(come.room) || len(come.record) < cap(come.room)/2-smallRecord {
 			come.room = make([]byte, 0, len(come.record)+min(len(come.record)/4, smallRecord))
 		}
 		come.record = append(come.room, come.record...)
