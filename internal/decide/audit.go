@@ -114,14 +114,6 @@ func (a *audit) rejudge(ctx context.Context, s *replica.Snapshot) error {
 
 // read adds an operation to its groups. If only is set, the operation has been read before, and is added to that group alone.
 func (a *audit) read(s *replica.Snapshot, p replica.Pos, record oplog.Record, only *group) error {
-	_, body, err := op.ReadBody(record.Seq, record.Rest)
-	if err != nil {
-		return err
-	}
-	if !body.Kind().MayHaveRows() {
-		a.mayHaveRevoked = a.mayHaveRevoked || body.Kind() == op.KindRevocation || body.Kind() == op.KindWithdrawal
-		return nil
-	}
 	catalog, err := s.View().CatalogOf(s.Log(), p)
 	if err != nil {
 		return err
@@ -130,6 +122,11 @@ func (a *audit) read(s *replica.Snapshot, p replica.Pos, record oplog.Record, on
 	if l == nil || l.ID != a.layout.ID {
 		return nil
 	}
+	_, body, err := op.ReadBody(record.Seq, record.Rest)
+	if err != nil {
+		return err
+	}
+	a.mayHaveRevoked = a.mayHaveRevoked || body.Kind() == op.KindRevocation || body.Kind() == op.KindWithdrawal
 	for name, rows := range rowsByGroup(catalog, l, op.RowsOf(body)) {
 		g := a.group(name)
 		if only == nil {
@@ -183,11 +180,14 @@ func rowsByGroup(catalog *schema.Catalog, l *procedure.Layout, changes op.Rows) 
 	for i := range changes {
 		r := row{Change: &changes[i], table: catalog.TableByNumber(changes[i].Table)}
 		var name string
-		if decided := l.Decided(r.table); decided != nil && !decided.IsOpen(r.Change) {
+		switch decided := l.Decided(r.table); {
+		case r.Settles != 0: // A settlement's marker writes nothing.
+			continue
+		case decided != nil && !decided.IsOpen(r.Change):
 			name, r.isDecided = decided.GroupOf(r.Key), true
-		} else if procedure.IsOwnTable(r.table.Name) {
+		case procedure.IsOwnTable(r.table.Name):
 			name = r.Key[0].Text()
-		} else {
+		default:
 			continue
 		}
 		if groups == nil {
@@ -214,7 +214,7 @@ func (a *audit) addLive(g *group, by signed, rows []row, isFounders func() bool)
 		switch {
 		case r.isDecided:
 			hasEffects = true
-		case r.inserts(procedure.Calls):
+		case r.Verb != op.Delete && r.table.Name == procedure.Calls:
 			g.pending.add(r.call())
 		case r.table.Name == procedure.Decisions:
 			if decided == nil {

@@ -181,8 +181,9 @@ func (s *Service) round(ctx context.Context) (r roundReport, _ error) {
 	}
 	defer s.mu.release()
 	latest := s.host.Latest()
+	mayHaveGranted := latest.View().Generation != s.audit.generation
 	err := s.audit.advance(ctx, latest)
-	if err == nil && s.audit.mayHaveRevoked {
+	if err == nil && (s.audit.mayHaveRevoked || mayHaveGranted && len(s.unseated) > 0) {
 		err = s.findUnseated(ctx, latest)
 	}
 	r.position = latest.Position()

@@ -249,3 +249,57 @@ func TestAPrintedSchemaMigratesToItself(t *testing.T) {
 		}
 	}
 }
+
+// settleAll makes the same decision on each conflict that a device lists, of which there must be some.
+func (w *town) settleAll(d *device, decision tidewatch.Decision) {
+	w.await(d, "[[1]]", `SELECT count(*) > 0 FROM tidewatch_conflicts`)
+	for _, row := range must(d.Query(w.t.Context(), `SELECT id FROM tidewatch_conflicts`)).Rows {
+		must(d.Settle(w.t.Context(), tidewatch.Settlement{Conflict: row[0].Text(), Decision: decision}))
+	}
+}
+
+func TestABarredCallThatIsAppliedIsDecided(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.settle()
+		w.split(w.vera, w.sam)
+		call := w.claim("pending", w.vera, "roof")
+		w.migrate(strings.Replace(examples.Decisions, "claim (task TEXT) FOR volunteer", "claim (task TEXT) FOR coordinator", 1))
+		w.migrate(examples.Decisions)
+		w.settle(w.vera, w.sam)
+		w.heal()
+		w.settleAll(w.vera, tidewatch.Apply)
+		w.awaitAnswer("confirmed", w.vera, call)
+		w.settle()
+		w.verify()
+	})
+}
+
+func TestDismissingAConflictInADecidedTableHaltsNothing(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := foundTown(t, strings.Replace(examples.Decisions, "-- 3.", "CREATE TABLE beds (org TEXT, id TEXT, PRIMARY KEY (org, id)) PARTITION BY (org);\n"+
+			"CREATE POLICY add_beds ON beds USING (has_role('coordinator', org));\n-- 3.", 1), "north")
+		w.appoint(w.lead, w.desk, w.office)
+		w.settle()
+		w.split(w.carla)
+		must(w.carla.Exec(t.Context(), `INSERT INTO beds VALUES ('north', 'b1')`))
+		w.migrate(examples.Decisions + `CREATE TABLE beds (org TEXT, id TEXT, PRIMARY KEY (org, id)) PARTITION BY (org) DECIDED BY decider;`)
+		w.settle(w.carla)
+		acceptance.Carry(t, w.carla.DB, w.lead.DB)
+		w.settleAll(w.lead, tidewatch.Dismiss)
+		w.settle(w.carla)
+		w.claim("confirmed", w.vera, "roof")
+	})
+}
+
+func TestTheAlertEndsWhenTheWitnessHasItsRoleAgain(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.settle()
+		w.revoke(w.lead, w.office, tidewatch.Revocation{Role: "decider", KeepAll: true})
+		w.awaitHalt(w.desk, "its witness")
+		must(w.lead.Grant(t.Context(), tidewatch.Grant{Key: w.office.Key(), Role: "decider", Scope: "north"}))
+		w.claim("confirmed", w.vera, "roof")
+		w.eventually("the alert ends", func() bool { return haltOn(w.desk) == "" })
+	})
+}
