@@ -7,9 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/decide/procedure"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -27,25 +25,13 @@ type audit struct {
 	mayHaveRevoked bool
 
 	touches []touch // in the order of the log
-	layouts map[*schema.Catalog]*procedure.Layout
+	layouts layouts
 }
 
 // A touch says that an operation, live or not, bears on a group.
 type touch struct {
 	pos   replica.Pos
 	group *group
-}
-
-func (a *audit) layoutOf(c *schema.Catalog) *procedure.Layout {
-	l, isKnown := a.layouts[c]
-	if !isKnown {
-		if a.layouts == nil {
-			a.layouts = map[*schema.Catalog]*procedure.Layout{}
-		}
-		l = procedure.LayoutOf(c)
-		a.layouts[c] = l
-	}
-	return l
 }
 
 func (a *audit) group(name string) *group {
@@ -55,10 +41,12 @@ func (a *audit) group(name string) *group {
 	return a.groups[name]
 }
 
+func (a *audit) reader(s *replica.Snapshot) reader { return reader{s, a.layout.ID, &a.layouts} }
+
 // advance reads on to a snapshot. If that fails, the next call begins again.
 func (a *audit) advance(ctx context.Context, s *replica.Snapshot) error {
 	view := s.View()
-	l := a.layoutOf(view.Catalog)
+	l := a.layouts.of(view.Catalog)
 	if l == nil || a.layout == nil || l.ID != a.layout.ID {
 		*a = audit{groups: map[string]*group{}, layouts: a.layouts}
 	}
@@ -69,10 +57,11 @@ func (a *audit) advance(ctx context.Context, s *replica.Snapshot) error {
 	if view.Generation != a.generation {
 		err = a.rejudge(ctx, s)
 	}
-	for p, record := range s.Log().Skim(a.position+1, s.Position()) {
-		if err = cmp.Or(err, ctx.Err(), a.read(s, p, record.Record, nil)); err != nil {
-			break
-		}
+	if err == nil {
+		err = a.reader(s).readFrom(ctx, a.position+1, func(r reading) {
+			a.mayHaveRevoked = a.mayHaveRevoked || r.changesGrants
+			a.add(s, r, nil)
+		})
 	}
 	if err = cmp.Or(err, s.Log().Err()); err != nil {
 		*a = audit{}
@@ -105,97 +94,30 @@ func (a *audit) rejudge(ctx context.Context, s *replica.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(ctx.Err(), a.read(s, t.pos, record, t.group)); err != nil {
+		r, err := a.reader(s).read(t.pos, record)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
+		a.add(s, r, t.group)
 	}
 	return nil
 }
 
-// read adds an operation to its groups. If only is set, the operation has been read before, and is added to that group alone.
-func (a *audit) read(s *replica.Snapshot, p replica.Pos, record oplog.Record, only *group) error {
-	catalog, err := s.View().CatalogOf(s.Log(), p)
-	if err != nil {
-		return err
-	}
-	l := a.layoutOf(catalog)
-	if l == nil || l.ID != a.layout.ID {
-		return nil
-	}
-	_, body, err := op.ReadBody(record.Seq, record.Rest)
-	if err != nil {
-		return err
-	}
-	a.mayHaveRevoked = a.mayHaveRevoked || body.Kind() == op.KindRevocation || body.Kind() == op.KindWithdrawal
-	for name, rows := range rowsByGroup(catalog, l, op.RowsOf(body)) {
+// add adds an operation to its groups. If only is set, the operation has been added before, and now goes to that group alone.
+func (a *audit) add(s *replica.Snapshot, r reading, only *group) {
+	for name, rows := range r.groups {
 		g := a.group(name)
 		if only == nil {
-			a.touches = append(a.touches, touch{p, g})
+			a.touches = append(a.touches, touch{r.pos, g})
 		} else if g != only {
 			continue
 		}
-		by := signed{p, s.Log().ID(p), s.Log().KeyOf(record.Author)}
-		if s.View().Cancelled.Has(p) {
+		if s.View().Cancelled.Has(r.pos) {
 			addCancelled(g, rows)
 		} else {
-			a.addLive(g, by, rows, func() bool { return s.View().IsFounders(p) })
+			a.addLive(g, r.signed, rows, func() bool { return s.View().IsFounders(r.pos) })
 		}
 	}
-	return nil
-}
-
-// A row is a change to one of package procedure's tables, or to a decided table.
-type row struct {
-	*op.Change
-	table     *schema.Table
-	isDecided bool
-}
-
-// value is NULL if the change neither names nor sets the column.
-func (r row) value(column string) op.Value {
-	number := r.table.Column(column)
-	if place := slices.Index(r.table.Key, number); place >= 0 {
-		return r.Key[place]
-	}
-	if i := slices.IndexFunc(r.Sets, func(s op.Set) bool { return s.Column == number }); i >= 0 {
-		return r.Sets[i].Value
-	}
-	return op.Value{}
-}
-
-func (r row) text(column string) string { return r.value(column).Text() }
-func (r row) int(column string) int64   { return r.value(column).Int() }
-func (r row) call() call                { return call{r.text("caller"), r.text("id")} }
-
-// key is zero, which is no device's, if a liar has written something else.
-func (r row) key(column string) op.Key {
-	k, _ := op.ParseKey(r.text(column))
-	return k
-}
-
-func (r row) inserts(table string) bool { return r.Verb == op.Insert && r.table.Name == table }
-
-// rowsByGroup is nil for the changes of an operation that has nothing to do with procedures.
-func rowsByGroup(catalog *schema.Catalog, l *procedure.Layout, changes op.Rows) (groups map[string][]row) {
-	for i := range changes {
-		r := row{Change: &changes[i], table: catalog.TableByNumber(changes[i].Table)}
-		var name string
-		switch decided := l.Decided(r.table); {
-		case r.Settles != 0: // A settlement's marker writes nothing.
-			continue
-		case decided != nil && !decided.IsOpen(r.Change):
-			name, r.isDecided = decided.GroupOf(r.Key), true
-		case procedure.IsOwnTable(r.table.Name):
-			name = r.Key[0].Text()
-		default:
-			continue
-		}
-		if groups == nil {
-			groups = map[string][]row{}
-		}
-		groups[name] = append(groups[name], r)
-	}
-	return groups
 }
 
 func addCancelled(g *group, rows []row) {

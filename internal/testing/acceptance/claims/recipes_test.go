@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"regexp"
@@ -13,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // These tests run the three recipes of docs/decisions.md.
@@ -129,4 +131,25 @@ func TestATransferIsCountedOnceThroughAFailover(t *testing.T) {
 		w.await(w.founder, `[["north" 0] ["south" 100]]`, `SELECT org, free FROM stock ORDER BY org`)
 		south.verify()
 	})
+}
+
+// The calls here are more than a decider that starts reads on one core, and more than it decides in one save.
+func TestALongQueueKeepsEachCallersOrder(t *testing.T) {
+	long.Test(t)
+	const calls = 20_000
+	dir := t.TempDir()
+	must(tidewatch.Init(dir, examples.Decisions))
+	founder := acceptance.OpenOffline(t, dir)
+	desk := acceptance.OpenOffline(t, t.TempDir())
+	must(founder.Appoint(t.Context(), tidewatch.Appointment{Group: "north", Decider: desk.Key(), Witness: desk.Key()}))
+	for i := range calls {
+		must(founder.Exec(t.Context(), `INSERT INTO calls (org, name, args) VALUES ('north', ?, '{"task": "roof"}')`, []string{"claim", "release"}[i%2]))
+	}
+	acceptance.Carry(t, founder, desk)
+	w := &town{t: t, group: "north", founder: &device{DB: desk}}
+	w.await(w.founder, fmt.Sprintf("[[%d]]", calls), `SELECT max(turn) FROM witnessed`)
+	w.await(w.founder, fmt.Sprintf(`[["confirmed" %d]]`, calls), `SELECT state, count(*) FROM answers GROUP BY 1`)
+	if report := w.verify(); report.Decisions != calls {
+		t.Errorf("the replay gives %+v", report)
+	}
 }

@@ -1,0 +1,157 @@
+package decide
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/decide/procedure"
+	"tidewatch.example/tidewatch/internal/store/oplog"
+	"tidewatch.example/tidewatch/internal/store/replica"
+)
+
+// layouts remembers the layout of each catalog. It is for one goroutine at a time.
+type layouts map[*schema.Catalog]*procedure.Layout
+
+func (known *layouts) of(c *schema.Catalog) *procedure.Layout {
+	l, isKnown := (*known)[c]
+	if !isKnown {
+		if *known == nil {
+			*known = layouts{}
+		}
+		l = procedure.LayoutOf(c)
+		(*known)[c] = l
+	}
+	return l
+}
+
+// A reader picks out of a snapshot's log what bears on one log of decisions.
+type reader struct {
+	snapshot *replica.Snapshot
+	id       schema.TableID // see procedure.Layout.ID
+	layouts  *layouts
+}
+
+// A reading is what one operation means to an audit.
+type reading struct {
+	signed
+	groups        map[string][]row
+	changesGrants bool // It is a revocation or a withdrawal.
+}
+
+// stretch is how many operations one goroutine reads at a time.
+const stretch = 8192
+
+// readFrom visits the operations that mean something, in order, from a position to the snapshot's end.
+// A device that has just started must read its whole log, and does so on all its cores.
+func (r reader) readFrom(ctx context.Context, from replica.Pos, visit func(reading)) error {
+	for end := r.snapshot.Position(); from <= end; {
+		stretches := make([][]reading, min(runtime.GOMAXPROCS(0), int((end-from)/stretch+1)))
+		var others errgroup.Group
+		for i := 1; i < len(stretches); i++ {
+			other, first := reader{r.snapshot, r.id, new(layouts)}, from+replica.Pos(i)*stretch
+			others.Go(func() error { return other.readStretch(first, &stretches[i]) })
+		}
+		if err := cmp.Or(r.readStretch(from, &stretches[0]), others.Wait(), ctx.Err()); err != nil {
+			return err
+		}
+		for _, each := range slices.Concat(stretches...) {
+			visit(each)
+		}
+		from += replica.Pos(len(stretches)) * stretch
+	}
+	return nil
+}
+
+func (r reader) readStretch(from replica.Pos, into *[]reading) error {
+	for p, record := range r.snapshot.Log().Skim(from, min(from+stretch-1, r.snapshot.Position())) {
+		found, err := r.read(p, record.Record)
+		if err != nil {
+			return err
+		}
+		if found.groups != nil || found.changesGrants {
+			*into = append(*into, found)
+		}
+	}
+	return nil
+}
+
+func (r reader) read(p replica.Pos, record oplog.Record) (found reading, _ error) {
+	log := r.snapshot.Log()
+	catalog, err := r.snapshot.View().CatalogOf(log, p)
+	if err != nil {
+		return found, err
+	}
+	l := r.layouts.of(catalog)
+	if l == nil || l.ID != r.id {
+		return found, nil
+	}
+	_, body, err := op.ReadBody(record.Seq, record.Rest)
+	if err != nil {
+		return found, err
+	}
+	found.changesGrants = body.Kind() == op.KindRevocation || body.Kind() == op.KindWithdrawal
+	if found.groups = rowsByGroup(catalog, l, op.RowsOf(body)); found.groups != nil {
+		found.signed = signed{p, log.ID(p), log.KeyOf(record.Author)}
+	}
+	return found, nil
+}
+
+// A row is a change to one of package procedure's tables, or to a decided table.
+type row struct {
+	*op.Change
+	table     *schema.Table
+	isDecided bool
+}
+
+// value is NULL if the change neither names nor sets the column.
+func (r row) value(column string) op.Value {
+	number := r.table.Column(column)
+	if place := slices.Index(r.table.Key, number); place >= 0 {
+		return r.Key[place]
+	}
+	if i := slices.IndexFunc(r.Sets, func(s op.Set) bool { return s.Column == number }); i >= 0 {
+		return r.Sets[i].Value
+	}
+	return op.Value{}
+}
+
+func (r row) text(column string) string { return r.value(column).Text() }
+func (r row) int(column string) int64   { return r.value(column).Int() }
+func (r row) call() call                { return call{r.text("caller"), r.text("id")} }
+
+// key is zero, which is no device's, if a liar has written something else.
+func (r row) key(column string) op.Key {
+	k, _ := op.ParseKey(r.text(column))
+	return k
+}
+
+func (r row) inserts(table string) bool { return r.Verb == op.Insert && r.table.Name == table }
+
+// rowsByGroup is nil for the changes of an operation that has nothing to do with procedures.
+func rowsByGroup(catalog *schema.Catalog, l *procedure.Layout, changes op.Rows) (groups map[string][]row) {
+	for i := range changes {
+		r := row{Change: &changes[i], table: catalog.TableByNumber(changes[i].Table)}
+		var name string
+		switch decided := l.Decided(r.table); {
+		case r.Settles != 0: // A settlement's marker writes nothing.
+			continue
+		case decided != nil && !decided.IsOpen(r.Change):
+			name, r.isDecided = decided.GroupOf(r.Key), true
+		case procedure.IsOwnTable(r.table.Name):
+			name = r.Key[0].Text()
+		default:
+			continue
+		}
+		if groups == nil {
+			groups = map[string][]row{}
+		}
+		groups[name] = append(groups[name], r)
+	}
+	return groups
+}
