@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,6 +66,7 @@ func (d Decisions) Run(ctx context.Context) (*Result, error) {
 	defer cluster.Hurry()()
 	r, problems := d.result("decisions"), check.Problems{}
 	r.Set("nodes", d.Nodes)
+	r.Set("pair_is_linked", slices.Contains(replicas[deciderNode].Peers, witnessNode))
 	measure := d.timeAnswers
 	if d.Waiting > 0 {
 		measure = d.timeBacklog
