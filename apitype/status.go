@@ -123,6 +123,7 @@ type Peer struct {
 	Member   bool   `json:"member"`    // it may read here
 	CaughtUp bool   `json:"caught_up"` // this replica has had all that it had on connecting
 	Behind   int    `json:"behind"`    // about how many of its operations this replica lacks
+	Lacks    int    `json:"lacks"`     // about how many of this replica's operations it has yet to save
 	Rules    uint64 `json:"rules"`     // the highest rules number that its build has
 	// Refusal is why it does not let this replica read.
 	Refusal string `json:"refusal,omitempty"`

@@ -111,6 +111,15 @@ paths:
               x-item: {$ref: "#/components/schemas/Change"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/contacts/gather:
+    post:
+      operationId: gatherContacts
+      summary: Ask the other hubs whom they have heard from, for the table tidewatch_contacts.
+      description: It waits for each hub, for up to 30 seconds. A device that is off the network, or has no grant for every group, asks nobody.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/AskedHubs"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/rows:
     get:
       operationId: rows
@@ -1694,6 +1703,19 @@ components:
       type: object
       required: [term, revoked]
       description: Appointed is the outcome of an Appointment.
+    AskedHub:
+      properties:
+        key: {$ref: '#/components/schemas/Hex'}
+        failure: {type: string, description: '`failure` says why the hub has not answered. Its members may then have been in touch later than it seems.'}
+      type: object
+      required: [key]
+      description: An AskedHub is one of those.
+    AskedHubs:
+      properties:
+        hubs: {items: {$ref: '#/components/schemas/AskedHub'}, type: array}
+      type: object
+      required: [hubs]
+      description: AskedHubs says which hubs were asked whom they have heard from.
     CSVReport:
       properties:
         rows: {type: integer, format: int64, description: in the file}
@@ -1952,10 +1974,11 @@ components:
         member: {type: boolean, description: it may read here}
         caught_up: {type: boolean, description: this replica has had all that it had on connecting}
         behind: {type: integer, format: int64, description: about how many of its operations this replica lacks}
+        lacks: {type: integer, format: int64, description: about how many of this replica's operations it has yet to save}
         rules: {type: integer, format: int64, description: the highest rules number that its build has}
         refusal: {type: string, description: '`refusal` is why it does not let this replica read.'}
       type: object
-      required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind, rules]
+      required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind, lacks, rules]
       description: A Peer is a device that this one has a link to.
     Progress:
       properties:

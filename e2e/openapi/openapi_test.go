@@ -256,6 +256,7 @@ func (c *contract) tourRows(a, b *apitest.Replica) string {
 	c.call(b, 400, "POST /v1/execute", `{"statements": [{"sql": "DELET"}]}`)
 	query := fmt.Sprintf(`{"sql": "SELECT 1, 1.5, 'a', NULL, :b", "params": {"b": {"blob": "AA=="}}, "stale": true, "after": [%q], "at": %[1]q, "from": %[1]q}`, second)
 	c.call(a, 200, "POST /v1/query", "%s", query)
+	c.call(b, 200, "POST /v1/contacts/gather", "")
 	rows := c.stream(a, "GET /v1/rows?table=shelters&table=tasks&after=", "")
 	c.call(a, 404, "GET /v1/rows?after=1-"+strings.Repeat("0", 40), "")
 	for _, next := range []func() bool{live, live, changes, rows, rows, rows, rows, rows, c.stream(a, "POST /v1/subscribe", query)} {

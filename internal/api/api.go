@@ -138,6 +138,7 @@ func (s *server) readRoutes() []route {
 		{"POST /v1/export/sqlite", bodiless(s.exportSQLite)},
 
 		{"GET /v1/status", get(s.status)},
+		{"POST /v1/contacts/gather", get(s.gatherContacts)},
 		{"POST /v1/logins", call(s.newLogin)},
 		{"POST /v1/logins/secret", call(s.pageSecret)},
 	}

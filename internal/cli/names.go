@@ -193,14 +193,17 @@ func jointGranters(ctx context.Context, c *client.Client) (map[string]bool, erro
 }
 
 func devicesCommand(g *globals) *cobra.Command {
-	var all bool
+	var all, contacts bool
 	cmd := &cobra.Command{
 		Use:     "devices [TEXT]",
 		Short:   "List the devices that hold grants, by name",
 		Long:    "List the live grants, or those whose name, key, role or scope contains some text.",
-		Example: "  tidewatch devices\n  tidewatch devices vera --all",
+		Example: "  tidewatch devices\n  tidewatch devices vera --all\n  tidewatch devices north --contacts",
 		Args:    takes(0, 1),
 		RunE: g.listing(func(ctx context.Context, c *client.Client, args []string) error {
+			if contacts {
+				return g.listContacts(ctx, c, strings.Join(args, ""), all)
+			}
 			const sql = `SELECT key, name, role, scope, granted_by, status, sum(allowance - spent) AS allowance_left FROM tidewatch_grants
 				WHERE (?1 OR status = 'live') AND instr(lower(concat_ws(' ', name, key, role, scope)), lower(?2))
 				GROUP BY key, role, scope, status ORDER BY scope, name IS NULL, name, key`
@@ -232,5 +235,8 @@ func devicesCommand(g *globals) *cobra.Command {
 	// This lists former members too. It is off because they would hide the present ones. Set it for an audit. There is
 	// no gain to measure. See journal/small-switches.md.
 	cmd.Flags().BoolVar(&all, "all", false, "also those that were revoked or cancelled")
+	// This shows who is out of touch. It is off because it calls every other hub, and waits for those that are down. Set it
+	// to look for missing devices. See journal/who-is-out-of-touch.md.
+	cmd.Flags().BoolVar(&contacts, "contacts", false, "show when each was last in touch, the longest ago first")
 	return cmd
 }

@@ -34,6 +34,7 @@ func (n *Node) forget(now time.Time, id engine.LinkID) {
 		if k := n.links[id].Peer(); !n.peers.seen[k].IsZero() {
 			n.peers.seen[k] = now
 		}
+		n.contacts.noteLink(now, id)
 		delete(n.links, id)
 		n.peers.changed = true
 		n.engine.Disconnect(now, id)

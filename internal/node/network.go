@@ -40,7 +40,7 @@ func (n *Node) Resume() error {
 		config := transport.Config{
 			Signer: c.Signer, DB: db, Logger: n.logger, Group: n.members.group, Secret: n.members.secret, Interest: n.interest, Enrol: n.Inviter.Answer,
 			Listen: c.Listen, Peers: c.Peers, Absent: absent, Known: known, Lost: lost, Discovery: c.Discovery, Congestion: c.Congestion, Metered: true,
-			Hubs: hubs, Family: n.members.family, Crowding: &n.crowding,
+			Hubs: hubs, Family: n.members.family, Crowding: &n.crowding, Inquiry: n.contacts.answer,
 			AwaitTurn: n.inbox.awaitTurn, Credentials: n.voucher.credentialsFor, Vouch: n.voucher.vouch, Carrier: c.Carrier, Values: n.values.receive,
 		}
 		if c.NoDialling {

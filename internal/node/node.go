@@ -180,6 +180,7 @@ type Node struct {
 	alerts      reporter
 	voucher     voucher
 	values      valueHost
+	contacts    contactKeeper
 	verifying   sync.Mutex
 
 	// isCopyUnsaved is set if the start has failed to save what follows from Config.Copied, until SaveCopied has.
@@ -249,7 +250,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	syncing := engine.Config{Key: n.key, Logger: c.Logger, State: func(s wire.Scope) coverage.Statement { return n.floor.stateFor(s) }}
 	n.notary, n.registrar = newNotary(n), newRegistrar(n)
 	n.receipts.node, n.receipts.issuer = n, receipt.NewIssuer(n.replica.Signer)
-	syncing.Notary, syncing.Registrar = n.notary, n.registrar
+	syncing.Notary, syncing.Registrar, syncing.Build = n.notary, n.registrar, ownBuild()
 	rand.Read(syncing.Seed[:])
 	n.engine = engine.New(syncing, n.history)
 	n.engine.SetLeaf(c.leaf)
@@ -273,6 +274,8 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.values = valueHost{node: n, path: c.ValuesPath, settings: c.Values}
 	n.values.isThrifty.Store(c.leaf)
 	r.SetValueReader(n.values.contents)
+	n.contacts.open(n)
+	n.querier.contacts = n.contacts.read
 	n.members.update(r.Ledger)
 	host := enrolling{n, watched{n}}
 	host.noteTickets(c.enrolments...)
@@ -319,6 +322,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.floor.keepSaved)
 	n.busy.Go(n.notary.keepSaved)
 	n.busy.Go(n.registrar.keepSaved)
+	n.busy.Go(n.contacts.keepSaved)
 	n.busy.Go(n.catchUp.seeker.run)
 	if !n.config.AsTool { // A command may be looking into a backup, which must sign nothing by itself.
 		n.busy.Go(func() { n.Decisions.Run(n.life) })

@@ -27,6 +27,7 @@ type querier struct {
 	projector  *save.Projector
 	coverage   func() Coverage
 	catchingUp func() error
+	contacts   func() sandbox.Contacts
 	past       *pastViews
 	lanes      liveLanes
 	// keeper is nil until the node keeps erasable values.
@@ -86,6 +87,11 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 	}
 	identity := snapshot.Identity()
 	result, reads, err := q.timedOn(ctx, snapshot)
+	hasContacts := errors.Is(err, sandbox.ErrNeedsContacts)
+	if hasContacts {
+		ctx = sandbox.WithContacts(ctx, r.contacts())
+		result, reads, err = q.timedOn(ctx, snapshot)
+	}
 	if mayLackValues := err == nil && reads.HasValues && reads.Unsynced; mayLackValues && !q.isLive {
 		keeper := r.keeper.Load()
 		if keeper != nil && keeper.AwaitSmall(ctx) || r.shown.valueChanges.Load() != valueChanges {
@@ -106,7 +112,7 @@ func (r *querier) runOn(ctx context.Context, q *Query, take func() (*replica.Sna
 		if q.past() {
 			return basis.isOutdatedFor(q, s)
 		}
-		return s.Position() > position && s.Affects(reads)
+		return s.Position() > position && (hasContacts || s.Affects(reads))
 	}, nil
 }
 

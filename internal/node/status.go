@@ -125,7 +125,8 @@ func (n *Node) describePeers(linked []engine.PeerStatus) []apitype.Peer {
 	for _, p := range linked {
 		link := n.links[p.Link]
 		in, out := link.Bytes()
-		peers = append(peers, apitype.Peer{Key: p.Key, Addr: link.Addr(), BytesIn: in, BytesOut: out, Relayed: link.Relayed(), Member: p.Member, CaughtUp: p.CaughtUp, Behind: p.Behind, Rules: p.Rules, Refusal: p.Refusal})
+		contact, _ := n.engine.Contact(p.Link)
+		peers = append(peers, apitype.Peer{Key: p.Key, Addr: link.Addr(), BytesIn: in, BytesOut: out, Relayed: link.Relayed(), Member: p.Member, CaughtUp: p.CaughtUp, Behind: p.Behind, Lacks: max(contact.Lacks, 0), Rules: p.Rules, Refusal: p.Refusal})
 	}
 	return peers
 }

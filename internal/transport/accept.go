@@ -91,6 +91,9 @@ func (m *Mesh) protocols() []protocol.ID {
 	if m.config.Enrol != nil {
 		protocols = append(protocols, enrolProtocol(m.config.DB))
 	}
+	if m.config.Inquiry != nil {
+		protocols = append(protocols, contactsProtocol(m.config.DB))
+	}
 	if m.config.Discovery {
 		protocols = append(protocols, callbackProtocol(m.config.DB))
 	}
@@ -162,11 +165,13 @@ func (m *Mesh) acceptStream(s network.Stream) {
 	}
 }
 
-// serve starts a link, answers an enrolment, or takes a hub's call back.
+// serve starts a link, answers an enrolment or an inquiry, or takes a hub's call back.
 func (m *Mesh) serve(ctx context.Context, p *pipe, proto protocol.ID) error {
 	switch proto {
 	case enrolProtocol(m.config.DB):
 		return m.answerEnrolment(ctx, p)
+	case contactsProtocol(m.config.DB):
+		return m.answerInquiry(ctx, p)
 	case callbackProtocol(m.config.DB):
 		m.discovery.do(func() { m.discovery.reach.noteCall(p.peer) })
 		p.finish(ctx, nil)

@@ -99,6 +99,8 @@ type Config struct {
 	// Enrol answers RequestEnrolment from anyone at all, on any goroutine.
 	// Requests and replies have at most limit.EnrolBytes.
 	Enrol func(peer op.Key, request []byte) (reply []byte)
+	// Inquiry, if set, answers the question of another hub: see Mesh.Inquire.
+	Inquiry func(question []byte) (answer []byte, err error)
 }
 
 // A Handler hears of links. Connected, Received and Disconnected are called in
@@ -128,6 +130,7 @@ type Mesh struct {
 	lobby     lobby
 	knocks    knocks
 	enrolling chan struct{} // has an item for each enrolment that has left the lobby
+	inquiries atomic.Int32  // how many are being answered
 
 	compressors atomic.Int32 // how many links have one
 

@@ -162,6 +162,11 @@ export class Tidewatch {
     return followRows(this.#transport, options);
   }
 
+  /** Asks the other hubs whom they have heard from, so that the table `tidewatch_contacts` covers their members too. Only a hub can ask. */
+  async gatherContacts({ signal }: T.CallOptions = {}): Promise<T.AskedHub[]> {
+    return (await this.#transport.call<{ hubs: T.AskedHub[] }>({ method: "POST", path: "/v1/contacts/gather", signal })).hubs;
+  }
+
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
   async conflicts(options?: Omit<T.QueryOptions, "arrays">): Promise<T.Conflict[]> {
     const { rows } = await this.query<Record<keyof T.Conflict, Value>>("SELECT * FROM tidewatch_conflicts", [], options);

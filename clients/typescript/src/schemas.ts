@@ -445,6 +445,16 @@ export interface components {
             revoked: components["schemas"]["Hex"][];
             warning?: string;
         };
+        /** An AskedHub is one of those. */
+        AskedHub: {
+            key: components["schemas"]["Hex"];
+            /** `failure` says why the hub has not answered. Its members may then have been in touch later than it seems. */
+            failure?: string;
+        };
+        /** AskedHubs says which hubs were asked whom they have heard from. */
+        AskedHubs: {
+            hubs: components["schemas"]["AskedHub"][];
+        };
         /** A CSVReport is the outcome of importing rows. */
         CSVReport: {
             /**
@@ -831,6 +841,11 @@ export interface components {
              * about how many of its operations this replica lacks
              */
             behind: number;
+            /**
+             * Format: int64
+             * about how many of this replica's operations it has yet to save
+             */
+            lacks: number;
             /**
              * Format: int64
              * the highest rules number that its build has

@@ -11,6 +11,8 @@ export type Id = string;
 /** A device's public key: 64 hex digits. */
 export type Key = string;
 
+export type AskedHub = Schemas["AskedHub"];
+
 export type Row = Record<string, Value>;
 
 export interface Statement {

@@ -5,6 +5,7 @@ import { othersAlerts, ownAlerts } from "./alerts.js";
 import { get, post, session, takeSecret } from "./api.js";
 import { recordHistory } from "./charts.js";
 import { conflicts } from "./conflicts.js";
+import { contacts } from "./contacts.js";
 import { field, fill, form, h, painter, problem } from "./dom.js";
 import { badge, count, duration, plural, tag } from "./format.js";
 import { grants } from "./grants.js";
@@ -22,6 +23,7 @@ const sections = [
   { path: "activity", title: "Activity", view: activity },
   { path: "conflicts", title: "Conflicts", view: conflicts },
   { path: "grants", title: "Grants", view: grants },
+  { path: "contacts", title: "Contacts", view: contacts },
   { path: "peers", title: "Peers", view: peers },
 ];
 

@@ -8,6 +8,8 @@ import { keyLink } from "./history.js";
 import { onPoll, replica } from "./live.js";
 
 const rateWindowMs = 4000;
+// A write takes a moment to be saved and acknowledged.
+const stuckMs = 3000;
 
 /** meter returns a function that adds to a status's peers their recent bytes a second. */
 function meter() {
@@ -19,7 +21,8 @@ function meter() {
     return peers.map((peer) => {
       const before = first.peers.find((p) => p.key === peer.key) ?? peer;
       const rate = (name) => Math.max(0, peer[name] - before[name]) * 1000 / Math.max(1, now - first.time);
-      return { ...peer, rate_in: rate("bytes_in"), rate_out: rate("bytes_out") };
+      const isStuck = now - first.time > stuckMs && samples.every((s) => s.peers.find((p) => p.key === peer.key)?.lacks > 0);
+      return { ...peer, is_stuck: isStuck, rate_in: rate("bytes_in"), rate_out: rate("bytes_out") };
     }).sort((a, b) => a.key.localeCompare(b.key));
   };
 }
@@ -28,6 +31,7 @@ function standing(peer) {
   if (peer.refusal) return badge("refuses this device", "bad");
   if (!peer.member) return badge("not a member", "bad");
   if (peer.behind) return badge(`${plural(peer.behind, "operation")} ahead`, "warn");
+  if (peer.lacks && peer.is_stuck) return badge(`lacks ${plural(peer.lacks, "operation")}`, "warn");
   return peer.caught_up ? badge("caught up", "good") : badge("comparing", "warn");
 }
 

@@ -755,6 +755,10 @@ var Tidewatch = class {
   rows(options = {}) {
     return followRows(this.#transport, options);
   }
+  /** Asks the other hubs whom they have heard from, so that the table `tidewatch_contacts` covers their members too. Only a hub can ask. */
+  async gatherContacts({ signal } = {}) {
+    return (await this.#transport.call({ method: "POST", path: "/v1/contacts/gather", signal })).hubs;
+  }
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
   async conflicts(options) {
     const { rows } = await this.query("SELECT * FROM tidewatch_conflicts", [], options);

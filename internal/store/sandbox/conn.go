@@ -96,7 +96,7 @@ func dial(store *pages.Store, writes bool, moreHeap int64) (*conn, error) {
 	// Otherwise SQLite compiles a statement anew for each value of "LIMIT ?".
 	_, err = db.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
 	_, distrust := db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true) // the authorizer judges views and triggers too
-	err = errors.Join(err, distrust, db.SetAuthorizer(c.authorize), c.defineFunctions(), hiddenListing.define(c), conflictsListing.define(c))
+	err = errors.Join(err, distrust, db.SetAuthorizer(c.authorize), c.defineFunctions(), hiddenListing.define(c), conflictsListing.define(c), c.defineContacts())
 	if writes {
 		err = errors.Join(err, db.Enforce(true), db.Exec("PRAGMA journal_mode=DELETE"), c.defineSavepointTable())
 	}

@@ -320,6 +320,7 @@ const engineTables = `
 	CREATE TABLE tidewatch_revocations (op, grant_id, key, role, scope, revoked_by, time, keep_through, status);
 	CREATE TABLE tidewatch_forks (key, branches, suspended, partition);
 	CREATE TABLE tidewatch_names (key, role, scope, partition, name, asked);
+	CREATE TABLE tidewatch_contacts (key, last_contact, seen_by, build, behind, unsent, last_write);
 	CREATE TABLE tidewatch_hidden (table_name, key, hidden, reason, row);
 	CREATE TABLE tidewatch_conflicts (table_name, key, id, kind, op, author, time, amounts, recounts, others, reason, written)`
 

@@ -57,7 +57,7 @@ func (e *Engine) newLink(id LinkID, number missing.Link, peer Peer) *link {
 	l.source.Key = peer.Key
 	l.source.OnLie = func() { e.distrust(l.account) }
 	l.judge()
-	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt})
+	l.out.add(&wire.Hello{Version: wire.Version, Rules: limit.Rules, Salt: l.salt, Build: e.config.Build})
 	if !e.kept.All {
 		l.out.add(&wire.Narrowed{Scope: e.kept})
 	}

@@ -21,7 +21,7 @@ var (
 
 func everyMessage() []Message {
 	return []Message{
-		&Hello{Version, 1, Salt{1, 2, 3, 4}}, &Ping{9}, &Pong{1 << 31},
+		&Hello{Version, 1, Salt{1, 2, 3, 4}, ""}, &Hello{Version, 1, Salt{}, "v1.2.3 linux/arm64"}, &Ping{9}, &Pong{1 << 31},
 		&Follow{Everything}, &Follow{}, &Follow{Scope{Groups: []string{"a", "b"}}},
 		&Locate{samples}, &Open{12}, &Tips{true, samples}, &Credentials{[][]byte{{1}, {2, 3}}}, &Granted{[][]byte{{4}}},
 		&Credit{Done: 500, Saved: 400, Window: MaxWindow, Allowance: 1 << 40},

@@ -13,3 +13,6 @@ export function field(label: string, control: Child): HTMLElement;
 export function form(selector: string, submit: () => Promise<unknown>, ...children: Child[]): HTMLElement;
 export function empty(...text: Child[]): HTMLElement;
 export function facts(...pairs: [name: string, value: Child][]): HTMLElement;
+export function grid(headings: Child[], rows: Child[]): HTMLElement;
+export function painter<Data>(parent: HTMLElement, draw: (data: Data) => Child): (data: Data) => void;
+export function problem(error: Error): HTMLElement;

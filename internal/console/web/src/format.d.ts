@@ -7,3 +7,4 @@ export function joined(items: Child[], separator?: string): Child[];
 export function time(ms: number): HTMLElement;
 export function value(v: unknown, most?: number): HTMLElement;
 export function plural(n: number, noun: string): string;
+export function count(n: number): string;
