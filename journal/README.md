@@ -165,6 +165,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [small-switches.md](small-switches.md): why a few switches of the commands and the tests are off
 - [invites.md](invites.md): a ticket that works once
 - [console.md](console.md): staying live, and letting a browser in
+- [who-is-out-of-touch.md](who-is-out-of-touch.md): last contacts, and why a hub calls the other hubs for them
 - [go-libraries.md](go-libraries.md): the `database/sql` driver and the phone bindings
 - [typescript-client.md](typescript-client.md): the TypeScript client and the OpenAPI file
 - [apps.md](apps.md): what building the volunteers' app decided: shared streams, overwritten writes, names and tickets

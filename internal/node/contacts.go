@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	contactsFile = "contacts"
+	contactsFile = "last-contacts"
 	// contactSaveGap is how far a kill can set back a member's last contact.
 	contactSaveGap = 2 * time.Minute
 	// gatherGap is the least time between two rounds of questions to the hubs.

@@ -12,7 +12,7 @@ var ErrForeignFile = errors.New("is not one of the replica's files; move it out 
 var (
 	// ownFiles matches the files that a replica of any build reads through its FS.
 	ownFiles = wholeNames(
-		`key|new-key|database-id|api-token|loans|notices|replacing|tables\.db`,
+		`key|new-key|database-id|api-token|last-contacts|loans|notices|replacing|tables\.db`,
 		`(draft\.)?ops\.((log|index|times)(\.part-\d{6,})?(\.kept)?|ids\.\d+-\d+|checkpoint|latest|damaged|order|held)`,
 		`(draft\.)?journal(\.unread|\.(facts|times)(\.copy)?)?`,
 		`salvage(\.(json|ids|kept|damaged\.\d+|torn\.[0-9a-f]{12}|unread\.\d+\.\d+-\d+(\.before|\.after)?))?`,

@@ -66,7 +66,7 @@ func TestAHubRemembersAPhoneThatHasLeft(t *testing.T) {
 		}
 
 		must(0, hub.Close())
-		must(0, os.WriteFile(filepath.Join(killed, "contacts"), []byte("spoilt"), 0o600))
+		must(0, os.WriteFile(filepath.Join(killed, "last-contacts"), []byte("spoilt"), 0o600))
 		wantContact(t, c.Open(killed, tidewatch.Options{Offline: true}), phone.Key(), `last_contact, last_write NOTNULL`, `[[NULL 1]]`)
 	})
 }
