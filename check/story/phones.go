@@ -1,6 +1,7 @@
 package story
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/check/liar"
@@ -299,10 +301,14 @@ func (f *field) expectAgreement() {
 			}
 		}
 	})
-	for _, d := range devices {
+	errs := make([]error, len(devices))
+	var verifying sync.WaitGroup
+	for i, d := range devices {
 		d.await("SELECT count(*) FROM tidewatch_forks", "[[0]]")
-		d.verify()
+		verifying.Go(func() { errs[i] = attempt(d.verify) })
 	}
+	verifying.Wait()
+	must(errors.Join(errs...))
 	for name, r := range f.reporters {
 		sql := fmt.Sprintf("SELECT n, (SELECT count(*) FROM entries WHERE writer = '%s') FROM totals WHERE writer = '%[1]s'", name)
 		f.hubs[0].expect(sql, fmt.Sprintf("[[%d %[1]d]]", r.answered.Load()))
