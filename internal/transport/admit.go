@@ -169,6 +169,7 @@ func (m *Mesh) run(l, previous *Link) {
 	m.log.Debug("link down", "peer", l.Peer().Short(), "addr", l.Addr(), "reason", l.Err())
 	m.handler.Disconnected(l)
 	m.noteEnded(l)
+	m.probeOthers(l)
 	m.discovery.unlinked(l)
 	m.mu.Lock()
 	m.forgetLink(l)

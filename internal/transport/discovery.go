@@ -206,6 +206,8 @@ func (d *discovery) step() time.Duration {
 	for _, l := range links {
 		if slices.Contains(plan.Drop, l.Peer()) || d.isLeaf.Load() && l.Relayed() && l.outbound && !d.mesh.isGiven(l.Peer()) {
 			l.dismiss()
+		} else if d.isLeaf.Load() && l.outbound && l.accepted.Load() && d.mesh.isHub(l.Peer()) {
+			l.lead()
 		}
 	}
 	d.keepRelays(now, interest, links)

@@ -49,7 +49,7 @@ func (m *Mesh) noted(l *Link, note []byte) error {
 		return errNoteFlood
 	case len(note) == 0: // a beat
 	case note[0] == noteHail:
-		l.sendNote(nil)
+		l.noteHail(note)
 	case note[0] == notePack:
 		l.packer.isAsked.Store(true)
 	case note[0] == noteFull:

@@ -31,15 +31,6 @@ const (
 	lingerTime = time.Second
 )
 
-// The heartbeat is counted in ticks, not by the clock, so that a process that
-// was paused does not wake to blame its peers for the silence. A silent link
-// must end, and be made again, within the 30 seconds in which replicas converge.
-const (
-	tickTime    = 5 * time.Second
-	beatTicks   = 2 // a link that has sent nothing for so long sends a beat
-	silentTicks = 5 // one that has heard nothing for so long is dead
-)
-
 // Every so many ticks, congestion control starts afresh on a link that has sent between
 // idleBytes and quietBytes since the last time.
 const (
@@ -73,8 +64,6 @@ type Link struct {
 	in, out    atomic.Uint64
 	queued     atomic.Int64
 	frames     atomic.Int32 // received since Hold last counted them
-	unsent     atomic.Int32 // ticks since anything was sent
-	unheard    atomic.Int32 // ticks since anything was heard
 	handling   atomic.Bool  // in Handler.Received, so not listening
 	closing    atomic.Bool
 	useless    atomic.Bool
@@ -86,6 +75,7 @@ type Link struct {
 	meter      meter
 	packer     packer
 	unpacker   unpacker
+	heartbeat
 	exchangeState
 
 	// The tick owns these.
@@ -361,24 +351,16 @@ type linkReader struct{ l *Link }
 func (r linkReader) Read(b []byte) (int, error) {
 	n, err := r.l.pipe.Read(b)
 	r.l.in.Add(uint64(n))
-	r.l.unheard.Store(0)
+	r.l.noteHeard()
 	if err := r.l.pace(n); err != nil {
 		return 0, err
 	}
 	return n, err
 }
 
-// tick keeps the heartbeat. A beat is data, so TCP retries it and gives up on
-// it like any other, and a peer that has forgotten the link answers with a reset.
+// tick does what is due every tickTime.
 func (l *Link) tick() {
-	if l.handling.Load() {
-		l.unheard.Store(0)
-	}
-	if l.unheard.Add(1) >= silentTicks {
-		l.Close(errSilent)
-	} else if l.unsent.Add(1) >= beatTicks {
-		l.sendNote(nil)
-	}
+	l.keepBeat()
 	if l.packer.isIdle() {
 		l.send(message{mayPack: true}, false)
 	}

@@ -21,7 +21,7 @@ const (
 	noteChallenge              // so have I; show your credentials
 	noteCredentials            // here is a part of them, or with nothing more, that was all
 	noteValues                 // a message about erasable values: see Config.Values
-	noteHail                   // if you are there, send a beat: see twins.go
+	noteHail                   // if you are there, send a beat: see twins.go and beats.go
 	noteHubs                   // here are the hubs' cards that you lack: see directory.go
 	noteCallMe                 // see whether you can call me at this port: see callback.go
 	noteOtherHubs              // I have so many hubs besides you: see claim.go

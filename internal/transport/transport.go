@@ -260,12 +260,18 @@ func (m *Mesh) isClosed() bool {
 // beat is the one timer of an idle mesh.
 func (m *Mesh) beat() {
 	for sleep(m.ctx, tickTime) {
-		for _, l := range m.Links() {
-			l.tick()
-		}
+		m.tickLinks()
 		m.sockets.ReviewTimeouts()
 		m.host.Sweep(3 * handshakeTime)
 	}
+}
+
+func (m *Mesh) tickLinks() {
+	links := m.Links()
+	for _, l := range links {
+		l.tick()
+	}
+	probeInTurn(links)
 }
 
 // sleep reports false if ctx ended first.
