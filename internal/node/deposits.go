@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,47 +19,70 @@ type deposits[T encodable] struct {
 	// pause says how long a deposit that comes now goes unsaved. Only keepSaved calls it.
 	pause func() time.Duration
 
-	// kept has the latest deposit of each of at most limit.AwaitedPeers members. The member that has left one most lately is last.
-	kept      []deposit[T]
+	// mostAtHub is how many members' deposits a hub keeps. Any other replica keeps limit.AwaitedPeers, and none saves more than that.
+	// A hub's peers leave theirs again when it has restarted.
+	mostAtHub int
+
+	kept      map[op.Key]deposit[T] // each member's latest
+	count     uint64                // of all that have been left
 	isUnsaved bool
 	isDue     chan struct{} // wakes keepSaved
 }
 
 type deposit[T any] struct {
-	member op.Key
 	left   T
+	number uint64 // in the order of leaving
 }
 
-func openDeposits[T encodable](n *Node, fact string, pause func() time.Duration, read func(*codec.Reader) T) *deposits[T] {
-	d := &deposits[T]{node: n, fact: fact, pause: pause, isDue: make(chan struct{}, 1)}
+func openDeposits[T encodable](n *Node, fact string, mostAtHub int, pause func() time.Duration, read func(*codec.Reader) T) *deposits[T] {
+	d := &deposits[T]{node: n, fact: fact, pause: pause, mostAtHub: mostAtHub, kept: map[op.Key]deposit[T]{}, isDue: make(chan struct{}, 1)}
 	for r := codec.NewReader(n.replica.Log.Journal().Get(fact)); r.Len() > 0 && r.Err() == nil; {
 		var member op.Key
 		r.Fill(member[:])
-		d.kept = append(d.kept, deposit[T]{member, read(&r)})
+		d.count++
+		d.kept[member] = deposit[T]{read(&r), d.count}
 	}
 	return d
 }
 
-func (d *deposits[T]) index(member op.Key) int {
-	return slices.IndexFunc(d.kept, func(k deposit[T]) bool { return k.member == member })
+// members lists them by when they last left a deposit, the latest last.
+func (d *deposits[T]) members() []op.Key {
+	type numbered struct {
+		member op.Key
+		number uint64
+	}
+	all := make([]numbered, 0, len(d.kept))
+	for member, kept := range d.kept {
+		all = append(all, numbered{member, kept.number})
+	}
+	slices.SortFunc(all, func(a, b numbered) int { return cmp.Compare(a.number, b.number) })
+	members := make([]op.Key, len(all))
+	for i := range all {
+		members[i] = all[i].member
+	}
+	return members
 }
 
 // Kept is the latest that a key has left.
 func (d *deposits[T]) Kept(k op.Key) (left T, found bool) {
-	if at := d.index(k); at >= 0 {
-		return d.kept[at].left, true
-	}
-	return left, false
+	kept, found := d.kept[k]
+	return kept.left, found
 }
 
 func (d *deposits[T]) put(member op.Key, left T) {
-	if at := d.index(member); at >= 0 {
-		d.kept = slices.Delete(d.kept, at, at+1)
-	} else if len(d.kept) == limit.AwaitedPeers {
-		d.kept = slices.Delete(d.kept, 0, 1)
-	}
-	d.kept, d.isUnsaved = append(d.kept, deposit[T]{member, left}), true
+	d.count++
+	d.kept[member], d.isUnsaved = deposit[T]{left, d.count}, true
 	nudge(d.isDue)
+	most := limit.AwaitedPeers
+	if d.node.following.Load().All {
+		most = d.mostAtHub
+	}
+	if excess := len(d.kept) - most; excess > 0 {
+		spare := (most - limit.AwaitedPeers) / 8 // A hub forgets many at once, since it must sort them.
+		for _, oldest := range d.members()[:excess+spare] {
+			delete(d.kept, oldest)
+		}
+	}
 }
 
 // keepSaved saves the deposits now and then, and when the node stops.
@@ -73,8 +97,9 @@ func (d *deposits[T]) keepSaved() {
 		}
 		var encoded []byte
 		n.mu.Lock()
-		for _, k := range d.kept {
-			encoded = k.left.Append(append(encoded, k.member[:]...))
+		members := d.members()
+		for _, member := range members[max(len(members)-limit.AwaitedPeers, 0):] {
+			encoded = d.kept[member].left.Append(append(encoded, member[:]...))
 		}
 		isUnsaved := d.isUnsaved
 		d.isUnsaved = false

@@ -17,6 +17,9 @@ const notesFact = "notes"
 // noteSaveGap is how long a peer's note may go unsaved. To lose one only hides a rollback from that peer.
 const noteSaveGap = time.Minute
 
+// notesAtHub is how many members' notes a hub keeps, in about 10 MB.
+const notesAtHub = 1 << 16
+
 // A notary signs the device's progress, and keeps its peers' notes: see coverage.Progress. The step's lock guards it.
 type notary struct {
 	*deposits[wire.Note]
@@ -26,7 +29,7 @@ type notary struct {
 }
 
 func newNotary(n *Node) *notary {
-	return &notary{deposits: openDeposits(n, notesFact, func() time.Duration { return noteSaveGap }, wire.ReadNote)}
+	return &notary{deposits: openDeposits(n, notesFact, notesAtHub, func() time.Duration { return noteSaveGap }, wire.ReadNote)}
 }
 
 func (b *notary) attestation(p coverage.Progress) op.Attestation {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -21,6 +22,9 @@ const (
 	keepersSaveGap   = 5 * time.Second
 )
 
+// listsAtHub is how many members' lists a hub keeps. Each takes up to 8 KB.
+const listsAtHub = 2 * limit.HubLinks
+
 // A registrar signs the device's list of keepers, and keeps its peers' lists: see coverage.Floor.Keepers. The step's lock guards it.
 type registrar struct {
 	*deposits[wire.KeeperList]
@@ -32,7 +36,7 @@ type registrar struct {
 func newRegistrar(n *Node) *registrar {
 	saves := rate.NewLimiter(rate.Every(keepersSaveGap), keepersSaveBurst)
 	pause := func() time.Duration { return saves.Reserve().Delay() }
-	return &registrar{deposits: openDeposits(n, keepersFact, pause, wire.ReadKeeperList)}
+	return &registrar{deposits: openDeposits(n, keepersFact, listsAtHub, pause, wire.ReadKeeperList)}
 }
 
 func (r *registrar) attestation(list wire.KeeperList) op.Attestation {
