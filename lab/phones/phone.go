@@ -68,11 +68,6 @@ func (t *Traffic) Add(other Traffic, sign int) {
 	t.Hangups += sign * other.Hangups
 }
 
-// unnarrowed is the history of a device that follows one group since its grant covers no other.
-type unnarrowed struct{ *syncnet.History }
-
-func (unnarrowed) Narrowed() []string { return nil }
-
 // notary leaves a note of the phone's progress, which a hub keeps without checking its signature.
 type notary struct{ history *syncnet.History }
 
@@ -86,11 +81,10 @@ func (notary) Returned(wire.Note)            {}
 // New makes a phone with no links.
 func New(c Config) *Phone {
 	h, signer := c.History, c.Transport.Signer
-	h.Follow(c.Group)
 	h.Allow(signer.Key(), history.Access{Member: true, Groups: []string{c.Group}})
 	h.OnAdmit = func(o *op.Op, _ history.Arrival) { c.OnAdmit(o) }
 	p := &Phone{config: c, woken: make(chan struct{}, 1), wrote: make(chan struct{}, 1), history: h, links: map[engine.LinkID]*transport.Link{}}
-	p.engine = engine.New(engine.Config{Key: signer.Key(), Seed: signer.Seed(), Verify: syncnet.Verify, Notary: notary{h}}, unnarrowed{h})
+	p.engine = engine.New(engine.Config{Key: signer.Key(), Seed: signer.Seed(), Verify: syncnet.Verify, Notary: notary{h}}, h)
 	p.engine.SetReliesOnHubs(true)
 	return p
 }

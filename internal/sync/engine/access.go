@@ -121,7 +121,7 @@ func (l *link) judge() {
 	l.permit = e.permitFor(access)
 	l.permit.lost = lost
 	l.partial = access.Member && !covers(l.permit.scope, e.own.scope)
-	l.followsAll = access.Member && access.All && !e.follows.All
+	l.followsAll = access.Member && access.All
 	l.source.Trusted = (access.Member || access.IsAwaited) && !l.account.Lied
 	if !l.permit.sameAs(before) {
 		l.sendAgain()

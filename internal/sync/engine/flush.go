@@ -99,7 +99,8 @@ func (l *link) review(now time.Time) {
 	mustWait := inDebt || l.list.Choked() || l.resuming
 	isOver := l.closing != nil || !l.engine.history.Accepting()
 	l.list.Paused = mustWait || isOver
-	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter
+	l.reviewPunctuality(now)
+	l.useless = inDebt || l.list.Unanswered(now) > uselessAfter || l.punctuality.isLate
 	l.reviewList(now)
 	l.reviewMemory(now)
 	l.reviewRenewal(now)

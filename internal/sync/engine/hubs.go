@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -25,12 +26,48 @@ func (l *link) isLeafTo(now time.Time) bool { return l.isToHub() || l.engine.isL
 
 // noteOrigin takes in which links had listed an operation that has just been admitted.
 func (e *Engine) noteOrigin(i dag.Index, listed missing.Links) {
+	if !slices.ContainsFunc(e.links, func(l *link) bool { return l.isToHub() && listed.Has(l.number) }) {
+		e.unknownToHubs = i
+		return
+	}
 	for _, l := range e.links {
-		if l.isToHub() && listed.Has(l.number) {
-			return
+		l.punctuality.expected++
+		if listed.Has(l.number) {
+			l.punctuality.listed++
 		}
 	}
-	e.unknownToHubs = i
+}
+
+// A punctuality says whether a hub lists in good time what other hubs bring. One that does not is no standby, whether it lies or is behind.
+type punctuality struct {
+	isLate bool // in the last period
+	// These describe the period that is being counted.
+	since            time.Time
+	expected, listed int
+}
+
+const (
+	// A period lasts so long, and until so many operations have come from hubs.
+	punctualityPeriod = 20 * time.Second
+	punctualityOps    = 8
+	// punctualWithin is how soon after an operation has been admitted a hub should have listed it.
+	punctualWithin = 2 * time.Second
+)
+
+// reviewPunctuality ends a period if that is due. A device that fetches a backlog admits operations long before most hubs list them.
+func (l *link) reviewPunctuality(now time.Time) {
+	p := &l.punctuality
+	isFetching := func(other *link) bool {
+		return other.list.HasBacklog() && other.list.Rate() > 0 && !other.list.Drained()
+	}
+	switch {
+	case !l.isToHub():
+		*p = punctuality{}
+	case p.since.IsZero() || l.list.Choked() || slices.ContainsFunc(l.engine.links, isFetching):
+		*p = punctuality{isLate: p.isLate, since: now}
+	case p.expected >= punctualityOps && now.Sub(p.since) >= punctualityPeriod:
+		*p = punctuality{isLate: 2*p.listed < p.expected, since: now}
+	}
 }
 
 // isLazy reports whether the peer is a hub that can have all that is still to be listed from other hubs, and awaits nothing else.

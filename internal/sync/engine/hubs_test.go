@@ -32,7 +32,6 @@ func newHubNet(t *testing.T, path simnet.Path, phones int) *hubNet {
 func (n *hubNet) addPhone() *replica {
 	phone := n.Add()
 	phone.Author = phone.Author.In("north")
-	phone.Follow("north")
 	phone.Engine.SetReliesOnHubs(true)
 	n.phones = append(n.phones, phone)
 	access := history.Access{Member: true, Groups: []string{"north"}}
@@ -202,5 +201,32 @@ func TestABusyHubSendsARevokedPhoneNothingMore(t *testing.T) {
 	n.Run(time.Second)
 	if revoked.Len() > until || revoked.Peer(hub).Refusal == "" {
 		t.Errorf("it has %d operations of %d, and was told %q", revoked.Len(), until, revoked.Peer(hub).Refusal)
+	}
+}
+
+func TestAHubThatListsLateOrNeverIsOfNoUse(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, simnet.FieldPath, 3)
+	liar, slow, phone := n.hubs[0], n.hubs[1], n.phones[0]
+	useless := func() []bool {
+		return []bool{phone.Peer(liar).Useless, phone.Peer(slow).Useless, phone.Peer(n.hubs[2]).Useless}
+	}
+	n.load(10, 45*time.Second)
+	if got := useless(); slices.Contains(got, true) {
+		t.Fatalf("of three honest hubs, these are of no use: %v", got)
+	}
+	n.withhold(liar)
+	for range 5 {
+		for _, l := range slow.Links() {
+			l.Stall(9 * time.Second)
+		}
+		n.load(10, 9*time.Second)
+	}
+	if got := useless(); !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("of a liar, a slow hub and a good one, these are of no use: %v", got)
+	}
+	n.load(10, 45*time.Second)
+	if phone.Peer(slow).Useless {
+		t.Error("a hub that has recovered is still of no use")
 	}
 }

@@ -41,7 +41,7 @@ type link struct {
 	pong        *wire.Pong // to be sent
 	earned      int        // see Output.Earned
 	readsInDebt bool       // as of this step
-	useless     bool       // it is in debt, or has long left a pull unanswered
+	useless     bool       // it is in debt, has long left a pull unanswered, or is a hub that lists late
 	closing     error      // the reason to close it, at the next Flush
 }
 

@@ -25,12 +25,13 @@ type reading struct {
 	shared *names.View
 	// partial is set if the peer is a member who may follow only some of what this device does.
 	partial bool
-	// followsAll is set if the peer is a member who may follow every group, and this device does not.
+	// followsAll is set if the peer is a member who may follow every group.
 	followsAll bool
 	groupReading
 	believing
 
-	promptness push.Promptness
+	promptness  push.Promptness
+	punctuality punctuality
 
 	started  bool        // some list has been opened
 	caughtUp bool        // and all that the peer had then has been held
