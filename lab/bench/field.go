@@ -453,6 +453,9 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 			costs[i].Usage, _ = replica.Usage() // only those that stay up count, and a crash is reported
 			costs[i].Queued = replica.Queued()
 			costs[i].Received, costs[i].Span = r.Received(ctx, replica), time.Since(r.Began)
+			if r.link != nil {
+				costs[i].Sent = r.link.Sent(replica.Index)
+			}
 			return nil
 		})
 		for i, metrics := range r.metrics(ctx) {
@@ -475,7 +478,7 @@ func (r *Run) meterCosts(ctx context.Context) func() {
 		for i, c := range read() {
 			c.CPU, c.DiskWritten = c.CPU-before[i].CPU, c.DiskWritten-before[i].DiskWritten
 			c.Kernel, c.Queued, c.Saving = c.Kernel-before[i].Kernel, c.Queued-before[i].Queued, max(0, c.Saving-before[i].Saving)
-			c.Received, c.Span = c.Received-before[i].Received, c.Span-before[i].Span
+			c.Received, c.Sent, c.Span = c.Received-before[i].Received, c.Sent-before[i].Sent, c.Span-before[i].Span
 			r.record.Replicas[i].Costs = c
 		}
 	}

@@ -128,9 +128,11 @@ func (s *Summary) reportHubs(r *Result) {
 	}
 	hubs, mostLinks, leaves, leafLinks, unlinked := s.LyingHubs, 0, 0, 0, 0
 	admitted, duplicates := 0, 0
+	var moved, days float64
 	for _, replica := range s.replicas {
 		if replica.Unreachable {
 			admitted, duplicates = admitted+replica.Admitted, duplicates+replica.Duplicates
+			moved, days = moved+float64(replica.Costs.Received+replica.Costs.Sent), days+replica.Costs.Span.Hours()/24
 		}
 		switch {
 		case replica.State.Follows == flood.AllGroups:
@@ -148,6 +150,10 @@ func (s *Summary) reportHubs(r *Result) {
 	r.Set("most_peers_of_a_hub", mostLinks)
 	r.Set("unreachable", leaves)
 	r.Set("unreachable_mean_peers", figure(float64(leafLinks)/float64(max(leaves, 1))))
-	r.Set("unreachable_copies", float64(admitted+duplicates)/float64(admitted))
+	if s.Rate == 0 {
+		r.Set("unreachable_mb_per_day", moved/1e6/days)
+	} else {
+		r.Set("unreachable_copies", float64(admitted+duplicates)/float64(admitted))
+	}
 	r.Set("unreachable_without_peers", unlinked)
 }

@@ -86,6 +86,7 @@ const lagUnit = time.Millisecond
 type Costs struct {
 	cluster.Usage
 	Received int64
+	Sent     int64         // only on the lab's own link
 	Queued   time.Duration // for a core
 	Saving   time.Duration // by its own count
 	Span     time.Duration

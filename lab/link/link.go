@@ -65,10 +65,11 @@ type Link struct {
 type device struct {
 	up, down     pipe
 	received     atomic.Int64 // bytes
+	sent         atomic.Int64 // likewise
 	cutOff       atomic.Bool
 	isDark       atomic.Bool
 	refusesCalls atomic.Bool
-	_            [12]byte // a cache line each
+	_            [4]byte // a cache line each
 }
 
 // Start joins that many devices. It works only inside Isolate.
@@ -122,6 +123,9 @@ func closeAll(fds []int) {
 		unix.Close(fd)
 	}
 }
+
+// Sent counts the bytes that a device has sent, with IP and TCP headers.
+func (l *Link) Sent(device int) int64 { return l.devices[device].sent.Load() }
 
 // Received counts the bytes delivered to a device, with IP and TCP headers.
 func (l *Link) Received(device int) int64 { return l.devices[device].received.Load() }

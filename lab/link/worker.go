@@ -131,6 +131,7 @@ func (w *worker) send(p *packet, now time.Duration) bool {
 	if !known {
 		w.stray.Add(1)
 	}
+	from.sent.Add(int64(p.size))
 	leaves, ok := w.through(&from.up, now, p.size)
 	if !ok {
 		w.overflowed.Add(1)

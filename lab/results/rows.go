@@ -76,6 +76,9 @@ var Rows = []Row{
 	{Name: "groups-nat", Title: "The same behind NAT, on six hubs",
 		Args: "field --schema groups --nodes 400 --phones 66 --unreachable 100 --hubs 6 --discovery --seconds 30", Bars: []Bar{
 			most("p99_ms", 700), most("unreachable_copies", 1.3)}},
+	{Name: "groups-idle", Title: "An idle phone with three hubs, for ten minutes",
+		Args: "field --schema groups --nodes 26 --liars 0 --unreachable 100 --hubs 6 --discovery --rate 0 --warmup 150 --seconds 600", Bars: []Bar{
+			most("unreachable_mb_per_day", 5)}},
 	{Name: "hubs", Title: "Three hubs of two cores each serve 2,000 light phones at peak", Args: "hubs --cores 2", Bars: []Bar{
 		most("p99_ms", 1000), most("hub_cores", 1.3), most("hub_kb_per_link", 150), most("copies", 1.3), report("deliveries_per_s")}},
 	{Name: "hubs-kill", Title: "One of them loses power", Args: "hubs --cores 2 --kill", Bars: []Bar{
