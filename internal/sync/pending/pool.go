@@ -100,7 +100,6 @@ type Pool struct {
 	db *op.ID
 
 	// The rest is scratch space.
-	backlogged   []*Source // those that had more than a turn's worth queued when this round began
 	record       wire.Record
 	builder      builder
 	spares       spares
@@ -270,16 +269,13 @@ func (p *Pool) retry(now time.Time) {
 // round assembles queued arrivals. It takes a few from each link in turn, so that one link's
 // backlog does not delay another's live operations. It reports whether there were any.
 func (p *Pool) round(now time.Time) (found bool) {
-	p.backlogged = p.backlogged[:0]
-	for _, s := range p.sources {
-		if s.queue.len() > s.turn() {
-			p.backlogged = append(p.backlogged, s)
-		}
+	takers := p.sources
+	if len(takers) > limit.StepLinks { // Each of a hub's idle links would otherwise look at all the others.
+		takers = slices.DeleteFunc(slices.Clone(takers), func(s *Source) bool { return s.queue.len() <= s.turn() })
 	}
-	defer func() { clear(p.backlogged) }()
 	for idle := 0; idle < len(p.sources) && p.mayAssemble(); {
 		p.first = (p.first + 1) % len(p.sources)
-		s := p.takerOfTurn(p.sources[p.first])
+		s := takerOfTurn(p.sources[p.first], takers)
 		if s == nil {
 			idle++
 			continue
@@ -299,13 +295,13 @@ func (p *Pool) round(now time.Time) (found bool) {
 	return found
 }
 
-// takerOfTurn is the source whose arrivals are assembled in a link's turn, or nil. A link with no arrivals lends its turn to a link
-// that has brought more than a turn's worth of what the lender lists. So a backlog has the turns of all the links that list it.
-func (p *Pool) takerOfTurn(s *Source) *Source {
+// takerOfTurn is the source whose arrivals are assembled in a link's turn, or nil. A link with no arrivals lends its turn to one of the takers
+// that has brought what the lender lists. So a backlog has the turns of all the links that list it.
+func takerOfTurn(s *Source, takers []*Source) *Source {
 	if s.queue.len() > 0 {
 		return s
 	}
-	for _, other := range p.backlogged {
+	for _, other := range takers {
 		if other.queue.len() > 0 && other.queue.front().Op.Listed.Has(s.list.Link()) {
 			return other
 		}
