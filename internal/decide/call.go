@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
@@ -70,13 +71,38 @@ func (s *Service) Call(ctx context.Context, r Request) (answer apitype.Answer, _
 			defer s.host.Attend()()
 		}
 		insert := statement(`INSERT INTO calls VALUES (?, author(), ?, ?, ?) ON CONFLICT DO NOTHING`, group, answer.ID, r.Procedure, args)
-		if err := s.host.Write(ctx, insert, r.IsStale); err != nil {
+		written, err := s.host.Write(ctx, insert, r.IsStale)
+		if err != nil {
 			return err
 		}
 		r.Group = group
+		if isNew := written.RowsAffected > 0; isNew && r.Wait > 0 {
+			deadline := time.Now().Add(r.Wait)
+			defer s.watchers.enter(ctx, group, deadline)()
+			r.Wait = time.Until(deadline)
+		}
 		return s.await(ctx, l, r, args, &answer)
 	})
 	return answer, err
+}
+
+// watchers lets only the few oldest of a group's new calls watch for their answers. One caller's calls are decided in order, so the
+// others can have none yet. Each watcher runs its query after every save, and a thousand would starve the replica.
+type watchers struct{ byGroup sync.Map }
+
+// mostWatchers allows for calls that were saved together, and began to wait in another order.
+const mostWatchers = 8
+
+// enter waits for a place among a group's watchers, but not beyond a deadline.
+func (w *watchers) enter(ctx context.Context, group string, deadline time.Time) (leave func()) {
+	found, _ := w.byGroup.LoadOrStore(group, make(lock, mostWatchers))
+	places := found.(lock)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if places.acquire(ctx) != nil {
+		return func() {}
+	}
+	return places.release
 }
 
 // await fills in the answer to a call that is saved. Whatever keeps the replica from reading leaves the call pending.

@@ -28,7 +28,7 @@ type Host interface {
 	Watch(ctx context.Context, query sandbox.Statement, isStale bool, isLast func(rows [][]op.Value) bool) error
 
 	// Write saves one statement.
-	Write(ctx context.Context, st sandbox.Statement, isStale bool) error
+	Write(ctx context.Context, st sandbox.Statement, isStale bool) (replica.Result, error)
 	// WriteSeries makes a save of the transactions that f stages, and waits until they show. The first runs on latest, which
 	// has all that they will descend from, and each sees those before it. A failure of f saves none.
 	WriteSeries(ctx context.Context, f func(latest *replica.Snapshot, stage Stage) error) error

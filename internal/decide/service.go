@@ -32,11 +32,12 @@ type Service struct {
 	unseated   map[string]string  // by group, which of its pair has lost the role
 	rowsByName map[string]int     // see decider
 
-	layout atomic.Pointer[cachedLayout]
-	halts  atomic.Pointer[[]Halt]
+	layout   atomic.Pointer[cachedLayout]
+	halts    atomic.Pointer[[]Halt]
+	watchers watchers
 }
 
-// A lock is a mutex whose wait can be given up. It has room for one token.
+// A lock is a mutex whose wait can be given up. It lets in as many as it has room for, in the order of asking.
 type lock chan struct{}
 
 func (l lock) acquire(ctx context.Context) error {

@@ -41,13 +41,12 @@ func (d deciding) Watch(ctx context.Context, query sandbox.Statement, isStale bo
 	}
 }
 
-func (d deciding) Write(ctx context.Context, st sandbox.Statement, isStale bool) error {
+func (d deciding) Write(ctx context.Context, st sandbox.Statement, isStale bool) (replica.Result, error) {
 	execute := d.Execute
 	if isStale {
 		execute = d.ExecuteStale
 	}
-	_, err := execute(ctx, []sandbox.Statement{st}, nil, "")
-	return err
+	return execute(ctx, []sandbox.Statement{st}, nil, "")
 }
 
 func (d deciding) WriteSeries(ctx context.Context, f func(*replica.Snapshot, decide.Stage) error) error {
