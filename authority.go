@@ -11,7 +11,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
-// An Action changes who may do what, or the schema. Exactly one of its first eight fields is set.
+// An Action changes who may do what, or the schema. Exactly one of its first nine fields is set.
 type Action struct {
 	Grants   []Grant
 	TopUp    *Key // a device: see [DB.TopUp]
@@ -23,6 +23,7 @@ type Action struct {
 	// RenewGroup names a group. The grants that were made in it under rules 1 are made again in the root, so that every
 	// device accepts their holders. This device must be synced in the group, or it would let revoked keys back in.
 	RenewGroup string
+	Move       *Move // see [DB.Move]
 
 	// Role and Scope go with TopUp, which then renews that role alone. That is needed if the device
 	// may have been enrolled in either of two. Scope may be left out if the device has the role in only one.
@@ -39,9 +40,13 @@ type Action struct {
 
 func (a Action) internal() (_ replica.Action, err error) {
 	a.Schema, err = procedure.Expand(a.Schema)
+	var move *replica.Move
+	if a.Move != nil {
+		move = &replica.Move{Move: *a.Move}
+	}
 	return replica.Action{
 		Grants: a.Grants, TopUp: a.TopUp, Rename: a.Rename, Revoke: a.Revoke, Withdraw: a.Withdraw, Schema: a.Schema,
-		Founders: (*schema.Succession)(a.Founders), RenewGroup: a.RenewGroup,
+		Founders: (*schema.Succession)(a.Founders), RenewGroup: a.RenewGroup, Move: move,
 		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
 	}, wrap(err)
 }
@@ -81,7 +86,7 @@ func (db *DB) Revoke(ctx context.Context, r Revocation) (Result, error) {
 // Do carries out any Action, such as withdrawing a revocation or changing the
 // schema.
 func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
-	action, err := a.internal()
+	action, err := db.internalAction(ctx, a)
 	if err != nil {
 		return db.unlessAnswered(ctx, a.RequestID, err)
 	}
@@ -91,7 +96,7 @@ func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
 
 // DryRun says what Do would do now, and writes nothing.
 func (db *DB) DryRun(ctx context.Context, a Action) (Effect, error) {
-	action, err := a.internal()
+	action, err := db.internalAction(ctx, a)
 	if err != nil {
 		return Effect{}, err
 	}

@@ -15,6 +15,10 @@ import (
 // An Invitation is what a ticket is good for.
 type Invitation struct {
 	Role, Scope string
+	// As, if set, is a member whose owner the new device belongs to as well. Both then own the same rows, since author() gives the same on both.
+	// The ticket works once, and only while that member keeps its roles. Role and Scope may name one of those, and by default it has them all.
+	// The roles must be REPLACEABLE, unless a founder invites.
+	As Key
 	// Name is for the new device. On a ticket for several, each may ask for its own instead.
 	Name string
 	// Label is only for the inviter's list of tickets.
@@ -60,7 +64,10 @@ func (t Ticket) ID() ID { return invite.Secret(t.Secret).ID() }
 // Invite issues a ticket. This replica must be running, and within the new
 // device's reach, when it is used. It fails with [ErrAllowanceSpent] unless this device can pay for all the ticket's uses.
 func (db *DB) Invite(ctx context.Context, in Invitation) (Ticket, error) {
-	offer := invite.Offer{Rights: []invite.Right{{Role: in.Role, Scope: in.Scope}}, Uses: in.Uses, Label: in.Label, Name: in.Name}
+	offer, err := db.offerFor(ctx, in)
+	if err != nil {
+		return Ticket{}, err
+	}
 	t, err := db.node.Load().Inviter.Invite(ctx, offer, in.Life, in.Addrs)
 	return ticketOf(t), db.wrap(err)
 }

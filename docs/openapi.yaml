@@ -335,6 +335,29 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Replaced"}}}}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/people/{key}:
+    get:
+      operationId: person
+      summary: Find all the devices of the person whose device a key is or was.
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Person"}}}}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/moves:
+    post:
+      operationId: move
+      summary: Move a person's devices to another scope.
+      description: |
+        [Grants each device its roles there, and ends its grants in the old scope](members.md#moving-to-another-group), wholly or not at all. The `warning` says how far each device's work has arrived. A dry run lists the new grants as `renewed`, with no `id` or `op` yet.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Acted"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/invites:
     get:
       operationId: tickets
@@ -354,6 +377,7 @@ paths:
         | field | |
         | --- | --- |
         | `name` | the device's name, in a ticket for one device. Otherwise each device gets the name that it asks for |
+        | `as` | a member, for [a further device of its owner](members.md#a-second-device). The ticket has all the member's roles, unless it names one |
         | `uses` | how many devices may join, up to 1,000 |
         | `seconds` | how long the ticket lasts: an hour by default, and at most 30 days |
         | `addrs` | where this replica can be reached. The default is where it listens |
@@ -1441,8 +1465,9 @@ components:
         force: {type: boolean, description: "Submit the proposal despite its dry run's warning."}
     InviteRequest:
       type: object
-      required: [role, scope]
+      description: Role and scope are needed, unless `as` is given.
       properties:
+        as: {$ref: "#/components/schemas/Prefix"}
         qr: {type: boolean, description: Also give the ticket as a QR code.}
         role: {type: string}
         scope: {type: string}
@@ -1633,6 +1658,16 @@ components:
         role: {type: string}
         scope: {type: string, description: "Needed only if the device has the role in several."}
     AcceptRequest: {type: object, required: [op], properties: {op: {$ref: "#/components/schemas/Prefix"}}}
+    MoveRequest:
+      allOf:
+        - {$ref: "#/components/schemas/ActionOptions"}
+        - type: object
+          required: [key, from, to]
+          properties:
+            key: {$ref: "#/components/schemas/Prefix"}
+            from: {type: string}
+            to: {type: string}
+            role: {type: string, description: Moves only this role.}
     TopUpRequest:
       allOf:
         - {$ref: "#/components/schemas/NamedRole"}
@@ -1980,6 +2015,14 @@ components:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind, lacks, rules]
       description: A Peer is a device that this one has a link to.
+    Person:
+      properties:
+        acts_as: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`acts_as` is what author() gives there: the key of the person''s first device.'}
+        devices: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`devices` lists the members that were enrolled as the person, or made so by this device or the founders.'}
+        doubtful: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`doubtful` lists other members with a live grant to act as the person. A thief may have planted that on an honest device.'}
+      type: object
+      required: [acts_as, devices, doubtful]
+      description: A Person is the devices on which author() gives the same.
     Progress:
       properties:
         ops: {type: integer, format: int64, description: dealt with so far}

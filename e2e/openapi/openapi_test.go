@@ -322,6 +322,11 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 404, "POST /v1/acceptances", `{"op": %q}`, topUp)
 	c.call(a, 200, "POST /v1/acceptances", `{"op": %q}`, c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "observer", "scope": "north"}`, a.Key).At("op"))
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "role": "volunteer", "scope": "south", "dry_run": true}`, lost)
+	mover := apitest.NewDevice(c.t).Key
+	c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "south"}`, mover)
+	c.call(a, 200, "POST /v1/invites", `{"as": %q}`, mover)
+	c.call(a, 200, "GET /v1/people/"+mover, "").Want(c.t, "devices.0", mover)
+	act("POST /v1/moves", `"key": %q, "from": "south", "to": "north", "role": "volunteer"`, mover)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
 	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)

@@ -26,7 +26,7 @@ const generatedMark = "    # The rest is generated from package apitype, by go g
 
 // answers has the types of apitype that the HTTP API sends. Those that they contain are described too.
 var answers = []any{
-	apitype.RowEvent{}, apitype.AskedHubs{},
+	apitype.RowEvent{}, apitype.AskedHubs{}, apitype.Person{},
 	apitype.Rows{}, apitype.Catalog{}, apitype.Effect{}, apitype.Proposal{}, apitype.Namesake{}, apitype.Holdings{}, apitype.Progress{},
 	apitype.ImportReport{}, apitype.VerifyReport{}, apitype.CSVReport{}, apitype.Op{}, apitype.Explanation{}, apitype.LogPage{},
 	apitype.RowWrite{}, apitype.Status{}, apitype.SyncState{}, apitype.ValueInfo{}, apitype.Answer{}, apitype.Appointed{}, apitype.DecisionsReport{},

@@ -128,6 +128,7 @@ func (s *server) readRoutes() []route {
 
 		{"GET /v1/schema", get(s.schema)},
 		{"GET /v1/names", get(s.named)},
+		{"GET /v1/people/{key}", get(s.person)},
 		{"GET /v1/catalog", get(s.catalog)},
 		{"GET /v1/ops/{op}", get(s.op)},
 		{"GET /v1/ops/{op}/explain", get(s.explain)},
@@ -178,6 +179,7 @@ func (s *server) writeRoutes() []route {
 		{"POST /v1/invites", call(s.invite)},
 		{"GET /v1/invites", get(s.tickets)},
 		{"DELETE /v1/invites/{ticket}", get(s.voidTicket)},
+		{"POST /v1/moves", call(retrying(s, s.move))},
 		{"POST /v1/replacements", call(s.replace)},
 		{"POST /v1/join", call(s.join)},
 		{"POST /v1/revocations", call(retrying(s, s.revoke))},

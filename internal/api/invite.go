@@ -31,6 +31,7 @@ type inviteRequest struct {
 	Name  string `json:"name"`
 	Label string `json:"label"`
 	Uses  int    `json:"uses"`
+	As    string `json:"as"`
 	ticketOptions
 }
 
@@ -68,11 +69,18 @@ func (o ticketOptions) answer(t tidewatch.Ticket) Invite {
 }
 
 func (s *server) invite(r *http.Request, in inviteRequest) (any, error) {
-	if in.Role == "" || in.Scope == "" {
-		return nil, badRequest(`an invite needs "role" and "scope"`)
+	var as tidewatch.Key
+	var err error
+	if in.As != "" {
+		as, err = s.db.FindKey(in.As)
+	} else if in.Role == "" || in.Scope == "" {
+		err = badRequest(`an invite needs "role" and "scope", or "as"`)
+	}
+	if err != nil {
+		return nil, err
 	}
 	t, err := s.db.Invite(r.Context(), tidewatch.Invitation{
-		Role: in.Role, Scope: in.Scope, Name: in.Name, Label: in.Label, Uses: in.Uses, Life: in.life(), Addrs: in.Addrs,
+		Role: in.Role, Scope: in.Scope, As: as, Name: in.Name, Label: in.Label, Uses: in.Uses, Life: in.life(), Addrs: in.Addrs,
 	})
 	if err != nil {
 		return nil, err

@@ -145,8 +145,8 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 	if len(theirs) == 0 && !a.desk.IsFounder(r.target) {
 		return nil, nil, fmt.Errorf("%w: key %s has never been granted a role", ledger.ErrNotFound, r.target.Short())
 	}
-	if theirs = slices.DeleteFunc(theirs, r.isOfOtherRole); len(theirs) == 0 && r.role != "" {
-		return nil, nil, fmt.Errorf("%w: key %s has never been granted %s in %s", ledger.ErrNotFound, r.target.Short(), r.role, cmp.Or(r.scope, "any scope"))
+	if theirs = slices.DeleteFunc(theirs, r.isOfOtherRole); len(theirs) == 0 && r.role+r.scope != "" {
+		return nil, nil, fmt.Errorf("%w: key %s has never been granted %s in %s", ledger.ErrNotFound, r.target.Short(), cmp.Or(r.role, "a role"), cmp.Or(r.scope, "any scope"))
 	}
 	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return a.firstAble(r.mine, g) < 0 })
 	if len(theirs) == 0 {
@@ -325,9 +325,9 @@ func (p *planner) leftIn(g authority.Grant, paying ledger.Account) uint64 {
 	return left
 }
 
-// isOfOtherRole reports whether the revocation is of one role, which a grant is not of.
+// isOfOtherRole reports whether the revocation is of one role or one scope, which a grant is not of.
 func (r *revoker) isOfOtherRole(g authority.Grant) bool {
-	return r.role != "" && (r.a.desk.Catalog().RoleName(g.Role) != r.role || r.scope != "" && g.Scope != r.scope)
+	return r.role != "" && r.a.desk.Catalog().RoleName(g.Role) != r.role || r.scope != "" && g.Scope != r.scope
 }
 
 // isOutOfReach reports whether the revocation is not about a grant, or the revoker is not above the grant or cannot write where it was made.

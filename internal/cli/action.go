@@ -28,6 +28,8 @@ type action struct {
 	each bool
 	// onDevice says that the first argument is a device, by its key or its name.
 	onDevice bool
+	// mayBePerson offers --person, which repeats the action for each device of that device's owner.
+	mayBePerson bool
 	// ask, if set, lets a person fill in what the flags left open.
 	ask     func(ctx context.Context) error
 	request func(args []string) (request, error)
@@ -83,7 +85,7 @@ func (g *globals) complete(ctx context.Context, c *client.Client, a action, args
 
 func direct(g *globals, define func() action) *cobra.Command {
 	a := define()
-	var onlyShow, yes bool
+	var onlyShow, yes, isPerson bool
 	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
 	// it to preview a change. The gain was not measured. See journal/authority.md.
 	a.cmd.Flags().BoolVar(&onlyShow, "dry-run", false, "only show what would change")
@@ -92,7 +94,13 @@ func direct(g *globals, define func() action) *cobra.Command {
 		// The gain was not measured. See journal/command-line.md.
 		a.cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	}
-	a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+	if a.mayBePerson {
+		// This shuts out all of a person's devices. It is off because a theft is of one device. Set it for someone who is
+		// leaving, or who has done harm. There is no gain to measure. See journal/people.md.
+		a.cmd.Flags().BoolVar(&isPerson, "person", false, "each device of that device's owner, one after another")
+		a.cmd.MarkFlagsMutuallyExclusive("person", "keep-through")
+	}
+	run := func(ctx context.Context, c *client.Client, args []string) error {
 		r, err := g.complete(ctx, c, a, args, !yes)
 		if err != nil {
 			return err
@@ -116,6 +124,16 @@ func direct(g *globals, define func() action) *cobra.Command {
 			err = a.then(ctx, g, c, args[0])
 		}
 		return err
+	}
+	a.cmd.RunE = g.attached(func(ctx context.Context, c *client.Client, args []string) error {
+		if !isPerson {
+			return run(ctx, c, args)
+		}
+		device, err := g.findTarget(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		return g.eachDeviceOf(ctx, c, device, func(key string) error { return run(ctx, c, []string{key}) })
 	})
 	return a.cmd
 }

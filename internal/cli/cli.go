@@ -133,7 +133,7 @@ key or its name.`,
 	}
 	group("Getting started:", demoCommand(g), initCommand(g), idCommand(g), serveCommand(g), syncCommand(g), inviteCommand(g), joinCommand(g))
 	group("Data:", sqlCommand(g), callCommand(g), valueCommand(g), conflictsCommand(g), settleCommand(g), consoleCommand(g), appCommand(g), tokenCommand(g), schemaCommand(g), direct(g, migrateAction))
-	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, topUpAction), direct(g, renewAction), acceptCommand(g), direct(g, renameAction), ticketsCommand(g), direct(g, revokeAction), direct(g, recutAction), direct(g, unrevokeAction), replaceCommand(g), appointCommand(g),
+	group("Who may do what:", devicesCommand(g), direct(g, grantAction), direct(g, topUpAction), direct(g, renewAction), acceptCommand(g), direct(g, renameAction), ticketsCommand(g), direct(g, moveAction), direct(g, revokeAction), direct(g, recutAction), direct(g, unrevokeAction), replaceCommand(g), appointCommand(g),
 		foundersCommand(g), proposeCommand(g), cosignCommand(g), submitCommand(g))
 	group("Looking into it:", statusCommand(g), logCommand(g), explainCommand(g), historyCommand(g), verifyCommand(g))
 	group("Files:", exportCommand(g), rowsCommand(g), importCommand(g), holdingsCommand(g), dropCommand(g), wipeCommand(g), encryptCommand(g), passphraseCommand(g))

@@ -51,7 +51,7 @@ func (f *ticketFlags) addTo(body client.Object) error {
 
 func inviteCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "invite ROLE SCOPE",
+		Use:   "invite ROLE SCOPE | --as PERSON [ROLE SCOPE]",
 		Short: "Make a ticket that lets a device in",
 		Long: `Print a ticket, and on a terminal its QR code. The first device that runs join with the
 ticket gets ROLE within SCOPE; '*' is every scope. Keep the ticket secret until it is used.
@@ -59,12 +59,22 @@ ticket gets ROLE within SCOPE; '*' is every scope. Keep the ticket secret until 
 This device must be serving when the ticket is used, at an address that the new device
 can reach. This device's allowance must be able to pay for all the ticket's uses.
 
+With --as, the ticket is for a further device of a member's, such as a laptop. It gets the
+member's roles, or the one that you name, and owns the same rows, such as assignments.
+
 Only the ticket goes to standard output.`,
 		Example: `  tidewatch invite volunteer north --name "Vera Lind"
   tidewatch invite volunteer north --uses 30 --label "Tuesday's briefing"
-  tidewatch invite lead south --expires 48h --addr hq.example.org:7400`,
-		Args: takes(2, 2),
+  tidewatch invite lead south --expires 48h --addr hq.example.org:7400
+  tidewatch invite --as Vera --name "Vera's laptop"`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 0 && cmd.Flags().Changed("as") {
+				return nil
+			}
+			return takes(2, 2)(cmd, args)
+		},
 	}
+	as := cmd.Flags().String("as", "", "the `PERSON` whose further device this is, by the key or the name of one that they have")
 	name := cmd.Flags().String("name", "", "what to call the new device")
 	label := cmd.Flags().String("label", "", "what to call the ticket in this device's list")
 	uses := cmd.Flags().Int("uses", 1, "how many devices may join with it")
@@ -73,7 +83,17 @@ Only the ticket goes to standard output.`,
 		if *uses < 1 {
 			return errors.New("--uses must be at least 1")
 		}
-		body := client.Object{"role": args[0], "scope": args[1], "name": *name, "label": *label, "uses": *uses}
+		body := client.Object{"name": *name, "label": *label, "uses": *uses}
+		if len(args) > 0 {
+			body["role"], body["scope"] = args[0], args[1]
+		}
+		if cmd.Flags().Changed("as") {
+			first, err := g.findTarget(ctx, c, *as)
+			if err != nil {
+				return err
+			}
+			body["as"] = first
+		}
 		if err := ticket.addTo(body); err != nil {
 			return err
 		}

@@ -50,20 +50,22 @@ the other side of the cut, the command lists them and asks for the last one to k
 		Example: `  tidewatch revoke Vera --since 14:00        stolen at two
   tidewatch revoke 9c41 --since 4h --dry-run
   tidewatch revoke 9c41 --keep-through 3fa9  that was its last honest operation
-  tidewatch revoke Vera --keep-all           she is leaving, and did no harm`,
+  tidewatch revoke Vera --keep-all           she is leaving, and did no harm
+  tidewatch revoke Vera --person --keep-all  the same for all her devices`,
 		Args: takes(1, 1),
 	}
 	cut := addCutFlags(cmd)
 	cut.addRoleFlags()
 	return action{
-		cmd:      cmd,
-		onDevice: true,
-		each:     true,
-		ask:      cut.ask,
-		request:  cut.request,
-		caution:  askIfAble,
-		then:     cut.awaitHandOver,
-		done:     "Revoked. To take it back: tidewatch unrevoke %s",
+		cmd:         cmd,
+		onDevice:    true,
+		each:        true,
+		mayBePerson: true,
+		ask:         cut.ask,
+		request:     cut.request,
+		caution:     askIfAble,
+		then:        cut.awaitHandOver,
+		done:        "Revoked. To take it back: tidewatch unrevoke %s",
 	}
 }
 
@@ -126,7 +128,7 @@ func addCutFlags(cmd *cobra.Command) *cutFlags {
 
 func (f *cutFlags) addRoleFlags() {
 	f.cmd.Flags().StringVar(&f.role, "role", "", "only the device's grants of this `role`, and the work under those")
-	f.cmd.Flags().StringVar(&f.scope, "scope", "", "with --role, only the grants with this `scope`")
+	f.cmd.Flags().StringVar(&f.scope, "scope", "", "only the device's grants with this `scope`, and the work under those")
 }
 
 func (f *cutFlags) given(flag string) bool { return f.cmd.Flags().Changed(flag) }

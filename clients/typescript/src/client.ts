@@ -39,6 +39,7 @@ function jobResult<R>(maybeSaved: boolean): Reader<R> {
 
 function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
+  if ("move" in action) return { method: "POST", path: "/v1/moves", body: { ...action.move, ...extra, after } };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
   return { method: "POST", path, body: { ...body, ...extra, after } };
 }
@@ -234,6 +235,16 @@ export class Tidewatch {
     return this.#act({ revoke: revocation }, options);
   }
 
+  /** Finds all the devices of the person whose device a key is or was. To shut a person out, revoke each. */
+  person(key: T.Key, options?: T.CallOptions): Promise<T.Person> {
+    return this.#get(`/v1/people/${segment(key)}`, options);
+  }
+
+  /** Moves a person's devices to another scope, wholly or not at all. Their work in the old scope stays if it has reached this replica. */
+  move(move: T.Move, options?: T.WriteOptions): Promise<T.Written> {
+    return this.#act({ move }, options);
+  }
+
   /** Takes a revocation back. */
   withdraw(revocation: T.Id, options?: Omit<T.WriteOptions, "after">): Promise<T.Written> {
     return this.#act({ withdraw: revocation }, options);
@@ -253,7 +264,7 @@ export class Tidewatch {
   }
 
   /** Makes a ticket with which new devices can join. A retry may leave another, unused, to expire. */
-  invite(invitation: T.Invitation, { signal }: T.CallOptions = {}): Promise<T.Ticket> {
+  invite(invitation: T.Invitation | T.FurtherDevice, { signal }: T.CallOptions = {}): Promise<T.Ticket> {
     return this.#transport.call({ method: "POST", path: "/v1/invites", body: invitation, signal, saves: true });
   }
 

@@ -203,11 +203,13 @@ export interface components {
             /** Submit the proposal despite its dry run's warning. */
             force?: boolean;
         };
+        /** Role and scope are needed, unless `as` is given. */
         InviteRequest: {
+            as?: components["schemas"]["Prefix"];
             /** Also give the ticket as a QR code. */
             qr?: boolean;
-            role: string;
-            scope: string;
+            role?: string;
+            scope?: string;
             /** For the new device. */
             name?: string;
             /** For the inviter's list. */
@@ -369,6 +371,13 @@ export interface components {
         };
         AcceptRequest: {
             op: components["schemas"]["Prefix"];
+        };
+        MoveRequest: components["schemas"]["ActionOptions"] & {
+            key: components["schemas"]["Prefix"];
+            from: string;
+            to: string;
+            /** Moves only this role. */
+            role?: string;
         };
         TopUpRequest: components["schemas"]["NamedRole"] & components["schemas"]["ActionOptions"] & {
             key?: components["schemas"]["Prefix"];
@@ -853,6 +862,15 @@ export interface components {
             rules: number;
             /** `refusal` is why it does not let this replica read. */
             refusal?: string;
+        };
+        /** A Person is the devices on which author() gives the same. */
+        Person: {
+            /** `acts_as` is what author() gives there: the key of the person's first device. */
+            acts_as: components["schemas"]["Hex"];
+            /** `devices` lists the members that were enrolled as the person, or made so by this device or the founders. */
+            devices: components["schemas"]["Hex"][];
+            /** `doubtful` lists other members with a live grant to act as the person. A thief may have planted that on an honest device. */
+            doubtful: components["schemas"]["Hex"][];
         };
         /** Progress is how far a long job has come. */
         Progress: {

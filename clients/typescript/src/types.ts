@@ -203,7 +203,7 @@ export type ProposedCut = Schemas["Cut"];
 /** The Go package's `Revocation` says what each switch here gains, why it is off and when to turn it on, and names its journal entry. */
 export type Revocation = Cut & {
   key: Key;
-  /** End only the key's grants of this role, and with `scope` only those in that scope. */
+  /** End only the key's grants of this role. With `scope`, end only those in that scope. */
   role?: string;
   scope?: string;
   /** Go ahead although the replica has left out a group that it manages, where the key may keep a grant. */
@@ -222,7 +222,7 @@ export interface NamedRole {
   scope?: string;
 }
 
-export type Action = { grants: Grant[] } | { revoke: Revocation } | { withdraw: Id } | { schema: string };
+export type Action = { grants: Grant[] } | { revoke: Revocation } | { move: Move } | { withdraw: Id } | { schema: string };
 
 export type Namesake = Schemas["Namesake"];
 
@@ -286,6 +286,23 @@ export interface TicketOptions {
    * screen. The gain was not measured. See journal/invites.md.
    */
   qr?: boolean;
+}
+
+export type Person = Schemas["Person"];
+
+/** Gives each of a person's devices its roles in the scope `to`, and ends its grants in `from`. */
+export interface Move {
+  /** Any of the person's devices. */
+  key: Key;
+  from: string;
+  to: string;
+  /** Move only this role. */
+  role?: string;
+}
+
+/** A ticket for a further device of a member's owner, which owns the same rows. It has all the member's roles, unless it names one. */
+export interface FurtherDevice extends Omit<Invitation, "role" | "scope" | "uses">, NamedRole {
+  as: Key;
 }
 
 export interface Invitation extends TicketOptions {

@@ -654,6 +654,7 @@ function jobResult(maybeSaved) {
 }
 function actionRequest(action, extra, after) {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
+  if ("move" in action) return { method: "POST", path: "/v1/moves", body: { ...action.move, ...extra, after } };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
   return { method: "POST", path, body: { ...body, ...extra, after } };
 }
@@ -813,6 +814,14 @@ var Tidewatch = class {
   /** Ends a device's grants, and cancels what it did beyond the cut. */
   revoke(revocation, options) {
     return this.#act({ revoke: revocation }, options);
+  }
+  /** Finds all the devices of the person whose device a key is or was. To shut a person out, revoke each. */
+  person(key, options) {
+    return this.#get(`/v1/people/${segment(key)}`, options);
+  }
+  /** Moves a person's devices to another scope, wholly or not at all. Their work in the old scope stays if it has reached this replica. */
+  move(move, options) {
+    return this.#act({ move }, options);
   }
   /** Takes a revocation back. */
   withdraw(revocation, options) {

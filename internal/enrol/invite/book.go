@@ -66,6 +66,8 @@ type Offer struct {
 	NameAsked bool `json:"name_asked,omitempty"`
 	// Replaces is a lost device, whose identity passes to the new one.
 	Replaces op.Key `json:"replaces,omitzero"`
+	// Beside is a member, whose identity the new device shares.
+	Beside op.Key `json:"beside,omitzero"`
 	// Request stands for the id of the request that made the ticket, if it had one. The
 	// secret then follows from Salt and the inviter's private key, so a retry can be given it again.
 	Request op.ID  `json:"request,omitzero"`
@@ -399,7 +401,7 @@ func (b *Book) AwaitsSuccessor(now time.Time, s Secret) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := b.entries[s.ID()]
-	return e != nil && e.Replaces != op.Key{} && len(e.Places) == 0 && e.lapse(now) == nil
+	return e != nil && cmp.Or(e.Replaces, e.Beside) != op.Key{} && len(e.Places) == 0 && e.lapse(now) == nil
 }
 
 // claim binds a place to a key, and returns its number with a copy of the entry. The caller must flush.

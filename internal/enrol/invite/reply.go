@@ -16,7 +16,7 @@ var (
 	ErrRefused = errors.New("the inviter may no longer grant that role")
 	ErrRevoked = errors.New("this folder's key has been revoked, and whoever has a copy of it would be let back in too; " +
 		"join from a new folder, with the same ticket")
-	ErrNotNew = errors.New("this folder's key has had a role before, and a device cannot be both itself and the lost device; " +
+	ErrNotNew = errors.New("this folder's key has had a role before, and a device cannot be both itself and another; " +
 		"join from a new folder, with the same ticket")
 	ErrUnavailable = errors.New("the inviter cannot answer now; try again from this same folder")
 	ErrCutOff      = errors.New("the inviter has restarted since it issued this ticket, and has met none of its peers, so it cannot tell " +

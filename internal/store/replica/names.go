@@ -23,7 +23,7 @@ import (
 // WritesNames reports whether an action writes rows of the table of names. Before it
 // is staged, the tables must then show the whole log.
 func (a *Action) WritesNames() bool {
-	return a.Rename != nil || slices.ContainsFunc(a.Grants, func(g apitype.Grant) bool { return g.Name != "" })
+	return a.Rename != nil || a.Move != nil || slices.ContainsFunc(a.Grants, func(g apitype.Grant) bool { return g.Name != "" })
 }
 
 // CheckName refuses what an honest device should not write as a name.

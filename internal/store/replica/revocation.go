@@ -26,8 +26,6 @@ func checkCut(rev apitype.Revocation, now time.Time) error {
 		return fmt.Errorf("%w: give only one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled", ErrBadRequest)
 	case rev.CancelUnordered && len(rev.KeepThrough) == 0:
 		return fmt.Errorf("%w: cancel_unordered goes only with keep_through", ErrBadRequest)
-	case rev.Scope != "" && rev.Role == "":
-		return fmt.Errorf("%w: scope goes only with role", ErrBadRequest)
 	case rev.Since.After(now.Add(limit.ClientClockLead)):
 		return fmt.Errorf("%w: %s has not come yet, so it would keep all that the key has done; check the time and its zone",
 			ErrBadRequest, rev.Since.Format(time.RFC3339))
@@ -37,13 +35,13 @@ func checkCut(rev apitype.Revocation, now time.Time) error {
 
 // keepOf puts a revocation's choice in the ledger's terms.
 func (r *Replica) keepOf(rev apitype.Revocation) (keep author.Keep, err error) {
-	keep = author.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial, Move: rev.Move}
+	keep = author.Keep{None: rev.KeepNone, Live: rev.KeepLive, CancelUnordered: rev.CancelUnordered, Partial: rev.Partial, Move: rev.Move, Scope: rev.Scope}
 	if rev.Role != "" {
 		role, isKnown := r.Ledger.Catalog().Role(rev.Role)
 		if !isKnown {
 			return keep, fmt.Errorf("%w: the schema has no role %.130q", ErrBadRequest, rev.Role)
 		}
-		keep.Role, keep.Scope = r.Ledger.Catalog().RoleName(role), rev.Scope
+		keep.Role = r.Ledger.Catalog().RoleName(role)
 	}
 	switch {
 	case len(rev.Tips) > 0:

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/cli/client"
+)
+
+func moveAction() action {
+	cmd := &cobra.Command{
+		Use:   "move PERSON FROM TO",
+		Short: "Move a person to another group",
+		Long: `Give each of a person's devices its name and roles in the scope TO, and end its grants in
+FROM. Name any of the devices. This device must be above the person in both scopes.
+
+Their work in FROM stays if it has reached this device, so have them sync first. Unless this
+device is a founder or has given them a grant before, each must then run accept.`,
+		Example: "  tidewatch move Vera north south\n  tidewatch move Carla north south --role coordinator",
+		Args:    takes(3, 3),
+	}
+	role := cmd.Flags().String("role", "", "move only this `role`")
+	return action{
+		cmd:      cmd,
+		onDevice: true,
+		request: func(args []string) (request, error) {
+			return request{http.MethodPost, "/v1/moves", client.Object{"key": args[0], "from": args[1], "to": args[2], "role": *role}, nil}, nil
+		},
+		caution: askIfAble,
+		done:    "Moved, by operations up to %s. A device that shows the alert unaccepted_grant must run the accept that it names.",
+	}
+}
+
+// eachDeviceOf carries out an action on every device of a person's. One device's failure does not spare the others.
+func (g *globals) eachDeviceOf(ctx context.Context, c *client.Client, device string, act func(key string) error) error {
+	person, err := client.Get[tidewatch.Person](ctx, c, "/v1/people/"+url.PathEscape(device))
+	if err != nil {
+		return err
+	}
+	if len(person.Devices)+len(person.Doubtful) == 0 {
+		return &tidewatch.Error{Code: tidewatch.ErrNotFound, Message: "none of that person's devices holds a live grant"}
+	}
+	names := rosterOf(ctx, c, slices.Concat(person.Devices, person.Doubtful)...)
+	var failures, doNotWipe []error
+	for i, key := range person.Devices {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if !g.json {
+			g.printf("Device %d of %d: %s\n", i+1, len(person.Devices), names.who(key))
+		}
+		if err := act(key.String()); errors.Is(err, errDoNotWipe) {
+			doNotWipe = append(doNotWipe, fmt.Errorf("%s: %w", names.who(key), err))
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", names.who(key), err))
+		}
+	}
+	for _, key := range person.Doubtful {
+		failures = append(failures, fmt.Errorf("%s is left alone. It can act as this person, but by a grant that a thief may have planted on another's device; "+
+			"look at it with devices, and revoke it by its key", names.who(key)))
+	}
+	if len(failures) == 0 {
+		return errors.Join(doNotWipe...)
+	}
+	for _, note := range doNotWipe { // Its exit status would say that every device is revoked.
+		fmt.Fprintln(g.notes, "tidewatch:", note)
+	}
+	return errors.Join(failures...)
+}
