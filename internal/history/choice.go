@@ -30,9 +30,11 @@ type tipList struct {
 
 func (w *window) isTip(i Index) bool { return w.marksOf(i).tips()&bitOf(i) != 0 }
 
-func (w *window) holdsIn(partition string) bool {
-	t := w.tipsIn[partition]
-	return t != nil && t.count > 0
+func (w *window) tipsCountIn(partition string) int {
+	if t := w.tipsIn[partition]; t != nil {
+		return t.count
+	}
+	return 0
 }
 
 // hold holds an operation back. Its parents have been judged.

@@ -23,7 +23,7 @@ type crowd struct {
 
 func newCrowd(t *testing.T, own op.Key) crowd {
 	c := crowd{fixture: newFixture(t)}
-	c.own, c.gauge.busyHeads = own, fewHeads
+	c.own, c.gauge.busyHeads, c.gauge.calmHeads = own, fewHeads, fewHeads
 	for i := range 5 * fewHeads {
 		author, grant := c.founder.Enrol(ledgertest.Signer("crowd", i), "volunteer", "g")
 		c.replica.Add(grant)
@@ -120,7 +120,7 @@ func TestNothingIsHeldBackForLong(t *testing.T) {
 	busy := newCrowd(t, op.Key{})
 	busy.stayInBacklog()
 	for _, wantHeld := range []bool{true, false} {
-		busy.keepBusy(limit.HoldTime/2 + time.Second)
+		busy.keepBusy(limit.CrowdHoldTime/2 + time.Second)
 		busy.wantSaved(0, true)
 		if _, held := busy.split(); len(held) > 0 != wantHeld {
 			t.Errorf("%d writes are held back", len(held))

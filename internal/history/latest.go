@@ -7,6 +7,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 )
 
 // latest has what a child needs of each of the last operations, in dense arrays. The same facts
@@ -23,10 +24,12 @@ type latest struct {
 	depths flat.Ring[[64]uint32] // of the operations that are ordinary
 	kinds  flat.Ring[ordinaries]
 
+	grouped grouped
+
 	era ledger.Era // in which those are ordinary
 }
 
-// ordinaries says which of 64 operations are ordinary: see ledger.Era.
+// ordinaries says which of 64 operations are ordinary, and in the root: see ledger.Era.
 type ordinaries struct {
 	all     uint64
 	deepest uint64 // those that have the greatest depth
@@ -57,6 +60,7 @@ func (l *latest) resize(most Index) {
 		l.most, l.first = most, Index(l.ids.Resize(int(most)))
 		l.depths.Resize(int(most / 64))
 		l.kinds.Resize(int(most / 64))
+		l.grouped.places.Resize(int(most))
 	}
 }
 
@@ -67,9 +71,25 @@ func lowest(word bitmap.Word[Index], among uint64) Index {
 	return word.First + Index(bitmap.LowestBit(among))
 }
 
-// add takes the next operation. Its depth is given only if it is ordinary in the present era.
+// addChecked takes the next operation, which has just been checked.
+func (l *latest) addChecked(w *waiting) {
+	switch {
+	case !w.valid.IsOrdinary():
+		l.add(w.ID, 0)
+	case w.partition() == schema.Root:
+		l.add(w.ID, w.Depth)
+	default:
+		l.add(w.ID, 0)
+		l.grouped.set(w, l.most)
+	}
+}
+
+// add takes the next operation. Its depth is given only if it is in the root, and ordinary in the present era.
 func (l *latest) add(id op.ID, depth uint32) {
 	l.end++
+	if l.grouped.isUsed {
+		l.grouped.places.Reach(uint64(l.end))
+	}
 	word, place := wordOf(l.end), l.end%64
 	*l.ids.Reach(uint64(l.end)) = id
 	l.depths.Reach(word)[place] = depth
@@ -91,6 +111,7 @@ func (l *latest) enter(era ledger.Era) {
 	if era != l.era {
 		l.era = era
 		l.kinds.Clear()
+		l.grouped.numbers = nil
 	}
 }
 

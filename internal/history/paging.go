@@ -144,8 +144,7 @@ func (h *History) kinOf(i Index) (partition string, parents bitmap.Sparse[Index]
 	if w := h.window.at(i); w != nil {
 		return w.partition(), w.parents
 	}
-	p := h.window.paged.at(i)
-	return h.window.paged.rulings.Partition(&p.ruling), h.pager.read(p.page).parents
+	return h.window.partitionOf(i), h.pager.read(h.window.paged.at(i).page).parents
 }
 
 // isPagedOutOn reports whether anything of an operation's chain may be paged out.

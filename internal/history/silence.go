@@ -12,35 +12,44 @@ import "time"
 const (
 	// authorSilence is how long after an author's last operation all that author's are shown.
 	authorSilence = 8 * time.Second
-	// crowdAuthors is how many authors a backlog must bring in that time to be a crowd's.
-	crowdAuthors = 2048
+	// crowdAuthors is how many authors a period must have for a backlog to be a crowd's,
+	// and crowdPace how many more of them must come in each authorSilence for it to last.
+	crowdAuthors, crowdPace = 2048, 256
 )
 
-// A crowdMeter tells whether a replica is taking the backlog of a crowd.
+// A crowdMeter tells whether a replica is taking the backlog of a crowd. A slow replica admits few authors in a
+// second however many there are, so the meter counts them over periods that have enough operations.
 type crowdMeter struct {
-	// These describe the period that is being counted, which lasts for authorSilence.
+	// These describe the period that is being counted, which lasts for authorSilence and for 2*crowdAuthors operations at least.
 	began   time.Time
 	first   Index // of its operations
 	authors int   // that have written in it
 
-	seen time.Time // when the replica was last behind, with over crowdAuthors in a period
+	authorsBefore int       // those of the period before
+	seen          time.Time // when the replica was last behind, as another crowdPace of a crowd's authors had come
 }
 
 // observe notes the admission of an operation.
 func (m *crowdMeter) observe(now time.Time, w *waiting, isBehind bool) {
-	if now.Sub(m.began) >= authorSilence {
-		m.began, m.first, m.authors = now, w.index, 0
+	if m.first == 0 || now.Sub(m.began) >= authorSilence && w.index-m.first >= 2*crowdAuthors {
+		m.began, m.first, m.authors, m.authorsBefore = now, w.index, 0, m.authors
 	}
 	if w.prev >= m.first {
 		return // Its author has been counted.
 	}
 	m.authors++
-	if m.authors > crowdAuthors && isBehind {
+	if isBehind && m.authors%crowdPace == 0 && max(m.authors, m.authorsBefore) > crowdAuthors {
 		m.seen = now
 	}
 }
 
-// isInBacklog bridges the start of a period, in which the authors have yet to be counted.
+// skip leaves out a stall, in which the replica could hear of no author.
+func (m *crowdMeter) skip(from time.Time, stall time.Duration) {
+	if m.isInBacklog(from) {
+		m.seen = m.seen.Add(stall)
+	}
+}
+
 func (m *crowdMeter) isInBacklog(now time.Time) bool { return now.Sub(m.seen) < authorSilence }
 
 // chooseSilent chooses the operations of the authors who have fallen silent, and returns their weight. It stops at about most.

@@ -78,3 +78,38 @@ func TestAnAuthorWhoWritesOnIsNotSilent(t *testing.T) {
 
 // stayInBacklog has the replica count as taking a crowd's backlog for the rest of the test.
 func (c crowd) stayInBacklog() { c.History.crowd.seen = c.now.Add(time.Hour) }
+
+// The replica admits a hundred operations a second, and so far fewer than crowdAuthors in any authorSilence.
+func TestASlowReplicaStillTellsACrowd(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	crowd := f.laggards(4*crowdAuthors, time.Minute)
+	f.admitAtPeak(3*time.Second, crowd)
+	for range 4 * authorSilence / time.Second {
+		for n := range 100 {
+			if _, err := f.offer(crowd(n)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.NoteBusy(f.now)
+		f.wantSaved(time.Second, true)
+	}
+	if heads := len(f.replica.Heads()); heads > limit.Parents {
+		t.Errorf("it shows %d heads", heads)
+	}
+}
+
+func TestAReplicasOwnStallIsNoPause(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	crowd := f.laggards(2*crowdAuthors, time.Minute)
+	f.admitAtPeak(3*time.Second, crowd)
+	f.NoteRunning(f.now)
+	f.now = f.now.Add(2 * limit.QuietPace)
+	f.NoteRunning(f.now)
+	f.wantSaved(0, true)
+	if heads := len(f.replica.Heads()); heads > limit.Parents || !f.IsSwamped(f.now) || f.LeastBatch(f.now) != limit.BacklogBatch {
+		t.Errorf("it shows %d heads, lags by %v, and takes %d at once", heads, f.Lag(f.now), f.LeastBatch(f.now))
+	}
+	f.wantSaved(limit.QuietPace, true, f.Len())
+}

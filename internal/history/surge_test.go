@@ -36,7 +36,7 @@ func TestALongSurgeShowsNoMoreHeadsThanAWriteCanName(t *testing.T) {
 	}
 }
 
-func TestBugABacklogOfOverAMinuteShowsMoreHeadsThanAWriteCanName(t *testing.T) {
+func TestBugABacklogOfOverFiveMinutesShowsMoreHeadsThanAWriteCanName(t *testing.T) {
 	knownbug.Expect(t, "peak-backlog")
-	newFixture(t).surge(2*crowdAuthors, 70, time.Second)
+	newFixture(t).surge(2*crowdAuthors, 80, 4*time.Second)
 }

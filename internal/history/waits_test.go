@@ -68,10 +68,19 @@ func (f *fixture) rotatingChains(places int, claimed time.Duration) traffic {
 	}
 }
 
-func TestBugRotatingChainsHoldOthersBack(t *testing.T) {
-	knownbug.Expect(t, "held-writes-show-late")
+// promptly is the longest wait on a replica that keeps up, and saves after each round.
+const promptly = limit.CalmHoldTime + peakRound
+
+func TestTheWritesOfHundredsOfLaggingDevicesSoonShow(t *testing.T) {
 	f := newFixture(t)
-	if wait := f.longestWait(3*time.Second, f.rotatingChains(2*limit.ShownHeads, 0)); wait > 2*time.Second {
+	if wait := f.longestWait(time.Second, f.laggards(900, 0)); wait > promptly {
+		t.Errorf("a write was held back for %v", wait)
+	}
+}
+
+func TestRotatingChainsDoNotHoldOthersBack(t *testing.T) {
+	f := newFixture(t)
+	if wait := f.longestWait(3*time.Second, f.rotatingChains(2*limit.ShownHeads, 0)); wait > promptly {
 		t.Errorf("a write was held back for %v", wait)
 	}
 }

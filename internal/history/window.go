@@ -158,6 +158,14 @@ func (w *window) admittedAt(i Index) time.Time {
 	return w.paged.epoch.Add(w.paged.at(i).admitted)
 }
 
+// partitionOf takes an operation that is in the window.
+func (w *window) partitionOf(i Index) string {
+	if o := w.at(i); o != nil {
+		return o.partition()
+	}
+	return w.paged.rulings.Partition(&w.paged.at(i).ruling)
+}
+
 // weightOf takes an operation that is in the window.
 func (w *window) weightOf(i Index) int {
 	if o := w.at(i); o != nil {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -19,4 +21,18 @@ func (w *backlogWatch) isEnding(now time.Time, missing int) bool {
 		return false
 	}
 	return now.Sub(w.longAt) < limit.ShowGap
+}
+
+// A flushPacer spaces out the change streams' questions to the tables while the replica is behind. Each costs
+// about the same however much has come, and in a backlog nearly every save raises one.
+type flushPacer struct{ last atomic.Pointer[time.Time] }
+
+// await adds at most an eighth to the replica's lag. A stream asks two questions in a row at most.
+func (p *flushPacer) await(life context.Context, lag func() time.Duration) {
+	const lagPerRest, longestRest, poll = 8, 2 * time.Second, 100 * time.Millisecond
+	if last := p.last.Load(); last != nil {
+		for time.Since(*last) < min(lag()/lagPerRest, longestRest) && sleep(life, poll) {
+		}
+	}
+	p.last.Store(new(time.Now()))
 }

@@ -144,6 +144,7 @@ type Node struct {
 	outlet    outlet
 	awaited   map[op.ID]int // how many clients wait for each of these operations
 	load      loadMeter
+	flushes   flushPacer
 	backlog   backlogWatch
 	pacer     pace.Pacer
 	heardAt   time.Time // when the last step began that found a frame

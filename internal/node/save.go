@@ -10,6 +10,7 @@ import (
 // saveWhenDue wakes the saver if the window has operations that are due, or the accounts of loans
 // are. Otherwise it returns when the window will have some, or zero. The caller holds the step's lock.
 func (n *Node) saveWhenDue(now time.Time) time.Time {
+	n.history.NoteRunning(time.Now())
 	for id := range n.awaited {
 		n.history.HurryID(id)
 	}

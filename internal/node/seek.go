@@ -39,6 +39,8 @@ type seeker struct {
 
 // An outlook is what decides how far a round can get.
 type outlook struct {
+	// isSwamped is set while the replica has no time for what the lists bring, which would most likely settle its doubts.
+	isSwamped bool
 	// levelLinks is the sum of the ids of the links to members with which the replica is level, plus one
 	// for each. It is zero while a list may yet bring what is missing.
 	levelLinks engine.LinkID
@@ -77,7 +79,7 @@ func (s *seeker) wake() { nudge(s.news) }
 
 // review has a round made if the outlook has changed, and there is something to seek.
 func (s *seeker) review(peers []engine.PeerStatus, delivering []op.Key, isQuiet, isSure bool) {
-	next := outlook{isSure: isSure, revision: s.node.floor.Revision()}
+	next := outlook{isSure: isSure, revision: s.node.floor.Revision(), isSwamped: s.node.history.IsSwamped(time.Now())}
 	for _, p := range peers {
 		if isQuiet && p.Member && isLevel(p) {
 			next.levelLinks += 1 + p.Link
@@ -168,7 +170,11 @@ func (s *seeker) ask(owed []op.ID) (isFurther, isAsking bool, err error) {
 	owed = slices.Clone(owed)
 	n.mu.Lock()
 	for _, partition := range slices.Concat(n.floor.following.Partitions(), n.replica.Ledger.Lingering()) {
-		for _, wanted := range n.floor.Wants(partition, s.delivering...) {
+		delivering := s.delivering
+		if s.seen.isSwamped {
+			delivering = n.floor.Doubters(partition)
+		}
+		for _, wanted := range n.floor.Wants(partition, delivering...) {
 			if wanted.IsOwed {
 				owed = append(owed, wanted.ID)
 			} else if n.history.Find(wanted.ID) == 0 { // What is admitted is saved in its turn.

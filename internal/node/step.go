@@ -36,6 +36,7 @@ func (n *Node) step() *transport.Mesh {
 	}
 	start := time.Now()
 	wasDue := earlier(start, n.inbox.dueAt())
+	n.history.NoteRunning(start)
 	heard := n.receive(start)
 	n.giveWay()
 	more := n.admit(start, start.Add(limit.Step))
@@ -83,6 +84,7 @@ func (n *Node) step() *transport.Mesh {
 func (n *Node) admit(now, until time.Time) (more bool) {
 	for n.engine.AdmitUpTo(now, n.saver.AdmitSize(now)) {
 		now = time.Now()
+		n.history.NoteBusy(now)
 		if now.After(until) {
 			return true
 		}

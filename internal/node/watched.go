@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -29,7 +30,14 @@ func (w watched) Inspect(f func(*replica.Replica)) {
 }
 
 func (w watched) Flushed() (*replica.Snapshot, error) {
+	w.node.flushes.await(w.node.life, w.lag)
 	return w.node.projector.WithMergeState(w.node.life)
+}
+
+func (w watched) lag() time.Duration {
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
+	return w.node.history.Lag(time.Now())
 }
 
 func (w watched) Reach(ctx context.Context, p replica.Pos) error { return w.node.shown.Reach(ctx, p) }

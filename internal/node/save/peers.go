@@ -93,7 +93,7 @@ func (s *Saver) AdmitAppending(now time.Time) {
 // write waits for the batch in progress. The caller holds the step's lock.
 func (s *Saver) AdmitSize(now time.Time) int {
 	if s.isWriting() {
-		return limit.AdmitWhileWriting
+		return max(limit.AdmitWhileWriting, s.History.LeastBatch(now))
 	}
 	return limit.AdmitBatch
 }
@@ -105,7 +105,7 @@ func (s *Saver) saveSize(now time.Time) int {
 	if !s.isWriting() {
 		return limit.WindowOps
 	}
-	return max(limit.SaveWhileWriting, int(s.Meter.DiskTook/opTime))
+	return max(limit.SaveWhileWriting, int(s.Meter.DiskTook/opTime), s.History.LeastBatch(now))
 }
 
 // isWriting reports whether a local write is in progress, or was lately.

@@ -67,6 +67,8 @@ type Reader interface {
 // A Writer is a history that takes in operations.
 type Writer interface {
 	Reader
+	// Lag is by how much the replica is behind its peers, or zero if it is not.
+	Lag(now time.Time) time.Duration
 	// Warm says that up to history.WarmedOps operations are about to be offered, which is then quicker.
 	Warm(ops []*op.Op)
 	// WarmChains is the same for chains whose keys and tips are about to be looked up. It overwrites them.

@@ -19,7 +19,7 @@ const (
 	// batchesAhead is how many batches are started before the oldest is offered.
 	batchesAhead = max(6/turn.Slowness, 2)
 	// A batch is full at its share of a call's budget, but not below leastBatchWork.
-	batchesPerBudget, leastBatchWork = 4, 256
+	batchesPerBudget, leastBatchWork = 4, 512 / turn.Slowness
 	// mostBatchIDs ends a batch sooner if its operations have many parents.
 	mostBatchIDs = 16 << 10
 )

@@ -232,9 +232,11 @@ func (p *Pool) mayAssemble() bool {
 }
 
 // pace sizes the batch by how long the last full one took, so that a slow processor goes on
-// answering its peers while it works through a backlog.
+// answering its peers while it works through a backlog. The further behind it is, the less its answers
+// are worth, and the more it needs what large batches save.
 func (p *Pool) pace(now time.Time) {
-	const leastBatch, longestStep = 64, 200 * time.Millisecond
+	const leastBatch, lagPerStep = 64, 4
+	longestStep := min(max(p.History.Lag(now)/lagPerStep, 200*time.Millisecond), 1500*time.Millisecond)
 	switch took := now.Sub(p.calledAt); {
 	case p.work < p.batch:
 	case took > longestStep:

@@ -21,6 +21,8 @@ import (
 type History struct {
 	// Reaches is what Reach returns.
 	Reaches dag.Index
+	// Lags is what Lag returns.
+	Lags time.Duration
 	// Unsaved is how many of the last operations are not durable.
 	Unsaved int
 	// Later makes Admit put everything off.
@@ -214,6 +216,7 @@ func (h *History) op(i dag.Index) *op.Op { return h.entries[i-1].op.Op() }
 
 func (h *History) DB() op.ID                      { return h.db }
 func (h *History) Len() dag.Index                 { return dag.Index(len(h.entries)) }
+func (h *History) Lag(time.Time) time.Duration    { return h.Lags }
 func (h *History) Reach() dag.Index               { return h.Reaches }
 func (h *History) Saved() dag.Index               { return h.Len() - min(dag.Index(h.Unsaved), h.Len()) }
 func (h *History) ID(i dag.Index) op.ID           { return h.op(i).ID }
