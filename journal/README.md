@@ -111,6 +111,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-quicker-ci.md](a-quicker-ci.md): one queue of jobs, a fake clock for waiting tests, and the causes of unsteady tests
 - [generated-api-types.md](generated-api-types.md): how openapi.yaml and the client get their types from `apitype`
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the main path before and after the fixes that followed d1b82ab3
+- [draining-a-backlog.md](draining-a-backlog.md): the five loops that fed a backlog, and what an operation of one still costs
 - [how-long-a-write-is-held.md](how-long-a-write-is-held.md): a wait earns room in the frontier, on a replica that keeps up
 - [too-many-heads.md](too-many-heads.md): how 40,000 writers recover from a stall
 
