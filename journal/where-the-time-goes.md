@@ -64,3 +64,8 @@ The first cost is gone: the stream keeps a trail, with one number for each recen
 
 **The question.** Does a replica with 0.16 cores keep up on a shared host, now that it paces itself, and what does it spend its time on?
 One machine has no stolen time, no tunnels and no slow disk. 300 replicas on 24 machines have all three, at a third of the price.
+
+## 2,000 phones on three hubs
+
+**The question.** One machine shows that a hub of two cores serves 2,000 light phones, which all share one process. Does it serve 2,000 real ones, which find it by themselves, over real lines that lose packets?
+Those need twenty machines. Each hub has a machine of four cores, since the lab and the tunnel need some, and the lab holds it to two.
