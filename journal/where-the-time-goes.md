@@ -69,3 +69,23 @@ One machine has no stolen time, no tunnels and no slow disk. 300 replicas on 24 
 
 **The question.** One machine shows that a hub of two cores serves 2,000 light phones, which all share one process. Does it serve 2,000 real ones, which find it by themselves, over real lines that lose packets?
 Those need twenty machines. Each hub has a machine of four cores, since the lab and the tunnel need some, and the lab holds it to two.
+
+**The run** was 3bf769fa, once: `field --schema groups --nodes 2003 --hubs 3 --hub-hosts 3 --unreachable 100 --discovery --warmup 10 --seconds 60 --cores 2 --limited 13`, with 100 lying members.
+It was `ok`. A write crosses two lines, so the limit is 100 ms.
+
+| | half | 90% | 99% | the last pair |
+| --- | --- | --- | --- | --- |
+| ms until a write is readable | 224 | 379 | 780 | 3,411 |
+
+| ms in each second | a phone of the median machine | a phone of the two slowest |
+| --- | --- | --- |
+| computing; in the kernel | 19; 6 | 19 to 21; 9 to 10 |
+| waiting for a core | 17 | 180 to 270 |
+| saving | 17 | 229 to 273 |
+| the machine's p99 | 610 | 1,205 and 1,379 |
+| its host takes | 5% | 37 and 28% |
+
+Each hub took 0.94 cores, of which a fifth was writing frames and an eighth admitting. A phone got 1.04 copies of a write.
+
+**Here the machines mostly waited.** The p99 of the writes that reach a *hub* is already 589 ms, so the tail is the first line, from the writer. We take that for lost packets: a quiet link has no later packet that would show the loss, and TCP waits for its timer. That was not measured.
+The last were last because their hosts took a third of their time, and an fsync then took up to 373 ms.
