@@ -18,7 +18,7 @@ import (
 
 // Phones is a story of so many phones, from 12 to 240. It is played in a process that netns.Isolate has started.
 func Phones(count int) Story {
-	promises := []int{1, 4, 6, 7, 8, 17, 23, 25, 42, 83, 114, 122, 128, 129}
+	promises := []int{1, 4, 6, 7, 8, 17, 23, 25, 42, 83, 114, 122, 128, 129, 199}
 	return Story{"under load: phones behind NAT, on hubs that lie and fail", promises, func(s *stage) { phonesBehindNAT(s, count) }}
 }
 
@@ -63,6 +63,7 @@ func phonesBehindNAT(s *stage, phones int) {
 	}
 	judgeReadings(f.reporters)
 	f.expectAgreement()
+	f.findAFrozenPhone()
 	f.revokeWhileAHubIsDown()
 	f.report()
 }
@@ -320,6 +321,21 @@ func (f *field) expectAgreement() {
 			require(op.Partition == "" || op.Partition == f.reporters[phone.name].group, "%s holds an operation of %s", phone.name, op.Partition)
 		}
 	}
+}
+
+// findAFrozenPhone requires one hub to know that every phone is in touch, with whichever hub, but for one that has been paused.
+func (f *field) findAFrozenPhone() {
+	const inFlight = 5 * time.Second
+	hub, frozen := f.hubs[0], f.phones[2]
+	must(frozen.SignalByName("STOP"))
+	defer frozen.SignalByName("CONT")
+	sql := fmt.Sprintf(`SELECT key FROM tidewatch_grants LEFT JOIN tidewatch_contacts USING (key)
+		WHERE role = 'member' AND coalesce(last_contact, 0) < %d`, time.Now().Add(inFlight).UnixMilli())
+	time.Sleep(inFlight)
+	f.eventually(func() {
+		hub.call("POST /v1/contacts/gather", nil)
+		hub.expect(sql, "[["+frozen.key+"]]")
+	})
 }
 
 func (f *field) revokeWhileAHubIsDown() {
