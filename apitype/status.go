@@ -132,8 +132,10 @@ type Peer struct {
 // A Metric is one measurement, named as Prometheus would have it.
 type Metric struct {
 	Name, Label, Help string // Label tells apart several of one name
-	Counter           bool   // it only grows
-	Value             float64
+	// Kind and Key are those of the alert or the device that the measurement is about, if any. Label has them too.
+	Kind, Key string
+	Counter   bool // it only grows
+	Value     float64
 }
 
 // A SyncState is the answer of tidewatch.DB.CheckSync.

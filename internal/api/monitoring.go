@@ -3,6 +3,7 @@
 package api
 
 import (
+	"maps"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -60,10 +61,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		if m.Counter {
 			kind = prometheus.CounterValue
 		}
-		var labels prometheus.Labels
-		if m.Label != "" {
-			labels = prometheus.Labels{"reason": m.Label}
-		}
+		labels := prometheus.Labels{"reason": m.Label, "kind": m.Kind, "key": m.Key}
+		maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 		desc := prometheus.NewDesc("tidewatch_"+m.Name, m.Help, nil, labels)
 		metric, err := prometheus.NewConstMetric(desc, kind, m.Value)
 		if err != nil {

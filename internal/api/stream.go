@@ -39,6 +39,7 @@ func (s *stream) Write(b []byte) (int, error) {
 	if !s.begun.Swap(true) {
 		s.w.Header().Set("Content-Type", s.contentType)
 		s.w.Header().Set("Cache-Control", "no-store")
+		s.w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the lines back
 	}
 	n, err := s.w.Write(b)
 	if err == nil {

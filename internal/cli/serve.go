@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -141,6 +143,7 @@ func (f *serveFlags) apiConfig(dir string) (c api.Config, err error) {
 }
 
 func serve(ctx context.Context, g *globals, f *serveFlags) error {
+	signal.Ignore(syscall.SIGPIPE) // The replica outlives whatever reads its log.
 	if err := f.parse(g); err != nil {
 		return err
 	}

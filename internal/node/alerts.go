@@ -184,13 +184,13 @@ func alertMetrics(r alert.Report) (metrics []apitype.Metric) {
 	}
 	for _, a := range r.Alerts {
 		label := a.Kind + " " + a.Key.Short()
-		m := apitype.Metric{Name: "alert", Label: label, Value: 1, Help: "1 for each of those, by its kind and its device's key."}
+		m := apitype.Metric{Name: "alert", Label: label, Kind: a.Kind, Key: a.Key.Short(), Value: 1, Help: "1 for each of those, by its kind and its device's key."}
 		if !slices.Contains(metrics, m) {
 			metrics = append(metrics, m)
 		}
 	}
 	for _, w := range r.Writers {
-		metrics = append(metrics, apitype.Metric{Name: "top_writer_recent_bytes", Label: w.Key.Short(), Value: float64(w.Recent), Help: "What the keys that write most have spent in the last minute or two."})
+		metrics = append(metrics, apitype.Metric{Name: "top_writer_recent_bytes", Label: w.Key.Short(), Key: w.Key.Short(), Value: float64(w.Recent), Help: "What the keys that write most have spent in the last minute or two."})
 	}
 	if r.Own != nil {
 		metrics = append(metrics, apitype.Metric{Name: "allowance_left_bytes", Value: float64(r.Own.Left), Help: "What this device may still write."})

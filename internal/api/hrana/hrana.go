@@ -142,7 +142,7 @@ func (s *Server) Pipeline(w http.ResponseWriter, r *http.Request, readOnly bool)
 	}
 	st, err := s.resume(r.Context(), in.Baton, readOnly)
 	if err != nil {
-		reply(w, http.StatusBadRequest, failureOf(err))
+		refuse(w, http.StatusBadRequest, err)
 		return
 	}
 	defer st.beginCall(s.memory).end()
@@ -177,7 +177,7 @@ func (s *Server) Cursor(w http.ResponseWriter, r *http.Request, readOnly bool) {
 	}
 	st, err := s.resume(r.Context(), in.Baton, readOnly)
 	if err != nil {
-		reply(w, http.StatusBadRequest, failureOf(err))
+		refuse(w, http.StatusBadRequest, err)
 		return
 	}
 	defer st.beginCall(s.memory).end()
@@ -214,13 +214,13 @@ func decode(w http.ResponseWriter, r *http.Request, into any) bool {
 	_, isLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {
 	case isLarge:
-		reply(w, http.StatusRequestEntityTooLarge, violation("a request may have %d bytes", limit.RequestBytes))
+		refuse(w, http.StatusRequestEntityTooLarge, violation("a request may have %d bytes", limit.RequestBytes))
 	case errors.Is(err, tidewatch.ErrTooLarge):
-		reply(w, http.StatusRequestEntityTooLarge, failureOf(err))
+		refuse(w, http.StatusRequestEntityTooLarge, err)
 	case errors.Is(err, tidewatch.ErrOverloaded):
-		reply(w, http.StatusServiceUnavailable, failureOf(err))
+		refuse(w, http.StatusServiceUnavailable, err)
 	case err != nil:
-		reply(w, http.StatusBadRequest, violation("reading the request's JSON: %v", err))
+		refuse(w, http.StatusBadRequest, violation("reading the request's JSON: %v", err))
 	}
 	return err == nil
 }
@@ -229,4 +229,14 @@ func reply(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	apijson.Write(w, body) // fails only if the client has gone
+}
+
+// refuse answers a whole call with an error. The protocol calls its text "message", and libSQL's Go client looks for "error".
+func refuse(w http.ResponseWriter, status int, err error) {
+	f := failureOf(err)
+	reply(w, status, struct {
+		Message string `json:"message"`
+		Code    string `json:"code,omitempty"`
+		Error   string `json:"error"`
+	}{f.Message, f.Code, f.Message})
 }

@@ -30,7 +30,7 @@ func TestABatonWorksOnce(t *testing.T) {
 	second := a.OK("POST /v3/pipeline", `{"baton": %q, "requests": [{"type": "get_autocommit"}]}`, first).
 		Want(t, "results.0.response.is_autocommit", "false").At("baton")
 	status, body := apitest.Send(a.Request("POST /v3/pipeline", fmt.Sprintf(`{"baton": %q, "requests": [%s]}`, first, execute("COMMIT"))))
-	if status != http.StatusBadRequest || apitest.Parse(body).At("code") != "STREAM_EXPIRED" {
+	if status != http.StatusBadRequest || apitest.Parse(body).At("code") != "STREAM_EXPIRED" || !strings.Contains(body, `"error":"the stream has expired`) {
 		t.Errorf("a used baton: %d %s", status, body)
 	}
 	a.OK("POST /v3/pipeline", `{"baton": %q, "requests": [{"type": "close"}, %s]}`, second, execute("COMMIT")).
@@ -105,6 +105,14 @@ func TestTheWritesOfATransactionThatCouldNotBeginAreNotSaved(t *testing.T) {
 	a.OK("POST /v3/pipeline", `{"requests": [%s]}`, strings.Join(requests, ", ")).
 		Want(t, "results.0.error.code", "SQLITE_BUSY", "results.2.error.code", "SQLITE_BUSY", "results.4.error.code", "SQLITE_BUSY")
 	a.WantRows("[]", "SELECT id FROM shelters")
+}
+
+func TestAnArgumentByNameMayBeNumberedAndOutranksOneByPosition(t *testing.T) {
+	const one, two = `{"type": "integer", "value": "1"}`, `{"type": "integer", "value": "2"}`
+	apitest.Found(t).OK("POST /v3/pipeline", `{"requests": [
+		{"type": "execute", "stmt": {"sql": "SELECT ?1", "named_args": [{"name": "?1", "value": %[2]s}]}},
+		{"type": "execute", "stmt": {"sql": "SELECT :a * 10 + ?", "args": [%[1]s, %[1]s], "named_args": [{"name": ":a", "value": %[2]s}]}}]}`, one, two).
+		Want(t, "results.0.response.result.rows.0.0.value", "2", "results.1.response.result.rows.0.0.value", "21")
 }
 
 func TestARowWithoutAGeneratedKeyHasNoRowID(t *testing.T) {

@@ -269,9 +269,12 @@ func (c *conn) compiles(sql string) bool {
 
 func (p *plan) bind(st Statement) error {
 	positional := 0
+	isEachGiven := len(st.Params) == p.stmt.BindCount() // A value by name then takes the place of the one by position.
 	for i := 1; i <= p.stmt.BindCount(); i++ {
 		v, named := p.named(st, i)
-		if !named {
+		if named && isEachGiven {
+			positional++
+		} else if !named {
 			positional++
 			if positional > len(st.Params) {
 				if name := p.stmt.BindName(i); isNamedParam(name) {
@@ -304,7 +307,8 @@ func (p *plan) named(st Statement, param int) (op.Value, bool) {
 	}
 	name := p.stmt.BindName(param)
 	if !isNamedParam(name) {
-		return op.Value{}, false
+		v, ok := st.Named[fmt.Sprint("?", param)]
+		return v, ok
 	}
 	for _, sign := range []string{name[:1], "", ":", "@", "$"} {
 		given := sign + name[1:]

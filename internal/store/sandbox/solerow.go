@@ -90,6 +90,11 @@ func (st Statement) valueOf(t token, all []token) op.Value {
 		}
 		return st.Named[t.text[1:]]
 	}
+	for name := range st.Named {
+		if strings.HasPrefix(name, "?") { // That may be the value, or move the others.
+			return op.Value{}
+		}
+	}
 	number := 0
 	for i, earlier := range all {
 		switch {
