@@ -30,7 +30,7 @@ func TestABatonWorksOnce(t *testing.T) {
 	second := a.OK("POST /v3/pipeline", `{"baton": %q, "requests": [{"type": "get_autocommit"}]}`, first).
 		Want(t, "results.0.response.is_autocommit", "false").At("baton")
 	status, body := apitest.Send(a.Request("POST /v3/pipeline", fmt.Sprintf(`{"baton": %q, "requests": [%s]}`, first, execute("COMMIT"))))
-	if status != http.StatusBadRequest || apitest.Parse(body).At("code") != "STREAM_EXPIRED" || !strings.Contains(body, `"error":"the stream has expired`) {
+	if status != http.StatusBadRequest || apitest.Parse(body).At("code") != "STREAM_EXPIRED" || !strings.Contains(string(body), `"error":"the stream has expired`) {
 		t.Errorf("a used baton: %d %s", status, body)
 	}
 	a.OK("POST /v3/pipeline", `{"baton": %q, "requests": [{"type": "close"}, %s]}`, second, execute("COMMIT")).
