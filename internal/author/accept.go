@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -148,9 +149,11 @@ func (a *Author) grantersGrants(k op.Key) []authority.Grant {
 	return a.acceptedGrants(k)
 }
 
-// PartitionOfGrant is where a key would now make a grant. The zero key stands for the founders.
-func (a *Author) PartitionOfGrant(by op.Key, g op.Grant) string {
-	return a.desk.PartitionOfGrant(a.grantersGrants(by), g)
+// PlacerOf returns a function that says where a key would now make each grant. It reads the key's own grants once,
+// and is good until something is staged. The zero key stands for the founders.
+func (a *Author) PlacerOf(by op.Key) func(op.Grant) string {
+	own := sync.OnceValue(func() []authority.Grant { return a.grantersGrants(by) })
+	return func(g op.Grant) string { return a.desk.PartitionOfGrant(own(), g) }
 }
 
 // CheckUnoverruled refuses a new grant in a group if a revocation in the root would keep its holder out all the same.

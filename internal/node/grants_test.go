@@ -89,3 +89,27 @@ func BenchmarkGranting(b *testing.B) {
 		})
 	}
 }
+
+func TestOneRequestForManyGrantsReadsTheGrantersOwnOnce(t *testing.T) {
+	const grants = 200
+	workWith := func(own int) float64 {
+		a := foundWith(t, `CREATE ROLE lead GRANTED BY founder ALLOWANCE 100 MB; CREATE ROLE clerk GRANTED BY lead ALLOWANCE 1 KB;
+			CREATE TABLE notes (org TEXT PRIMARY KEY) PARTITION BY (org);`)
+		lead := startHost(t, disktest.New(), Config{Signer: op.GenerateSigner(), Offline: true})
+		var leads, clerks replica.Action
+		for i := range own {
+			leads.Grants = append(leads.Grants, apitype.Grant{Key: lead.key, Role: "lead", Scope: fmt.Sprint(i)})
+		}
+		for range grants {
+			clerks.Grants = append(clerks.Grants, apitype.Grant{Key: op.GenerateSigner().Key(), Role: "clerk", Scope: "0"})
+		}
+		must(a.Do(a.ctx(), leads))
+		must(0, carryAll(a, lead))
+		return testing.AllocsPerRun(1, func() { must(lead.DryRun(lead.ctx(), clerks)) })
+	}
+	if few, many := workWith(1), workWith(100); many > few+grants*100/2 {
+		t.Errorf("%d grants take %.0f allocations from a lead of one group, and %.0f from a lead of 100", grants, few, many)
+	} else {
+		t.Log(few, many)
+	}
+}

@@ -115,5 +115,5 @@ func (r *Replica) mayRenewInRoot(g ledger.Grant) (bool, error) {
 	}
 	role, _ := l.Catalog().Role(g.Role)
 	isSound := slices.Contains(renewal.Roles, schema.Held{Role: role, Scope: g.Scope})
-	return isSound && r.Author.PartitionOfGrant(self, grantAgain(g)) == schema.Root, err
+	return isSound && r.Author.PlacerOf(self)(grantAgain(g)) == schema.Root, err
 }
