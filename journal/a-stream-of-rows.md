@@ -34,6 +34,7 @@ I wrote an escape for NUL in the mirror, since PostgreSQL cannot store one and a
 
 ## What is left
 
+- The first copy has not been profiled, so it is not known whether PostgreSQL or the stream limits it. [The guide](../docs/warehouse.md#how-fast) has the one measurement.
 - Adding or renaming a column sends the whole table again. Any other change of the schema has every chosen table read twice.
 - A reader that was away while the device lost a group is refused. The bookmark would have to list the groups.
 - Each stream reads its rows for itself, so ten readers cost ten times one.

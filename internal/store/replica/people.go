@@ -67,7 +67,7 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 		return plan{}, err
 	}
 	for _, g := range grants {
-		p.renewed = append(p.renewed, apitype.GrantState{Grant: g, Granter: r.Signer.Key(), Status: "renewed"})
+		p.renewed = append(p.renewed, apitype.GrantState{Grant: g, Granter: r.Signer.Key(), Status: statusRenewed})
 	}
 	warnings := []string{p.warning}
 	for _, device := range moving {

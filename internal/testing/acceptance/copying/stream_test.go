@@ -210,3 +210,24 @@ func TestAStreamResumesFromNearTheStartOfTheLog(t *testing.T) {
 		r.catchUp(db)
 	})
 }
+
+// A migration of this size shows at once, while its tables are rebuilt on a copy.
+func TestAStreamGoesOnAndResumesAcrossALargeMigration(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		db := acceptance.Found(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT, b TEXT); CREATE TABLE u (id INTEGER PRIMARY KEY)`)
+		for batch := range 8 {
+			exec(t, db, numbers(1000)+`INSERT INTO t SELECT i + ?, hex(randomblob(150)), 'b' FROM n`, batch*1000)
+		}
+		open, away := following(t, db), following(t, db)
+		away.stop()
+		for i, migration := range []string{`CREATE INDEX by_a ON t (a)`, `ALTER TABLE t DROP COLUMN b`} {
+			exec(t, db, migration)
+			exec(t, db, `INSERT INTO u VALUES (?)`, i)
+			exec(t, db, `DELETE FROM t WHERE id % 100 = ?`, i)
+			must(0, away.open(db))
+			open.catchUp(db)
+			away.catchUp(db)
+			away.stop()
+		}
+	})
+}
