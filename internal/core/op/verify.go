@@ -71,6 +71,8 @@ func LastSignature(rest []byte) *[64]byte {
 const (
 	// largestBatch is where the cost of a signature all but stops falling.
 	largestBatch = max(2048/turn.Slowness, smallBatch)
+	// sharedBatch is the fewest operations that repay another core.
+	sharedBatch = 512
 	// smallBatch is the most operations that one bad signature has checked one by one.
 	smallBatch = 128
 )
@@ -79,7 +81,7 @@ const (
 // The result has the zero Verified in the place of each that fails.
 func VerifyAll(ops []*Op) []Verified {
 	out := make([]Verified, len(ops))
-	batches := (len(ops) + largestBatch - 1) / largestBatch
+	batches := max((len(ops)+largestBatch-1)/largestBatch, min(len(ops)/sharedBatch, runtime.GOMAXPROCS(0)))
 	var next atomic.Int64
 	work := func() {
 		for batch := int(next.Add(1)); batch <= batches; batch = int(next.Add(1)) {
