@@ -30,6 +30,7 @@ import (
 var (
 	benchHistory = flag.Int("history", 1_000_000, "how many of the log's operations the benchmarks fold")
 	benchLive    = flag.Int("live", 400_000, "how many of them are left for live traffic")
+	benchStep    = flag.Int("step", 40, "how many of those at a time")
 	benchTables  = flag.String("tables", "", "a folder in which to keep the tables of the others between runs")
 	benchCache   = flag.Int("cache", 0, "its Options.CacheBytes")
 	benchBatch   = flag.Int("batch", 4000, "how many of them at a time")
@@ -269,9 +270,8 @@ func timed(work func()) time.Duration {
 
 // BenchmarkFlood times a join, and then live traffic in the batches that a node makes.
 func BenchmarkFlood(b *testing.B) {
-	const batch = 40
 	f := newFlood(b, *benchLive+1000)
-	c, ops := f.run(*benchLive, batch), float64(*benchLive)
+	c, ops := f.run(*benchLive, *benchStep), float64(*benchLive)
 	b.ReportMetric(c.cpu.Seconds()*1e6/ops, "cpu-us/op")
 	b.ReportMetric(c.written/ops, "written-B/op")
 	b.ReportMetric(c.allocated/ops, "garbage-B/op")
