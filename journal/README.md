@@ -139,6 +139,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-thousand-for-less.md](a-thousand-for-less.md): the same among a thousand, where an operation has four hundred parents
 - [runtime-settings.md](runtime-settings.md): threads and garbage
 - [what-is-left-of-the-cost.md](what-is-left-of-the-cost.md): where an operation's time and a replica's memory go, and what did not help
+- [the-path-stage-by-stage.md](the-path-stage-by-stage.md): each stage beside its limit, cheaper signatures in large batches, and why the cost did not fall to 0.6
 - [from-admit-to-the-log.md](from-admit-to-the-log.md): parents as words of a bitmap, one record for each chain, and overlapping cache misses
 - [memory-at-12-million.md](memory-at-12-million.md): where a replica's memory is, what grows, and what a backlog leaves behind
 - [outside-the-heap.md](outside-the-heap.md): large arrays in mappings that the collector frees, what makes peaks, and signatures in assembly
