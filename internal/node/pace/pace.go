@@ -130,6 +130,11 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 	return engine.Easy
 }
 
+// IsStrained reports whether the last Strain still holds, and was not Easy.
+func (p *Pacer) IsStrained(now time.Time) bool {
+	return now.Before(p.behindEnds) || now.Before(p.shortEnds)
+}
+
 // Patience is the longest that a local write's SQL keeps the step's lock.
 func (p *Pacer) Patience() time.Duration { return max(limit.Step, p.took) / 2 }
 

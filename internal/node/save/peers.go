@@ -90,9 +90,9 @@ func (s *Saver) AdmitAppending(now time.Time) {
 }
 
 // AdmitSize is the most operations for the engine to admit in one batch. Large batches are cheaper, but a local
-// write waits for the batch in progress. The caller holds the step's lock.
+// write waits for the batch in progress. See saveSize. The caller holds the step's lock.
 func (s *Saver) AdmitSize(now time.Time) int {
-	if s.isWriting() {
+	if s.isWriting() && !s.Pacer.IsStrained(now) {
 		return max(limit.AdmitWhileWriting, s.History.LeastBatch(now))
 	}
 	return limit.AdmitBatch
@@ -100,12 +100,17 @@ func (s *Saver) AdmitSize(now time.Time) int {
 
 // saveSize is the most operations of peers' for one save. A local write waits for the save before it and
 // for its own, so a device that is writing takes a backlog in slices, though in none that cost less than an fsync.
+// Slices are dear, so a device that is short of processor time takes larger ones: its writes would wait longer still if it fell behind.
 func (s *Saver) saveSize(now time.Time) int {
 	const opTime = 50 * time.Microsecond // to stage and show one, on a busy processor
 	if !s.isWriting() {
 		return limit.WindowOps
 	}
-	return max(limit.SaveWhileWriting, int(s.Meter.DiskTook/opTime), s.History.LeastBatch(now))
+	least := limit.SaveWhileWriting
+	if s.Pacer.IsStrained(now) {
+		least = limit.SaveWhileStrained
+	}
+	return max(least, int(s.Meter.DiskTook/opTime), s.History.LeastBatch(now))
 }
 
 // isWriting reports whether a local write is in progress, or was lately.

@@ -10,10 +10,10 @@ type Strain uint8
 const (
 	// Easy is the zero Strain.
 	Easy Strain = iota
-	// Short is for a replica that only just keeps up. It asks a few links for two copies, pushes only
-	// its own writes, and lists seldom. Its readers soon move their stripes to other links.
+	// Short is for a replica that only just keeps up. It asks a few links for two copies. It goes on relaying: a reader that has
+	// quicker links lists most operations first, and is then pushed few. Where all are short, no other link would relay.
 	Short
-	// Behind is Short, for one that also reads only its best lists (choke.go).
+	// Behind is Short, for one that also reads only its best lists (choke.go), pushes only its own writes, and lists seldom.
 	Behind
 )
 
@@ -27,6 +27,8 @@ func (e *Engine) isShort() bool {
 	return (e.strain == Behind || e.strain == Short && !isHub) && e.traffic.rate > limit.LeafBusyRate
 }
 
-// isNeglected reports whether a replica that is short leaves it to others to relay to the peer. It does
+// isNeglected reports whether a replica that is behind leaves it to others to relay to the peer. It does
 // not if the peer depends on it, or follows only a few groups.
-func (l *link) isNeglected() bool { return l.engine.isShort() && !l.partial && !l.feed.InDemand() }
+func (l *link) isNeglected() bool {
+	return l.engine.strain == Behind && l.engine.isShort() && !l.partial && !l.feed.InDemand()
+}
