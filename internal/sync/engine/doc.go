@@ -49,7 +49,7 @@
 // full serves backlog to one reader at a time (package uplink). If that uplink is narrow too, the
 // replica becomes a leaf, and leaves relaying to its peers (leaf.go).
 //
-// One whose processor is short leaves relaying to its peers too (strain.go).
+// One that has fallen behind for want of processor time leaves relaying to its peers too (strain.go).
 //
 // Three kinds of replica read only the few lists that deliver best, and choke the rest: one with
 // a long backlog to fetch, a busy leaf, and one that has fallen behind. Package fetch chooses the

@@ -206,15 +206,33 @@ func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
 	atMost(t, "p99 from them", p99(took.out), time.Second)
 }
 
-func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndRelaysOnlyToItsDependents(t *testing.T) {
+// strainedOps is how many operations are written while runStrained counts.
+const strainedOps = 2500
+
+func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndGoesOnRelaying(t *testing.T) {
+	busy, pushes, duplicates := runStrained(t, engine.Short)
+	if pushes < 2*strainedOps {
+		t.Errorf("it has pushed only %d records", pushes)
+	}
+	atMost(t, "second copies", duplicates, 2*strainedOps)
+	atMost(t, "choked lists", busy.Metric("choked_links"), 0)
+}
+
+func TestAReplicaThatIsBehindRelaysOnlyToItsDependents(t *testing.T) {
+	_, pushes, _ := runStrained(t, engine.Behind)
+	atMost(t, "pushes", pushes, strainedOps*3/2)
+}
+
+// runStrained has one replica of a busy network say that it is strained. It checks the delay to that replica and to its peers.
+func runStrained(t *testing.T, strain engine.Strain) (busy *replica, pushes, secondCopies int) {
 	long.Test(t)
 	t.Parallel()
-	const length, rate = 5 * time.Second, 500
-	const ops = rate * int(length/time.Second)
+	const length = 5 * time.Second
+	const rate = strainedOps / float64(length/time.Second)
 	net := syncnet.New(t, simnet.FieldPath)
 	busy, dependent, peers := net.Add(), net.Add(), add(net, 24)
 	linked, writers := peers[:16], peers[16:]
-	busy.Engine.SetStrain(engine.Short)
+	busy.Engine.SetStrain(strain)
 	net.Link(busy, dependent)
 	net.Link(busy, linked...)
 	mesh(net, peers, 6)
@@ -225,10 +243,8 @@ func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndRelaysOnlyToItsDependents(t *
 	var took []time.Duration
 	timeWrites(net, 50, length, writers, append([]*replica{busy, dependent}, linked...), &took)
 	net.Run(length + 2*time.Second)
-	atMost(t, "pushes", busy.Metric("pushed")-pushed, ops*3/2)
-	atMost(t, "second copies", busy.Metric("duplicates")-duplicates, 2*ops)
-	atMost(t, "choked lists", busy.Metric("choked_links"), 0)
 	atMost(t, "p99", p99(took), time.Second)
+	return busy, busy.Metric("pushed") - pushed, busy.Metric("duplicates") - duplicates
 }
 
 // setBack is what time.Now would have given if the device's clock had been set back by that many
