@@ -58,6 +58,7 @@ func (n *Node) step() *transport.Mesh {
 	n.load.noteStep(now, more || n.pacer.IsStarved())
 	strain := n.pacer.Strain(now, more && n.history.Lag(now) > 0)
 	n.engine.SetStrain(strain)
+	n.engine.SetStepDelay(gaps.Delay)
 	tuning.SetShort(strain != engine.Easy)
 
 	next := plan{began: start, write: gaps.Write, news: start.Add(gaps.News), upkeep: start.Add(gaps.Upkeep)}

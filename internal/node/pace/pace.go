@@ -44,6 +44,8 @@ type Gaps struct {
 	Write  time.Duration // before a step that has a local write to send
 	Upkeep time.Duration // before any other step
 	Save   time.Duration // between two saves of what the peers have sent
+	// Delay is how much longer than usual the steps make an exchange with a peer that is as busy.
+	Delay time.Duration
 }
 
 const (
@@ -101,6 +103,7 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 	return Gaps{
 		News:   news,
 		Write:  busy - min(busy/2, limit.Step), // Such a step comes early and splits a batch in two, so it too waits longer as time gets scarce.
+		Delay:  max(scale(busy, 2*(1+p.share))-limit.Step, 0),
 		Upkeep: max(news, c.Cadence.Step),
 		Save:   max(ownSave, crowdedSave, diskSave, limit.QuickestStep/2),
 	}

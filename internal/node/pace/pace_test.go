@@ -34,7 +34,7 @@ func TestGapsFollowWhatTheReplicaReallyGets(t *testing.T) {
 	r, c := replica{now: time.Unix(1, 0)}, Conditions{Cadence: peak}
 	const fixed = 200 * time.Microsecond
 	light := r.run(c, fixed, 0.01)
-	if light.News > limit.Step/4 || light.Save > light.News {
+	if light.News > limit.Step/4 || light.Save > light.News || light.Delay != 0 {
 		t.Errorf("with time to spare: %+v", light)
 	}
 	busy := r.run(c, 4*fixed, 0.3)
@@ -42,7 +42,7 @@ func TestGapsFollowWhatTheReplicaReallyGets(t *testing.T) {
 		t.Errorf("with a third of its time in steps: %+v", busy)
 	}
 	starved := r.run(c, 20*fixed, 0.7)
-	if starved.News != limit.LongestStep || starved.Save != limit.LongestShowEvery || r.Strain(r.now, false) != engine.Short {
+	if starved.News != limit.LongestStep || starved.Delay < 2*limit.LongestStep || starved.Save != limit.LongestShowEvery || r.Strain(r.now, false) != engine.Short {
 		t.Errorf("starved: %+v", starved)
 	}
 	if again := r.run(c, fixed, 0.01); again.News > limit.Step/4 || r.Strain(r.now, false) != engine.Easy {

@@ -1,6 +1,10 @@
 package engine
 
-import "tidewatch.example/tidewatch/internal/core/limit"
+import (
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
 
 // A Strain says how short a replica is of processor time. Relaying and second copies are a fifth of what
 // a replica does at the peak, and most of its packets. They buy others a little time, which is
@@ -19,6 +23,10 @@ const (
 
 // SetStrain says how short the device's processor is.
 func (e *Engine) SetStrain(strain Strain) { e.strain = strain }
+
+// SetStepDelay says how much longer than usual an answer takes because of slow steps, at both ends of a link. On a crowded
+// machine every link would otherwise seem to have a queue, and be pushed less, so that half of the operations were pulled.
+func (e *Engine) SetStepDelay(delay time.Duration) { e.uplink.StepDelay = delay }
 
 // isShort reports whether the replica spares its processor. Under light traffic there is nothing to spare.
 // A hub must be Behind, since it relays mostly to members who depend on it, and would spare little.

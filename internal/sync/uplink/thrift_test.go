@@ -59,3 +59,19 @@ func TestABusyPhoneJudgesReceiptsByItsNearestLink(t *testing.T) {
 		t.Errorf("on a broad line, the quiet link's receipt is prompt within %v", got)
 	}
 }
+
+func TestSlowStepsAreNotTakenForAQueue(t *testing.T) {
+	const roundTrip, late = 100 * time.Millisecond, 2 * limit.LinkQueue
+	for stepDelay, want := range map[time.Duration]bool{0: true, late: false} {
+		u, now := Uplink{StepDelay: stepDelay}, time.Unix(1e9, 0)
+		link := u.Add()
+		for nonce := range uint32(10) {
+			u.Pinged(now, link, nonce)
+			now = now.Add(roundTrip + time.Duration(min(nonce, 1))*late)
+			u.OnPong(now, link, nonce)
+		}
+		if link.Queued(now) != want {
+			t.Errorf("with steps that take %v longer, queued is %t", stepDelay, !want)
+		}
+	}
+}

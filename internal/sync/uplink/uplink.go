@@ -31,6 +31,8 @@ type Uplink struct {
 	// Interleaved is set by the owner while this replica and its peers are behind each other for want of processor time.
 	// Receipts are then late whatever the line can carry.
 	Interleaved bool
+	// StepDelay is how much later than usual a receipt comes because steps are slow, which shows no queue on its link.
+	StepDelay time.Duration
 
 	links []*Link
 	sent  int64 // the bytes handed to all of them
@@ -282,7 +284,7 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	answered := l.unanswered[at]
 	took := max(now.Sub(answered.at), time.Millisecond)
 	l.quickest = min(cmp.Or(l.quickest, took), took)
-	l.onReceipt(now, took-l.quickest)
+	l.onReceipt(now, took-l.quickest-u.StepDelay)
 	// On a narrow line receipts trickle in. A gap is an outage, and what was late before it counts no more.
 	followsOutage := now.Sub(u.delivered.at) > 2*time.Second
 	if took < u.promptWithin(now, l) {
