@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -176,9 +177,13 @@ func (w *eventfulPast) calls() map[string]sabotagedCall {
 		"import in a group": {w.clerk, false, importLater},
 		"write in a group":  {w.clerk, false, write("", `UPDATE notes SET n = n + 1`)},
 		"renew": {w.lead, false, w.syncWith(w.founder, func(ctx context.Context, n *Node) (any, error) {
-			for n.coverage().checkRenewal("north") != nil && ctx.Err() == nil && sleep(n.life, 5*time.Millisecond) {
+			// A peer that has never been synced vouches for nobody while it reads a new link's list, and may say so a moment late.
+			for {
+				answer, err := act(replica.Action{RenewGroup: "north"})(ctx, n)
+				if !errors.Is(err, ErrCatchingUp) || ctx.Err() != nil || !sleep(n.life, 5*time.Millisecond) {
+					return answer, err
+				}
 			}
-			return act(replica.Action{RenewGroup: "north"})(ctx, n)
 		})},
 		"top up":            {w.lead, false, act(replica.Action{TopUp: &w.clerk.key})},
 		"retire":            {w.lead, false, act(revoke(apitype.Revocation{Key: w.clerk.key, KeepLive: true}))},
