@@ -1,4 +1,4 @@
-# held-writes-show-late: a verified write can wait up to a minute for room in the frontier
+# held-writes-show-late: a verified write can wait seconds, and at worst minutes, for room in the frontier
 
 **Status:** open, as a delay of seconds. A liar's rotating chains no longer break the 30 s for converging, unless the liar has thousands of keys.
 
@@ -23,16 +23,19 @@ These were reasoned, and not built.
 - *Showing an operation that has been a tip for long.* A thief names the honest tips in a chain that is itself held, and keeps extending that chain.
 - *Holding an operation for as long as it took to arrive,* by its signed time. That would hold the writes of a healed partition for the whole minute.
 
-**What is left.** The first two cases wait for 8 s after their author's last write, where the tests ask for 2 s, and the third is unchanged. The writes of an author who never pauses can still wait for a minute.
-So can all, on the peers of a liar who has over 2,048 keys, delivers most of their operations and claims a backlog.
+On a replica that keeps up, an operation also shows after half a second if a write could name all that its partition holds (`hasEarnedRoom` in history/frontier.go).
+With 900 lagging writers, or a thief's 512 rotating keys and no claimed backlog, the longest wait is then under 0.57 s. With the thief it was over 3 s.
 
-**Earlier tries.** [Room that is earned by waiting](../how-long-a-write-is-held.md) spared a replica that keeps up and has under 1,000 heads, but is not in the product. These were considered for the rest.
+**What is left.** With over 1,000 heads, or a claimed backlog, the first two cases wait for 8 s after their author's last write, where the tests ask for 2 s, and the third is unchanged. The writes of an author who never pauses can still wait for a minute.
+All can wait for five minutes on the peers of a liar who has over 2,048 keys, delivers most of their operations and claims a backlog. That was one minute, which [an honest backlog outlasts](peak-backlog.md).
+
+**Earlier tries.** [Room that is earned by waiting](../how-long-a-write-is-held.md) spared a replica that keeps up and has under 1,000 heads, within a quarter of a second, but widened the calm's frontier too. These were considered for the rest.
 - A shorter bound than a minute. A partition of 30 s holds honest writes for about as long, and to show them all makes each write need dozens of merges ([peak-backlog](peak-backlog.md)).
 - Room for every head that is replaced while a replica is behind. That took honest frontiers from 32 heads to 400.
 - Showing everything after 2 s of silence. That ended a surge in a flood of merges ([recovery.md](../recovery.md)).
 - Counting a replica as behind only if several links lag. This is the most promising for the second case, and was not built. It would change what every slow replica does, and needs a run on many machines.
 
-**Test.** `TestHonestWritesShowOnceTheyStopThoughAThiefWritesOn` in internal/history/silence_test.go fails without the rule, in all four of its cases. The four tests in waits_test.go whose names begin with `TestBug` are expected to fail.
+**Test.** `TestHonestWritesShowOnceTheyStopThoughAThiefWritesOn` in internal/history/silence_test.go fails without the rule, in all four of its cases. The three tests in waits_test.go whose names begin with `TestBug` are expected to fail.
 
 **Cost.** A replica that keeps up while thousands of writers lag by over 8 s shows their heads, and its next write needs merges. So it does for a thief's thousands of idle keys, after 8 s in place of a minute.
 
