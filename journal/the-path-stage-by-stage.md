@@ -3,7 +3,8 @@
 ## The problem, and the miss
 
 A replica on a sixth of a core can keep up at peak only if an operation takes 80 µs. The bars were 0.6 of caf34bae's processor time and 128 MB in `crowd` at 12 million, and twice its speed in a join.
-**All three are missed.** The plan was to rebuild the path around batches in flat memory. The profile below did not support that, so it was not built, and what follows is a row of smaller changes.
+**The processor's bar is missed by far.** Neither 12 million nor a join was run again after these changes, but nothing below is large enough to meet those bars either.
+At 12 million a replica took 155 and 181 MB on the way, on a loaded machine. The plan was to rebuild the path around batches in flat memory. The profile below did not support that, so it was not built, and what follows is a row of smaller changes.
 
 Each build ran with its own lab, all three at once and with one seed, on a machine that other work overloaded four times. The run was `crowd --history 1000000 --authors 40000 --seconds 20`, once, and was `ok`.
 It took 164 µs an operation at caf34bae, 178 at 9044cead, and 158 with these changes and those of the same hours to steps, saves and links.
@@ -25,6 +26,7 @@ This is `perf` on `crowd --authors 40000 --seconds 60` at 9044cead, scaled to 13
 | lists, frames and sockets | 18 | 4 | 16 links each list every operation |
 | the change stream and a live query | 8.9 | 1.5 | see below |
 | the collector, the scheduler and the monitor thread | 12.3 | 3 | allocating takes 6.7 more, which is counted in the stages |
+| all else | 11.8 | | warming, choosing what to show, and the small callers of the stages |
 
 The limits add up to 45 µs, so the bar of about 75 leaves room for 30 of the 85 that lie above them. Those are spread over a hundred functions.
 The stages already pass flat records in batches, with few copies: `memmove` takes 2.4 µs in all, and its largest caller 0.25.
