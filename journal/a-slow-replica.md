@@ -1,5 +1,7 @@
 # What a slow replica gives up
 
+A replica that is short now goes on relaying until it is behind: see [one-rule-of-pacing.md](one-rule-of-pacing.md#under-shortage).
+
 ## The problem
 
 Among 1,000 replicas, the p99 is that of the one or two machines whose hosts take most of their time. A replica there went on pushing about three copies of everything, and taking in as many,
