@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -88,5 +89,25 @@ func TestAPeerThatARaiseHasCutOffMakesNobodySynced(t *testing.T) {
 	s.reviewGroups([]engine.PeerStatus{outdated, s.whole(2)}, s.history.Logged())
 	if s.following.Load().isSynced("north") {
 		t.Error("the north is synced with that peer alone")
+	}
+}
+
+func TestAHubKeepsTheNoteOfEveryLink(t *testing.T) {
+	hub, phone := hubAndPhone(t)
+	keeps := func(n *Node) (count int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		member := func(i int) op.Key { return op.Key{byte(i), byte(i >> 8), 1} }
+		for i := range limit.HubLinks {
+			n.notary.Keep(member(i), wire.Note{Progress: coverage.Progress{Saved: 1}})
+		}
+		for i := range limit.HubLinks {
+			_, isKept := n.notary.Kept(member(i))
+			count += oneIf(isKept)
+		}
+		return count
+	}
+	if atHub, atPhone := keeps(hub.Node), keeps(phone.Node); atHub != limit.HubLinks || atPhone != limit.AwaitedPeers {
+		t.Errorf("a hub keeps %d notes, and a phone %d", atHub, atPhone)
 	}
 }

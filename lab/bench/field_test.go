@@ -74,3 +74,20 @@ func TestLimitedReplicasGetOnlyTheirCores(t *testing.T) {
 		t.Errorf("the limited replica used %.3f cores, and the others %.3f", used, others)
 	}
 }
+
+func TestLightPhonesGetEveryWriteThoughAHubDies(t *testing.T) {
+	long.Test(t)
+	dir := t.TempDir()
+	h := HubLoad{
+		Common: Common{Seed: 1, Link: "none", Binary: program.Path(t), Cache: dir, Dir: filepath.Join(dir, "run")},
+		Hubs:   3, Phones: 80, Kill: true, Rate: 100, Warmup: time.Second, Length: 3 * time.Second,
+	}
+	r, err := h.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK() || r.Get("deliveries_per_s") == 0.0 {
+		r.Print(t.Output())
+		t.Fail()
+	}
+}

@@ -49,6 +49,9 @@
 // full serves backlog to one reader at a time (package uplink). If that uplink is narrow too, the
 // replica becomes a leaf, and leaves relaying to its peers (leaf.go).
 //
+// A device that nobody can call has one of its hubs push it everything (hubs.go). A hub looks at
+// each such link only in its turn (turns.go).
+//
 // One that has fallen behind for want of processor time leaves relaying to its peers too (strain.go).
 //
 // Three kinds of replica read only the few lists that deliver best, and choke the rest: one with

@@ -207,13 +207,16 @@ func (e *Engine) Metrics() []apitype.Metric {
 		return m
 	}
 	pool, reader := e.pool, &e.reader
-	leaf, choked := 0, 0
+	leaf, choked, standbys := 0, 0, 0
 	if e.isLeaf(e.flushedAt) {
 		leaf = 1
 	}
 	for _, l := range e.links {
 		if l.list.Choked() {
 			choked++
+		}
+		if l.list.IsStandby() {
+			standbys++
 		}
 	}
 	return []apitype.Metric{
@@ -235,6 +238,7 @@ func (e *Engine) Metrics() []apitype.Metric {
 		gauge("missing_operations", e.table.Len(), "Operations that peers have listed, and that are not held."),
 		gauge("leaf", leaf, "1 if this device spares its uplink, since it was told to or the uplink proved narrow."),
 		gauge("choked_links", choked, "Links whose lists are not being read, to spare the downlink."),
+		gauge("standby_links", standbys, "Hubs that only list, while another pushes everything to this device."),
 		refused("protocol", e.counts.malformed),
 		refused("signature", e.counts.badSignatures),
 		refused("invalid", e.counts.invalid),

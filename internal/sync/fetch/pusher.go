@@ -72,6 +72,9 @@ func (r *Reader) firstLapses() float64 {
 	return r.pusher.lapses
 }
 
+// IsStandby reports whether the sender is asked to stand by.
+func (l *List) IsStandby() bool { return l.pushes.Standby }
+
 // awaitsPusher reports whether what the link lists should come from another, which is the pusher.
 func (l *List) awaitsPusher() bool { return l.reader.pusher != nil && l.pushes.Stripe.Width == 0 }
 
