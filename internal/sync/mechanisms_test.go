@@ -78,6 +78,8 @@ var mechanisms = []mechanism{
 		"engine/turns.go", " && l.feed.HasNews() {", " && false {"},
 	{"nor once it is idle", "engine", "TestABusyHubLooksAtAPhoneOnlyInItsTurn",
 		"engine/turns.go", " && e.traffic.rate >= restingRate", ""},
+	{"the heaviest links are closed", "engine", "TestAHubClosesTheLinksThatTakeMostOfItsMemory",
+		"engine/flush.go", "\te.shedWeight()\n", ""},
 	{"the lists of one group share a lane", "feed", "TestTheListsOfOneGroupShareTheirRecords",
 		"feed/feed.go", "terms.IsSparse && !scope.All", "false && !scope.All"},
 

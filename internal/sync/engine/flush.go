@@ -34,6 +34,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.observe(now)
 	e.promptAfter = e.young.LastBefore(now.Add(-limit.ListDelay))
 	e.pushableAfter = e.young.LastBefore(now.Add(-limit.PushAge))
+	e.shedWeight()
 	e.chooseTurns(now)
 	e.chokeLists(now)
 	for _, l := range e.visited {
@@ -158,6 +159,7 @@ func (l *link) fill(now time.Time, queued int) {
 		l.leaveNote(now)
 	}
 	l.count(false)
+	l.weigh(queued)
 	if l.engine.uplink.WantsPing(now, l.share, l.out.size() > 0) {
 		l.ping(now)
 	}

@@ -230,3 +230,33 @@ func TestAHubThatListsLateOrNeverIsOfNoUse(t *testing.T) {
 		t.Error("a hub that has recovered is still of no use")
 	}
 }
+
+func TestAHubClosesTheLinksThatTakeMostOfItsMemory(t *testing.T) {
+	t.Parallel()
+	const liars, room = 10, 3
+	n := &hubNet{Net: syncnet.New(t, syncnet.Lossless)}
+	n.LinkMemory = room << 20
+	n.hubs = add(n.Net, 1)
+	hub := n.hubs[0]
+	for range limit.StepLinks + liars {
+		n.Link(n.addPhone(), hub)
+	}
+	n.Run(2 * time.Second)
+	for i, liar := range n.phones[:liars] {
+		liar.Tamper = func(*replica, wire.Message) []wire.Message { return nil }
+		for batch := range 3 {
+			phantoms := make([]wire.Entry, wire.MaxEntries)
+			for j := range phantoms {
+				phantoms[j].Name = wire.Name{Prefix: wire.Tag(i+1) << 56, Length: wire.MinPrefix, Seq: uint32(1 + batch*wire.MaxEntries + j)}
+			}
+			liar.Inject(hub, &wire.Entries{Entries: phantoms})
+		}
+	}
+	n.Run(roundTrip + syncnet.Step) // The liars' own engines hang up once they are asked for those.
+	atMost(t, "the missing operations that it keeps", hub.Metric("missing_operations"), (room+1)*wire.FirstWindow)
+	honest := n.phones[liars:]
+	atMost(t, "the worst delay", slices.Max(load(n.Net, 10, 2*time.Second, honest, honest)), time.Second)
+	if len(hub.Dropped) == 0 || len(hub.Dropped) >= liars || total("reconciliations", honest) != len(honest) {
+		t.Errorf("it closed %d links, and its honest peers opened %d lists", len(hub.Dropped), total("reconciliations", honest))
+	}
+}

@@ -141,9 +141,15 @@ func lastRun(runs *ring.Ring[run], early func(*run) bool) *run {
 	return runs.At(first + uint64(count) - 1)
 }
 
+// sparseReach is how many entries that are done a list remembers outside its lane, in about 100 KB.
+const sparseReach = 4096
+
 // noteDone takes in that the reader needs nothing before an entry, though a record may yet give a parent as a distance, of up to reach.
 func (t *told) noteDone(entry, reach uint64) {
 	t.done = entry
+	if t.lane != nil { // Nearly every entry of its backlog takes a run.
+		reach = min(reach, max(sparseReach, t.span.count))
+	}
 	if t.lane != nil && t.span.count > spilledEntries { // The runs of a long backlog would otherwise stay for hours.
 		reach = min(reach, t.span.count)
 	}

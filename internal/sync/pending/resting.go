@@ -9,6 +9,9 @@ func (s *Source) IsIdle() bool {
 	return s.arrivals == 0 && s.aside.Len() == 0 && s.cache.Bytes() == 0 && len(s.spoilt) == 0 && s.Fault == nil
 }
 
+// Bytes is the memory of the ancestors that the link has sent.
+func (s *Source) Bytes() int { return s.cache.Bytes() }
+
 // Rest is for a Source that is idle, and whose list is. PassOverResting must follow, before any other call.
 func (s *Source) Rest() { s.isResting = true }
 

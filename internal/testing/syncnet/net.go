@@ -22,6 +22,9 @@ var Lossless = simnet.Path{Delay: simnet.FieldPath.Delay}
 // A Net is replicas on a simulated network. It fails the test if one blames another that has no Tamper.
 type Net struct {
 	*simnet.Network
+	// LinkMemory is that of the engines which start from now on: see engine.Config.
+	LinkMemory int
+
 	t        testing.TB
 	replicas int
 }
@@ -72,7 +75,7 @@ func (n *Net) Start(author *Author, h *History) *Replica {
 		return Verify(ops)
 	}
 	state := func(wire.Scope) coverage.Statement { return r.Statement }
-	r.Engine = engine.New(engine.Config{Key: author.Key(), Seed: [32]byte{byte(n.replicas), byte(n.replicas >> 8)}, Verify: verify, State: state}, h)
+	r.Engine = engine.New(engine.Config{Key: author.Key(), Seed: [32]byte{byte(n.replicas), byte(n.replicas >> 8)}, Verify: verify, State: state, LinkMemory: n.LinkMemory}, h)
 	if err := r.Engine.RestoreLoans(h.Loans); err != nil {
 		n.t.Fatal(err)
 	}

@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+)
+
+// What one link can make a replica hold is bounded, at a few megabytes. But a hub has thousands of links, and a thief may have
+// the keys for all of them. So there is a bound on the sum too, beyond which the heaviest links are closed.
+// An honest phone's link takes a few tens of kilobytes of it, so that link is the last to go.
+
+var errHeaviest = errors.New("this replica's links take too much memory, and this one takes most")
+
+// weigh works out about how much memory the peer has had the link take. Queued is what its socket has yet to take.
+func (l *link) weigh(queued int) {
+	weight := queued + cap(l.out.bytes) + cap(l.out.spare) + l.list.Bytes() + l.source.Bytes()
+	if l.greeted() {
+		weight += l.feed.Bytes()
+	}
+	for _, v := range l.credentials {
+		weight += v.Op().Size()
+	}
+	l.engine.weight += weight - l.weight
+	l.weight = weight
+}
+
+// shedWeight closes the heaviest links, until the rest are within the bound.
+func (e *Engine) shedWeight() {
+	excess := e.weight - cmp.Or(e.config.LinkMemory, limit.AllLinksBytes)
+	if excess <= 0 {
+		return
+	}
+	for _, l := range slices.SortedStableFunc(slices.Values(e.links), func(a, b *link) int { return b.weight - a.weight }) {
+		if excess <= 0 {
+			return
+		}
+		excess -= l.weight
+		l.close(errHeaviest)
+		l.wake()
+	}
+}
