@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -71,6 +72,9 @@ func (a *Agent) followStatus(s *session) {
 		}
 		if last := s.status.Load(); last == nil || last.Position != status.Position || last.Hash != status.Hash {
 			event := record.Event{Kind: record.Status, Epoch: s.epoch, Begin: begin, Position: status.Position, Name: status.Hash, Count: status.Cancelled}
+			if status.Rebuilding && strings.Trim(status.Hash, "0") == "" {
+				event.Name = record.NoHashYet
+			}
 			for _, head := range status.Heads {
 				event.Heads = append(event.Heads, record.Short(head))
 			}

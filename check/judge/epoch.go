@@ -260,7 +260,7 @@ func (e *epoch) judgeState(m *model.Model, ev *record.Event) {
 		// The heads are only those of what the replica follows.
 		want = slices.DeleteFunc(want, func(id string) bool { return e.j.isForeign(id, e.replica) })
 		slices.Sort(want)
-		e.hold(record.SameHash, ev.Name == hash && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
+		e.hold(record.SameHash, (ev.Name == hash || ev.Name == record.NoHashYet) && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
 		e.hold(record.Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
 	case record.Final:

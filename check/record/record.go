@@ -77,6 +77,9 @@ const Unasked = "unasked"
 // GivenUp is the Name of a Word that follows another, once the replica has confirmed that it has given up its lost work.
 const GivenUp = "given up"
 
+// NoHashYet is the Name of a Status whose hash is all zeros, and which says that the tables are being rebuilt.
+const NoHashYet = "no hash yet"
+
 // Present is the From of a read that gives "at" alone.
 const Present = "now"
 

@@ -88,7 +88,7 @@ func Call[T any](ctx context.Context, a *API, call string, request any) (answer 
 // Status is the answer of /v1/status.
 type Status struct {
 	DB, Key, Reason                       string
-	Ready, Synced                         bool
+	Ready, Synced, Rebuilding             bool
 	Position, Cancelled, Waiting, Orphans int
 	Unacknowledged                        int
 	UpgradeNeeded                         bool `json:"upgrade_needed"`
