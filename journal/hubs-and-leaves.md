@@ -88,8 +88,6 @@ All were `ok`, but the machine was never idle, and in the slow runs that recorde
 
 ## Not built
 
-- One copy of each write for a leaf, and the hub's own bottlenecks: the acks' sort, the pool's scan of every link, and socket writes on the step's goroutine.
-- A beat every 30 s. A link that a carrier's NAT has forgotten would then hold a write back for longer than the promised 30 s, and no carrier's timeouts have been measured.
-- Replacing a hub that keeps bringing writes last. A hub goes only if it leaves a pull unanswered for 30 s, or in its turn.
+One copy for each phone, the hub's own bottlenecks, slower beats, replacing a late hub and a bound on all links' memory came later: see [a-hub-at-peak.md](a-hub-at-peak.md).
+
 - Punching holes between leaves, and leaves in a database without groups, where every member with an open port is a relay as before.
-- A bound on the memory of all a hub's links together. Each link's is bounded, and there are now up to 3,200 of them.
