@@ -42,7 +42,7 @@ and among 760,000 rows few writes meet until there are tens of thousands. So onl
 | [Pippenger's method](../internal/core/sigbatch/buckets.go) from 256 signatures on, in batches of up to 2,048 | 17.6 µs at any size | 14.3 at 500, 11.9 at 2,000 | `BenchmarkCrowd` with 40,000 keys and no hints, the least of 15 |
 | The change stream reads a record without its parents | 2.5 µs and 3.1 KB of garbage | 0.2 µs and none | `perf`, and a heap profile |
 | Its trail passes on what a search has found of the device's older writes, and looks at four parents first | 10.7 µs | 2.1 | `perf`, one run each with other seeds. It depends on what the device had written |
-| A row's history is filtered as it is read. A stream's first question about conflicts had listed every write of the busiest rows | 1.7 GB of garbage at 12 million, and a peak of 181 MB where the level was 155 | only the inserts, deletes and constrained updates are kept | a heap profile, before only |
+| **Taken out again,** since five seeds of the slow model's crowded histories then showed a wrong count, for a cause that was not found. A row's history was filtered as it was read. A stream's first question about conflicts had listed every write of the busiest rows | 1.7 GB of garbage at 12 million, and a peak of 181 MB where the level was 155 | only the inserts, deletes and constrained updates are kept | a heap profile, before only |
 | The table of grants is asked only once how it is stored. Rules 4 gave it an index that only SQLite can write, and that answer was not remembered | 4% of the first half of a join | once | `perf`, before only |
 | The latest costs of accounts are sorted only for a reader, and the large layers lie outside the heap | 0.5 µs and 600 bytes live; 4.3 MB of heap | 180 bytes; 0.4 MB | heap profiles |
 | An operation keeps only its rest, so a record's memory is used again. Its parents are checked as they are sorted | 590 bytes, and a pass of 0.5 µs | about 170 bytes | a heap profile before, and the sizes |

@@ -19,27 +19,19 @@ type Write struct {
 // Writes lists the key's live writes in order. It reads the whole history.
 func (c *Census) Writes() ([]Write, error) {
 	c.complete()
-	writes, err := c.row.Writes(c.archive, c.log, func(w Write) bool { return c.log.Live(w.Pos) })
-	return writes, cmp.Or(err, c.err)
+	writes, err := c.row.Writes(c.archive, c.log)
+	return slices.DeleteFunc(writes, func(w Write) bool { return !c.log.Live(w.Pos) }), cmp.Or(err, c.err)
 }
 
-// Writes lists the wanted ones among the key's writes in order, the cancelled ones too. It reads the whole history, but keeps only
-// those, since a busy row has millions. IsWanted is given a write's signed time, and must not keep its Items or use the archive.
-func (r *Row) Writes(a Archive, log Log, isWanted func(Write) bool) ([]Write, error) {
+// Writes lists the key's writes in order, the cancelled ones too. It reads the whole history.
+func (r *Row) Writes(a Archive, log Log) ([]Write, error) {
 	var recorded []entry
 	var writes []Write
-	var w Write // the one that is being read
-	var anchors []op.Anchor
-	finish := func() {
-		if w.Pos != 0 && isWanted(w) {
-			recorded = append(recorded, entry{w.Stamp, slices.Clone(anchors)})
-			writes = append(writes, Write{Verb: w.Verb, Items: append([]Item(nil), w.Items...), lives: w.lives})
-		}
-	}
 	err := r.scanAll(a, func(e *entry) {
-		finish()
-		w, anchors = Write{Stamp: e.Stamp, Verb: op.Update, Items: w.Items[:0]}, append(anchors[:0], e.anchors...)
+		recorded = append(recorded, entry{Stamp: e.Stamp, anchors: slices.Clone(e.anchors)})
+		writes = append(writes, Write{Verb: op.Update})
 	}, func(it Item) {
+		w := &writes[len(writes)-1]
 		w.lives = r.livesOf(it)
 		switch {
 		case it.isInsert():
@@ -50,7 +42,6 @@ func (r *Row) Writes(a Archive, log Log, isWanted func(Write) bool) ([]Write, er
 			w.Items = append(w.Items, it)
 		}
 	})
-	finish()
 	placed := writes[:0]
 	for i, w := range writes {
 		if recorded[i].isInVain(log) {
