@@ -94,6 +94,7 @@ Behaviour did not change. **The job is half done.** The speculator is still in `
 
 - That a commit waits mostly for the peers' operations. Their fsync matters, and their processor time is an eighth of the tail. So a write's save still takes them along.
 - That a gap of zero between saves was harmless. A zero time means "never" to the history, and a fake clock makes steps take no time, so the first save never came.
+- That acting sooner could expose nothing. The alert `incomplete` was raised between the admission of a backlog and its save, which a test then saw in 9 runs of 40. A backlog now counts as arriving until it is saved, and the test passed 60 runs.
 - That a test of thirty joins measured joins. Each joiner kept its slot at the inviter for 30 s, and the nineteenth met the test's limit of 30 s only because the first eighteen were slow. A joiner that has had everything now yields to the next after 3 s.
 
 ## What stands in the way

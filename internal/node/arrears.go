@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -106,3 +108,28 @@ func (a *arrears) noteBacklog(now time.Time, p engine.PeerStatus, r *arrear, sav
 		}
 	}
 }
+
+// unsavedBacklogs has the members whose backlogs are arriving, or have all been admitted and wait for a save. The floor
+// goes by what is saved, so it doubts such a member until then, which is no cause for an alert.
+type unsavedBacklogs struct {
+	// ends has the history's length when each member's backlog was found to have ended, or zero while the backlog arrives.
+	ends map[op.Key]history.Index
+}
+
+func (u *unsavedBacklogs) review(delivering []op.Key, admitted, saved history.Index) {
+	for member, end := range u.ends {
+		if end = cmp.Or(end, admitted); end <= saved {
+			delete(u.ends, member)
+		} else {
+			u.ends[member] = end
+		}
+	}
+	for _, member := range delivering {
+		if u.ends == nil {
+			u.ends = map[op.Key]history.Index{}
+		}
+		u.ends[member] = 0
+	}
+}
+
+func (u *unsavedBacklogs) members() []op.Key { return slices.Collect(maps.Keys(u.ends)) }

@@ -27,6 +27,7 @@ type catchUp struct {
 	roll       *rollCall
 	deliveries deliveries
 	arrears    arrears
+	unsaved    unsavedBacklogs
 	seeker     *seeker
 
 	// isAlone is set if the replica knew of no peer, and had no reason to think that it has any.
@@ -144,6 +145,7 @@ func (c *catchUp) hear(peers []engine.PeerStatus) {
 func (c *catchUp) hearBacklogs(now time.Time, peers []engine.PeerStatus) (isAsking bool) {
 	n := c.node
 	c.arrears.review(now, peers, n.history.Saved())
+	c.unsaved.review(c.arrears.delivering, c.node.history.Len(), c.node.history.Saved())
 	for _, p := range c.arrears.stated {
 		membership := n.replica.Ledger.Membership(p.Key)
 		var parts []coverage.Part
@@ -407,10 +409,15 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 	return s
 }
 
-// stuckDoubt is the first doubt that is not of a backlog which is arriving, or zero.
+// stuckDoubt is the first doubt that is not of a backlog which is arriving or waits for its save, or zero.
 func (c *catchUp) stuckDoubt() coverage.Obstacle {
-	for _, doubt := range c.floor.Doubts() {
-		if !doubt.IsArriving(c.arrears.delivering) {
+	doubts := c.floor.Doubts()
+	if len(doubts) == 0 {
+		return coverage.Obstacle{}
+	}
+	arriving := c.unsaved.members()
+	for _, doubt := range doubts {
+		if !doubt.IsArriving(arriving) {
 			return doubt
 		}
 	}
