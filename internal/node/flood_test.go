@@ -43,7 +43,7 @@ func TestAFloodOfFollowsReadsLittleOfTheLog(t *testing.T) {
 	const follows = 20_000 // 40 KB. One frame may have 27 times as many.
 	victim := newDatabase(t)
 	thief := victim.enrol()
-	large := must(thief.Execute(thief.ctx(), []sandbox.Statement{{SQL: `INSERT INTO notes VALUES ('a', zeroblob(500000)), ('b', zeroblob(500000))`}}, nil, ""))
+	large := must(thief.Execute(thief.ctx(), []sandbox.Statement{{SQL: `INSERT INTO notes VALUES ('a', randomblob(500000)), ('b', randomblob(500000))`}}, nil, ""))
 	victim.wantNotes("ab", *large.Op)
 	thief.Close()
 	must(victim.Do(victim.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: thief.key, KeepNone: true}}))

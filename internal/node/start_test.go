@@ -166,7 +166,7 @@ func TestAFolderThatIsKilledAtItsFirstSaveKnowsThatItIsBeingFilled(t *testing.T)
 	signer, fs := op.GenerateSigner(), disktest.New()
 	must(a.Do(a.ctx(), replica.Action{Grants: []apitype.Grant{{Key: signer.Key(), Role: "clerk", Scope: "*"}}}))
 	for i := range 100 { // That is more than one save takes.
-		must(a.Execute(a.ctx(), []sandbox.Statement{{SQL: fmt.Sprintf(`INSERT INTO notes VALUES (%d, zeroblob(200000))`, i)}}, nil, ""))
+		must(a.Execute(a.ctx(), []sandbox.Statement{{SQL: fmt.Sprintf(`INSERT INTO notes VALUES (%d, randomblob(200000))`, i)}}, nil, ""))
 	}
 	s := must(a.Status())
 	b := startHost(t, fs, Config{Signer: signer, DB: s.DB})

@@ -507,7 +507,7 @@ func testAnEmptyDiskDoesNotAnswerFromAPartOfTheHistory(t *testing.T) {
 	c.Hub = c.Open(dir, tidewatch.Options{})
 	c.Grant(must(tidewatch.DeviceKey(phoneDir)), "clerk", "*")
 	for i := range notes {
-		addNote(t, c.Hub, i, strings.Repeat("x", noteBytes))
+		addNote(t, c.Hub, i, Noise(noteBytes))
 	}
 	hub := must(c.Hub.Status()).Addrs[0]
 	options := tidewatch.Options{Peers: []string{stallingProxy(t, hub, notes*noteBytes/2)}}

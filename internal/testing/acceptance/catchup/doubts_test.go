@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +72,7 @@ func TestALaterBacklogIsNotForgottenWhenItsLinkBreaks(t *testing.T) {
 	neighbour := c.Open(neighbourDir, tidewatch.Options{Peers: must(phone.Status()).Addrs})
 	wantAnswer(t, neighbour)
 	for i := range notes {
-		addNote(t, c.Hub, i, strings.Repeat("x", 10_000))
+		addNote(t, c.Hub, i, Noise(10_000))
 	}
 	notesOf := func() tidewatch.Rows { return must(phone.Query(t.Context(), `SELECT id FROM notes`)) }
 	Within(t, 5*time.Minute, "half has come", func() bool { return len(notesOf().Rows) >= notes/2 })

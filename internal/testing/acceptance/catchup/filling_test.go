@@ -28,7 +28,7 @@ func newHub(t *testing.T, schema string) *County {
 
 func addBulk(c *County) {
 	for i := range bulkNotes {
-		addNote(c.T, c.Hub, i, strings.Repeat("x", bulkNoteBytes))
+		addNote(c.T, c.Hub, i, Noise(bulkNoteBytes))
 	}
 }
 
@@ -202,7 +202,7 @@ func testAnEmptyDiskDoesNotAnswerFromAPartOfAGroup(t *testing.T) {
 	c.Grant(must(tidewatch.DeviceKey(dir)), "clerk", "north")
 	outsider, _ := c.Enrol("clerk", "south")
 	for i := range bulkNotes {
-		must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, strings.Repeat("x", bulkNoteBytes)))
+		must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, Noise(bulkNoteBytes)))
 	}
 	phone := halfFill(c, dir)
 	must(0, phone.AddPeer(must(outsider.Status()).Addrs[0]))
@@ -257,7 +257,7 @@ func newClerk(c *County, groups ...string) (dir string) {
 
 func addNorthernBulk(c *County) {
 	for i := range bulkNotes {
-		must(c.Hub.Exec(c.T.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, strings.Repeat("x", bulkNoteBytes)))
+		must(c.Hub.Exec(c.T.Context(), `INSERT INTO tasks VALUES ('north', ?, ?)`, i, Noise(bulkNoteBytes)))
 	}
 }
 
@@ -355,7 +355,7 @@ func testTwoHalfFilledDisksCompleteEachOther(t *testing.T) {
 	dirs := map[string]string{"north": newClerk(c, "north", "south"), "south": newClerk(c, "north", "south")}
 	for group := range dirs {
 		for i := range bulkNotes {
-			must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES (?, ?, ?)`, group, i, strings.Repeat("x", bulkNoteBytes)))
+			must(c.Hub.Exec(t.Context(), `INSERT INTO tasks VALUES (?, ?, ?)`, group, i, Noise(bulkNoteBytes)))
 		}
 	}
 	for group, dir := range dirs {

@@ -439,7 +439,7 @@ func testARepairFetchesLostParentsOverASlowLink(t *testing.T) {
 	must(founder.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepAll: true}))
 	const parents = 2
 	for i := range parents {
-		must(thief.Exec(t.Context(), `INSERT INTO notes VALUES (?, ? || hex(randomblob(150000)))`, i, fmt.Sprint(decaying, i)))
+		must(thief.Exec(t.Context(), `INSERT INTO notes VALUES (?, ?)`, i, fmt.Sprint(decaying, i)+Noise(300_000)))
 	}
 	Carry(t, thief, phone)
 	Carry(t, thief, founder)

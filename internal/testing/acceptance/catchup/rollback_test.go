@@ -3,7 +3,6 @@ package catchup_test
 import (
 	"errors"
 	"iter"
-	"strings"
 	"testing"
 	"time"
 
@@ -54,7 +53,7 @@ func testAnOrdinaryRestartAnswersWhileItsOnlyPeerIsStillDelivering(t *testing.T)
 	phone, dir := c.Enrol("clerk", "*")
 	must(0, phone.Close())
 	for i := range 10 * bulkNotes {
-		addNote(t, c.Hub, i, strings.Repeat("x", bulkNoteBytes))
+		addNote(t, c.Hub, i, Noise(bulkNoteBytes))
 	}
 	phone = c.Open(dir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 50_000)}})
 	wantAnswer(t, phone)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +18,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -81,7 +81,7 @@ func TestStrangersWhoHaveLeftHoldUpNobody(t *testing.T) {
 		t.Errorf("%d calls in %s have left %d goroutines behind", made.Load(), took.Round(time.Second), left)
 	}
 
-	written := must(phone.Exec(ctx, `INSERT INTO notes VALUES ('report', ?)`, strings.Repeat("x", 40_000)))
+	written := must(phone.Exec(ctx, `INSERT INTO notes VALUES ('report', ?)`, acceptance.Noise(40_000)))
 	sent := time.Now()
 	for second(hub.Op(ctx, *written.Op)) != nil {
 		if time.Since(sent) > 30*time.Second {
