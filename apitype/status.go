@@ -27,7 +27,7 @@ type Status struct {
 	Orphans   int     `json:"orphans"`   // held in memory, short of a parent
 	Heads     []op.ID `json:"heads"`
 	StateHash op.ID   `json:"state_hash"`
-	// Rebuilding is set while tables are rebuilt after a change of the schema. The state hashes may be all zeros until that ends.
+	// Rebuilding is set while tables are rebuilt after a change of the schema. The state hashes may be provisional until that ends: equal ones still mean equal states, but unequal ones mean nothing.
 	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Partitions is the root and then the followed groups, if the database has groups. StateHash covers them all.
 	Partitions []Partition `json:"partitions,omitempty"`

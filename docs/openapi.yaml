@@ -2170,7 +2170,7 @@ components:
         orphans: {type: integer, format: int64, description: 'held in memory, short of a parent'}
         heads: {items: {$ref: '#/components/schemas/Hex'}, type: array}
         state_hash: {$ref: '#/components/schemas/Hex'}
-        rebuilding: {type: boolean, description: '`rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be all zeros until that ends.'}
+        rebuilding: {type: boolean, description: '`rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be provisional until that ends: equal ones still mean equal states, but unequal ones mean nothing.'}
         partitions: {items: {$ref: '#/components/schemas/Partition'}, type: array, description: '`partitions` is the root and then the followed groups, if the database has groups. `state_hash` covers them all.'}
         behind: {type: integer, format: int64, description: '`behind` is about how many operations the peers have that this replica lacks, and `seconds_left` how long they will take at the recent pace, or 0.'}
         seconds_left: {type: number}

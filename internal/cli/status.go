@@ -70,7 +70,11 @@ func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 	}
 	t.Add("rules", fmt.Sprint(s.Rules))
 	t.Add("heads", shorts(s.Heads))
-	t.Add("state hash", s.StateHash.String())
+	if s.Rebuilding {
+		t.Add("state hash", "not known until the tables are rebuilt")
+	} else {
+		t.Add("state hash", s.StateHash.String())
+	}
 	if len(s.Forked) > 0 {
 		t.Add("forked keys", names.list(s.Forked))
 	}

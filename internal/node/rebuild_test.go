@@ -185,6 +185,28 @@ func TestCallsThatNeedARebuildWaitForItAndHoldUpNoOther(t *testing.T) {
 	}
 }
 
+func TestStatesThatDifferDuringARebuildHaveDifferentHashes(t *testing.T) {
+	t.Parallel()
+	h := withRows(t, 1)
+	finish := h.migrateAndHold(`ALTER TABLE site DROP COLUMN spare`)
+	defer finish()
+	seen := map[op.ID]bool{{}: true}
+	for i := range 3 {
+		must(h.answer(h.ctx(), fmt.Sprintf(`INSERT INTO other (id) VALUES (%d)`, i)))
+		s := h.shown.Current()
+		defer s.Release()
+		if !s.LacksHash() {
+			t.Fatal("the hash is known before the rebuild")
+		}
+		for _, hash := range []op.ID{s.Hash(), s.HashOf("")} {
+			if seen[hash] {
+				t.Errorf("after write %d the hash is %v, which is zeros or that of another state", i, hash)
+			}
+			seen[hash] = true
+		}
+	}
+}
+
 func TestACrashDuringARebuildLosesNothing(t *testing.T) {
 	t.Parallel()
 	h := withRows(t, 1)

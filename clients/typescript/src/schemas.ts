@@ -1079,7 +1079,7 @@ export interface components {
             orphans: number;
             heads: components["schemas"]["Hex"][];
             state_hash: components["schemas"]["Hex"];
-            /** `rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be all zeros until that ends. */
+            /** `rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be provisional until that ends: equal ones still mean equal states, but unequal ones mean nothing. */
             rebuilding?: boolean;
             /** `partitions` is the root and then the followed groups, if the database has groups. `state_hash` covers them all. */
             partitions?: components["schemas"]["Partition"][];
