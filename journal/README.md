@@ -56,6 +56,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [foreign-keys.md](foreign-keys.md): generations and causes, so that a reused key inherits no children
 - [stamps-and-theft.md](stamps-and-theft.md): why an insert never decides that the old row is over
 - [rehearsed-flips.md](rehearsed-flips.md): letting writes go on during a large revocation
+- [migrations-that-do-not-stall.md](migrations-that-do-not-stall.md): a stand-in that takes writes while a large table is rebuilt
 - [sql-sandbox.md](sql-sandbox.md): running clients' SQL, and turning writes into row changes
 - [sqlite-on-the-writer.md](sqlite-on-the-writer.md): letting SQLite enforce its own rules, and stopping a call that never ends
 - [other-peoples-schemas.md](other-peoples-schemas.md): types, views, triggers, drops and `UNIQUE`, as ORMs write them
@@ -94,6 +95,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [partial-exports.md](partial-exports.md): what a file may leave out, when there is no asking again
 - [join.md](join.md): joining a long history
 - [backlog-pipeline.md](backlog-pipeline.md): taking a backlog through all cores
+- [packing-a-backlog.md](packing-a-backlog.md): compressing a backlog, and why no compressor reaches the bar
+- [one-signature-for-a-run.md](one-signature-for-a-run.md): a design, not built, in which an operation vouches for its author's earlier ones
 - [rejoin.md](rejoin.md): where the time of a rejoin goes
 - [compact-exports.md](compact-exports.md): a backup no larger than its log
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT

@@ -1,0 +1,58 @@
+# Migrations that do not stall
+
+## The problem
+
+The fold applied a change of the schema in line. `DROP COLUMN` on a million rows took over 20 s, and no write to any table showed in that time, on any replica.
+The bar is 1 s, at ten million rows too.
+
+## The design
+
+In a database of over 2 MB, the fold applies the change to a **stand-in**, which costs nothing for each row. A branch makes the true change, catches up, and is adopted, as [a rehearsed flip](rehearsed-flips.md) is. The stand-in is then thrown away.
+
+| change | in the stand-in | what waits |
+| --- | --- | --- |
+| a dropped column | stays as a gap that no statement sees | the few statements whose `*` cannot be spelled out |
+| a new index | is left out | a statement that names it |
+| a new full-text index | is empty | its readers |
+| a constraint that may hide rows or let them return | the table and its descendants are closed | every read and write of those tables |
+
+A stand-in is never checkpointed. After a crash the replica starts from before the change, and rebuilds again. So a fault in a stand-in cannot outlast the rebuild.
+A revocation cannot cancel a change of the schema, so nothing is ever rebuilt backwards.
+
+The rebuild also got cheaper: `DROP COLUMN` copies the table in key order and swaps the roots (2.1 s for a million rows), and only changed tables are hashed again. The author's own scans run before it takes the write lock.
+
+## Ways not taken
+
+| idea | why not |
+| --- | --- |
+| Put off the operation, and build on a copy | Every later write descends from it, so those would wait |
+| Shadow tables, filled a batch at a time | Judging, full-text indexes and the hash would each need a second, incremental form |
+| Keep the stand-in for good | A fault in it would be a lasting wrong state |
+
+## Measured
+
+With `bench migrate`. The slowest write to another table, in ms:
+
+| | until it is answered | until it shows |
+| --- | --- | --- |
+| 1.5 million rows, a quiet machine, the worst of six runs of `create_index`, `drop_column`, `expression_index` and `drop_table` | 74 | 76 |
+| 10 million rows: `create_index` | 284 | 328 |
+| `drop_index` | 136 | 269 |
+| `drop_column` | **2,572** | **3,327** |
+| `expression_index` | 372 | 429 |
+| `foreign_key` | 234 | 286 |
+| `alter_check`, stopped after 390 s, before it ended | 425 | 594 |
+
+The rows for ten million are from one run, on a machine with a load of 100 to 260. **It missed the bar for `drop_column`, and the cause was not found.** The suspects are the checkpoint after the adoption, and the shared disk. It has not been run on a quiet machine.
+`drop_foreign_key` and `unique_index` were not timed again after the last change.
+
+## A wrong turn
+
+A stand-in does not know its state hash, and at first the status gave zeros. Two replicas with different rows then showed equal hashes. It now gives a hash of the heads, which equals no true hash.
+
+## What is left
+
+- A changed constraint closes its tables for about 40 µs a row. Judging only the suspects and the rows that fail would end most of that.
+- A migration inside `BEGIN IMMEDIATE` scans under the write lock.
+- Streams of rows pause during a rebuild.
+- A crash during a rebuild may give rows other local rowids.
