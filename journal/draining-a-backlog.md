@@ -36,3 +36,27 @@ Validation looked at each of a group's parents (8% †). It now looks at the two
 One that is behind, and has no time for what has come, takes steps of up to a quarter of its lag, so that signatures come in batches of 512. If it writes, it saves slices of up to 4,096 where it saved 256. Its change streams ask the tables less often, which had taken 10 to 14% of it.
 It does not fetch its doubts by id, which had taken 4.5% of a starved replica among 300. None of these was timed alone.
 
+
+## Where it stands
+
+**No bar of issue 68 is met yet.** Each figure is one run with seed 1, a shortened calm and profiling on, on 32 cores that ran nothing else. The surges have 20 nodes of half a core.
+
+| run | commit | result | µs an operation | most memory |
+| --- | --- | --- | --- | --- |
+| surge, plain and with groups (the two ran at once) | about 2cd92d7a | replicas that do not write were level 63 to 70 s after it. Those that write stayed 125,000 to 158,000 behind | 123 to 165 | 328 MB |
+| surge with groups | just before ef92f09a | no merges and no relapse. Replicas that do not write were level after 50 to 57 s. The four that write took 67 s or more, and the worst had 27,800 left, of 94,000, when the load ended | 128 to 152 | 326 MB |
+| partition of 30 s, 40 nodes, `--busy 0.65` (the host took 9% of the time) | the same | 18,000 to 36,000 were left after 42 s | 155 to 249, against 135 in the calm | 245 MB |
+
+So in a surge an operation no longer gets dearer as the backlog grows, but **a backlog is not yet cheaper than live traffic,** and it does not take a join's path.
+These runs do not cover the plain surge at the last commit, the stall, a join, or the lab's hostile scenarios.
+
+In the surge with groups, a replica that does not write spent 21% on admission, 16% on signatures, 11% on staging, 10% on packing frames, 10% on sending and 9% on the fold. One that writes also spent 12% on its own writes, and 10% on its change stream.
+
+**Tried, and not kept.** A frontier of 12 heads while behind, in place of 32, made the plain surge about 10% cheaper. It also made 368 merges and a commit p99 of 4.6 s, and gained nothing with groups.
+
+## What next
+
+1. The writing replicas' extra fifth, since they alone miss the 60 s.
+2. A paged operation is decoded twice. Paging is 9% in all.
+3. A hub should state its own lag, so that its members count as behind with it.
+4. A join is bound by the step's lock, and nothing here changed that.

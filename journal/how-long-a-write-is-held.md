@@ -2,6 +2,7 @@
 
 **The product does not have the two changes that this page measures,** room that is earned by waiting and hints from fewer links. They were taken out as speed work,
 and [experiments/room-by-waiting.patch](experiments/room-by-waiting.patch) has their code. "Now" below means with them.
+The product has since gained a slower form of the first, which acts within half a second: see [held-writes-show-late](bugs/held-writes-show-late.md).
 
 ## The problem
 

@@ -16,7 +16,8 @@ Five loops also made an operation dearer as the backlog grew: see [draining-a-ba
 | when it has stalled for 8 s, or admits under 256 operations a second | always | only if it admits under 32 new authors a second |
 
 **What is left.**
-- Both bounds remain. An operation waits for about three times the network's lag, so a lag of over 100 s has the same end as before. A cure needs someone to cover the held operations once, for everybody.
+- Replicas that write still miss the 60 s in which a surge should drain, and a partition of 30 s takes over 42 s to heal on busy machines.
+- Both bounds remain. We estimate that an operation waits for three times the network's lag, so a lag of over 100 s would have the same end as before. A cure needs someone to cover the held operations once, for everybody.
 - A replica that keeps up, while its hub is behind, does not count as behind. It shows the backlog's heads 8 s after their authors' last writes, and its own writes then need merges. No benchmark has such replicas. The hub could state its own lag.
 - A save that fails brings all that is held back into memory, at about 2 KB an operation.
 - While writes outrun the processors, the backlog grows without bound. Only slowing the writers would bound that. A device's writes never wait for its peers, and a liar can claim a backlog.
