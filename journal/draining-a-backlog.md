@@ -57,6 +57,7 @@ In the surge with groups, a replica that does not write spent 21% on admission, 
 ## What next
 
 1. The writing replicas' extra fifth, since they alone miss the 60 s.
-2. A paged operation is decoded twice. Paging is 9% in all.
-3. A hub should state its own lag, so that its members count as behind with it.
-4. A join is bound by the step's lock, and nothing here changed that.
+2. [Packing](packing-a-backlog.md) takes 10% of a swamped replica, and unpacking about 3%. One that is `Behind` could pack only for partial readers (`IsBacklog` in sync/engine/flush.go). This was not tried.
+3. A paged operation is decoded twice. Paging is 9% in all.
+4. A hub should state its own lag, so that its members count as behind with it.
+5. A join is bound by the step's lock, and nothing here changed that.
