@@ -17,7 +17,7 @@ Timed by themselves, an operation's primitives take 36 µs: 21 for a signature i
 
 ## The first table: 9044cead
 
-The run was `field --nodes 1000 --warmup 10 --seconds 60 --settle 60 --cores 0.16 --limited 10`, once, on 80 shared machines of 8 cores, with [the stamps](experiments/stage-stamps.patch) on one write in 256.
+The run was `field --nodes 1000 --warmup 10 --seconds 60 --settle 60 --cores 0.16 --limited 10`, once, on 80 shared machines of 8 cores, with stamps on one write in 256 ([the patch](experiments/stage-stamps.patch) is that for c7e6f63b).
 It was **not `ok`**: a log held every saved write, but most limited machines had not caught up a minute after the last write. The median was 1.6 s, and 5% of the pairs never arrived in that time.
 
 Each cell is the seconds from a write's signing, for the typical write, and in brackets for the slowest 1% of 475. Pairs that never arrived are left out, so the last column is too low.
@@ -65,6 +65,9 @@ The first cost is gone: the stream keeps a trail, with one number for each recen
 **The question.** Does a replica with 0.16 cores keep up on a shared host, now that it paces itself, and what does it spend its time on?
 One machine has no stolen time, no tunnels and no slow disk. 300 replicas on 24 machines have all three, at a third of the price.
 
+**The run** was e02182b1, for 40 s, and **not `ok`** for the same reason. An operation took 151 µs, and that no longer rose with time. The limited replicas showed 470 to 1,000 operations a second, and their profile had the shape of a healthy one's. So a backlog was not yet cheaper than live traffic.
+The change stream still took 11%, of which 8.5 were its questions to the tables. It now asks only about a rival who wrote the same column. That gain was not measured by itself.
+
 ## 2,000 phones on three hubs
 
 **The question.** One machine shows that a hub of two cores serves 2,000 light phones, which all share one process. Does it serve 2,000 real ones, which find it by themselves, over real lines that lose packets?
@@ -89,3 +92,43 @@ Each hub took 0.94 cores, of which a fifth was writing frames and an eighth admi
 
 **Here the machines mostly waited.** The p99 of the writes that reach a *hub* is already 589 ms, so the tail is the first line, from the writer. We take that for lost packets: a quiet link has no later packet that would show the loss, and TCP waits for its timer. That was not measured.
 The last were last because their hosts took a third of their time, and an fsync then took up to 373 ms.
+
+## The second table: c7e6f63b
+
+The first run was made again, on 80 other machines, with `--settle 45`. Their hosts took less, so part of the gain is theirs. It was again **not `ok`**, since seven limited machines had not caught up.
+
+| the write is, in seconds | on half of the replicas | on 90% | on the last |
+| --- | --- | --- | --- |
+| the limit | 0.15 | 0.15 | 0.20 |
+| listed by a peer | 0.43 (4.6) | 11.2 (23) | 55 (76) |
+| received | 0.49 (4.7) | 16.2 (31) | 57 (76) |
+| verified, with its parents | 0.51 (4.8) | 18.3 (33) | 59 (76) |
+| chosen for a save | 0.66 (4.9) | 19.1 (34) | 60 (77) |
+| **saved and readable** | **0.67 (4.9)** | **19.5 (35)** | **60 (77)** |
+| the same, without the limited machines | 0.65 (4.9) | 0.89 (5.1) | 3.3 (8.5) |
+
+The limited machines hold 11% of the replicas, so they decide the second column too. A limited replica's own writes take seconds to get out, and are the brackets of the last row.
+Among the unlimited replicas the p99 fell from 46 s to 1.8.
+
+A run with no limit and no stamps came first, on the same machines. It was **`ok`**, with a median of 644 ms, 901 at 90%, **1,509 at 99%** and 7,554 for the last pair.
+
+| where the time went | no limit: the median machine | no limit: the slowest eight | the limited eight |
+| --- | --- | --- | --- |
+| their p99, ms | 1,169 | 1,651 to 4,816 | over 50,000 |
+| a replica computes, ms a second | 210 | 218 to 271 | 119 to 129 |
+| it is in the kernel | 43 | 51 to 61 | 31 to 41 |
+| it is saving | 67 | 203 to 278 | 115 to 348 |
+| its threads wait for a core | 117 | 479 to 559 | 63 to 183 |
+| the machine is idle | 32% | 15 to 18% | 53 to 64% |
+| its host takes | 0% | 6 to 29% | 0 to 11% |
+| a signature takes, µs | 64 | 77 to 103 | 61 to 90 |
+
+Among the quickest 90% of unlimited pairs in the stamped run, a write waited on average 419 ms for earlier hops to list it, 73 for its bytes, 27 for its parents and its check, 128 for the frontier and a save, and 20 for the fsync and the fold.
+
+## What stands in the way
+
+- **The median is 4.3 times the limit, and most of it is waiting.** Three hops take 490 ms until the bytes are there, where the lines take 150. The frontier adds 130. It is worse than the 487 ms of caf34bae, which ran on other machines; these were not run side by side.
+  28% of the operations are still pulled, which takes three trips over a line.
+- **An operation takes 141 µs, which is 3.9 times the limit,** though these machines are about a third slower than the one that set the limit. Signatures take 15% of it, sending 13, saving 13, the fold 12, assembling 12 and admitting 10. No part is large: see [the-path-stage-by-stage.md](the-path-stage-by-stage.md).
+- **0.16 cores allow 80 µs.** A limited replica shows 650 to 1,100 operations a second, so it falls behind for as long as the peak lasts. Part of its cost is the lab's: each stop and start wakes all of its threads.
+- **The last are last** because their machines have no core to spare. Their replicas do the same work, and wait four times as long for a core and for a save.
