@@ -130,5 +130,5 @@ Among the quickest 90% of unlimited pairs in the stamped run, a write waited on 
 - **The median is 4.3 times the limit, and most of it is waiting.** Three hops take 490 ms until the bytes are there, where the lines take 150. The frontier adds 130. It is worse than the 487 ms of caf34bae, which ran on other machines; these were not run side by side.
   28% of the operations are still pulled, which takes three trips over a line.
 - **An operation takes 141 µs, which is 3.9 times the limit,** though these machines are about a third slower than the one that set the limit. Signatures take 15% of it, sending 13, saving 13, the fold 12, assembling 12 and admitting 10. No part is large: see [the-path-stage-by-stage.md](the-path-stage-by-stage.md).
-- **0.16 cores allow 80 µs.** A limited replica shows 650 to 1,100 operations a second, so it falls behind for as long as the peak lasts. Part of its cost is the lab's: each stop and start wakes all of its threads.
+- **0.16 cores allow 80 µs.** The slowest limited replica showed 650 operations a second, and all fall behind for as long as the peak lasts. Part of its cost is the lab's: each stop and start wakes all of its threads.
 - **The last are last** because their machines have no core to spare. Their replicas do the same work, and wait four times as long for a core and for a save.
