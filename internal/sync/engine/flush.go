@@ -43,7 +43,8 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		l.share.Suspect = l.share.Wants && l.isSuspect()
 	}
 	e.uplink.Review(now)
-	e.reader.HearsAuthors = e.young.IsSmallNetwork()
+	// A write that is late at a hub is late for all its readers, so a hub has other hubs push it too.
+	e.reader.HearsAuthors = e.young.IsSmallNetwork() && len(e.links) <= limit.StepLinks
 	e.reader.Pull(now)
 	if e.written != 0 {
 		e.chooseLeafPushes(now, e.written)

@@ -260,3 +260,11 @@ func TestAHubClosesTheLinksThatTakeMostOfItsMemory(t *testing.T) {
 		t.Errorf("it closed %d links, and its honest peers opened %d lists", len(hub.Dropped), total("reconciliations", honest))
 	}
 }
+
+// A write that one hub has lost with a packet holds up its descendants there, and so all that hub's phones.
+func TestHubsPushToEachOtherThoughEachHearsEveryAuthor(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, simnet.FieldPath, limit.StepLinks+2)
+	n.load(50, 3*time.Second)
+	atMost(t, "p99 to the hubs", p99(load(n.Net, 50, 12*time.Second, n.phones, n.hubs)), 2*roundTrip)
+}
