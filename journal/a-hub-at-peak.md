@@ -57,8 +57,18 @@ Other runs at 561e6a9e, one each, all `ok`:
 | `hubs --cores 2 --kill --seconds 15` | p99 803 ms, worst 1,710; the busiest hub took 0.85 cores |
 | `hubs --cores 2 --hubs 2 --phones 1000 --rate 100 --seconds 15` | p99 456 ms; 0.16 cores, and 70 KB a link |
 
-A lying hub of three was tried on 40 real replicas at 300 writes a second, beside the same run with none, on a crowded machine at 2e2e0359. All were `ok`, with 1.2 copies.
-With a fifth of the machine idle, both had a p99 of 400 ms. With none of it idle, they had 2,792 and 2,100 ms. So that bar is shown only in the simulator, and by one pair of runs.
+With all the changes, on the quiet machine, one run each and all `ok`. The `field` runs have `--schema groups --phones 66 --unreachable 100 --discovery --history 20000 --seconds 15`.
+
+| run | p99, ms | worst | copies |
+| --- | --- | --- | --- |
+| `field --nodes 400 --hubs 6`, with two seeds | 480, 530 | 996, 943 | 1.09, 1.08 |
+| `field --nodes 100 --rate 1000 --hubs 3` | 329 | 574 | 1.10 |
+| the same with `--lying-hubs 1`, which is one kind of liar | 334 | 691 | 1.21 |
+| the same with `--hubs 4 --dying-hubs 1` | 396 | 875 | 1.08 |
+| `hubs --cores 2 --seconds 12`, where a hub took 0.97 cores and 122 KB a link | 698 | 1,217 | 1.02 |
+
+That hub is dearer than the 0.73 to 0.81 cores above. The hubs' pushes to each other and a busier host are both suspects, and were not told apart.
+One copy has a price. With three copies, the 100 replicas had a p99 of 288 ms, and those on phones' lines 193 where they now have 333. On a machine with no idle time, 40 replicas had 2,100 ms, and 2,792 beside a liar.
 
 At 3bf769fa, 2,000 real phones on 23 machines, with three hubs of two cores: `ok`, a p99 of 780 ms, 0.94 cores and 336 MB a hub, and 1.04 copies.
 
@@ -77,7 +87,7 @@ A hub is at about 2.3 times its roofline. In the real phones' run, of 0.93 cores
 Next, in order:
 
 1. **The first hop.** In that run the p99 to the hubs alone was 589 ms. Each of three hubs heard every author, so `HearsAuthors` had it ask the others for no pushes, and a write that a packet had lost waited for a list and a pull.
-   That rule no longer applies above `limit.StepLinks` links, which took the simulator's p99 to the hubs from 306 to 127 ms. Measure that on real processes.
+   That rule no longer applies above `limit.StepLinks` links, which took the simulator's p99 to the hubs from 306 to 127 ms. The p99 of `hubs` did not move, so the rest of that tail is still to be found.
 2. **Sixty hubs.** Nothing here has had a write cross more than two hubs. The standbys' grace of 150 ms assumes that hubs differ by less than that.
 3. **A stall of all hubs at the peak** was not run. Whatever is a second old counts as backlog, which is served by turns that were made for a phone's uplink.
 4. A full hub still looks at every link for each call. A set of links still allocates 376 bytes for each change above 192 links, which is now about 1 MB a second. A hub remembers up to 250 KB of each phone's list, which takes hours to fill.
