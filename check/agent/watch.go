@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"tidewatch.example/tidewatch/check/app"
@@ -72,8 +71,8 @@ func (a *Agent) followStatus(s *session) {
 		}
 		if last := s.status.Load(); last == nil || last.Position != status.Position || last.Hash != status.Hash {
 			event := record.Event{Kind: record.Status, Epoch: s.epoch, Begin: begin, Position: status.Position, Name: status.Hash, Count: status.Cancelled}
-			if status.Rebuilding && strings.Trim(status.Hash, "0") == "" {
-				event.Name = record.NoHashYet
+			if status.Rebuilding {
+				event.Detail = record.Rebuilding
 			}
 			for _, head := range status.Heads {
 				event.Heads = append(event.Heads, record.Short(head))

@@ -77,8 +77,8 @@ const Unasked = "unasked"
 // GivenUp is the Name of a Word that follows another, once the replica has confirmed that it has given up its lost work.
 const GivenUp = "given up"
 
-// NoHashYet is the Name of a Status whose hash is all zeros, and which says that the tables are being rebuilt.
-const NoHashYet = "no hash yet"
+// Rebuilding is the Detail of a Status which says that the tables are being rebuilt. Its hash may then be one of its heads.
+const Rebuilding = "rebuilding"
 
 // Present is the From of a read that gives "at" alone.
 const Present = "now"
