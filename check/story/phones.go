@@ -325,13 +325,14 @@ func (f *field) expectAgreement() {
 
 // findAFrozenPhone requires one hub to know that every phone is in touch, with whichever hub, but for one that has been paused.
 func (f *field) findAFrozenPhone() {
-	const inFlight = 5 * time.Second
+	// A contact may be dated 5 s late, and the hub's timer may be late too.
+	const slack = 10 * time.Second
 	hub, frozen := f.hubs[0], f.phones[2]
 	must(frozen.SignalByName("STOP"))
 	defer frozen.SignalByName("CONT")
 	sql := fmt.Sprintf(`SELECT key FROM tidewatch_grants LEFT JOIN tidewatch_contacts USING (key)
-		WHERE role = 'member' AND coalesce(last_contact, 0) < %d`, time.Now().Add(inFlight).UnixMilli())
-	time.Sleep(inFlight)
+		WHERE role = 'member' AND coalesce(last_contact, 0) < %d`, time.Now().Add(slack).UnixMilli())
+	time.Sleep(slack)
 	f.eventually(func() {
 		hub.call("POST /v1/contacts/gather", nil)
 		hub.expect(sql, "[["+frozen.key+"]]")
