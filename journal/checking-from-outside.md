@@ -508,3 +508,36 @@ Scripts against real processes found four faults that the runs had not, and each
 - A replacement with two roles, of which one was `REPLACEABLE`, could not write with the other.
 
 `variants` gave 69 forms of one CSV file to caf34bae, and none was misread. That was not repeated after the import gained `--recount`.
+
+## The check of hubs, decisions and rebuilds
+
+The check gained phones behind real NAT on hubs that lie, a starved replica, and stories of the stream of rows, of decisions and of large migrations. Three of those were seen to fail: `phones` on a build that checks no signature,
+the stream's story with a copy that drops updates, and that of decisions with one device as both decider and witness. The runs shared 32 cores with builds and CI. "Load" is the load average.
+
+| run | held at | failed at |
+| --- | --- | --- |
+| `stories`, `groups`, `disks`, `starved` | 09ab9f89, and earlier commits | |
+| `contract`, `upgrade` | f97ca753, 9044cead | |
+| the upgrade from caf34bae | 422fbe87 | |
+| `raise` | e988495d, 9044cead | |
+| `restores` | 24d4674a, 9044cead | |
+| `authority` | 9044cead | |
+| `floods` | 9044cead at load 35; its nested forks also on two cores | 9044cead at load 160: a tree took over 30 s |
+| `stolen-coordinator` and `bulk-load` | 5af8b387, 24d4674a | 422fbe87 at load 200 to 340: revocations took 40 s |
+| `values` | 5af8b387; its longest story at 9044cead at load 35 | 9044cead and 422fbe87 at load 160 to 240: a device took over 30 s |
+| `eclipse` | 5af8b387 in 3.5 s, beside 9044cead in 4.4 s; 24d4674a | 9044cead, 422fbe87 and 5af8b387 at load 125 to 270: 35 to 37 s, as in [hasty-liars-take-processor](bugs/hasty-liars-take-processor.md) |
+| `phones` | 09ab9f89, and six earlier runs | |
+| `phones -phones 120` | every fault and every read, at e988495d and 5af8b387 | the story's own five minutes at the first; the date of a contact at the second |
+| `faults` | 9044cead | e988495d: a hash of zeros. 09ab9f89 at load 150: a repair of over 60 s, and an early answer |
+
+The failures of time were run again, where they were, as controls on a quieter machine. A control that holds does not undo the failure.
+
+- **A state hash of zeros,** while tables were rebuilt, let two different states compare equal. That was the one wrong answer, and c5213d9b fixed it. The judge now takes another hash during a rebuild only if no other heads have had it.
+- **The early answer at 09ab9f89 (seed 3601) is not fully explained.** A replica with an empty disk fetched the database, and was stopped twice before it had answered a read. After its third start it answered, unsynced, without 1,314 operations.
+  All but a dozen of those reached its peers over 48 s after the restore, so its wait had probably ended, and the last start was an ordinary one. The judge takes a replica for old until it has answered. The judge was left as it is.
+- **The earlier answer after `--accept-old-disk` was the judge's mistake.** The owner's word makes the next start an ordinary one, and the judge now knows that.
+- **Wrong guess: that writes had waited 32 s in a flood.** The scenario had given up, and the check's own last kill fell within the time that it judged.
+- **A contact may be dated 5 s late,** since links count silence in ticks. The story had allowed exactly 5 s, and now allows 10. With 120 phones it has not been run since.
+- **Not tried:** a procedure's `UNDO`, thieves among deciders, the mirror into PostgreSQL, a hub that lies about contacts, separate machines and browsers. People and moves had one trial by hand.
+
+**Next:** run `check/all` whole on a machine that does nothing else. Have the status say when a restored folder has ended its wait, so that the judge need not guess. Time a repair on a starved machine, which has now missed 60 s three times.
