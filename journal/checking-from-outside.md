@@ -534,7 +534,7 @@ The failures of time were run again, where they were, as controls on a quieter m
 
 - **A state hash of zeros,** while tables were rebuilt, let two different states compare equal. That was the one wrong answer, and c5213d9b fixed it. The judge now takes another hash during a rebuild only if no other heads have had it.
 - **The early answer at 09ab9f89 (seed 3601) is not fully explained.** A replica with an empty disk fetched the database, and was stopped twice before it had answered a read. After its third start it answered, unsynced, without 1,314 operations.
-  All but a dozen of those reached its peers over 48 s after the restore, so its wait had probably ended, and the last start was an ordinary one. The judge takes a replica for old until it has answered. The judge was left as it is.
+  All those reached its peers over 48 s after the restore, but for a dozen that were cancelled. So its wait had probably ended, and the last start was an ordinary one. The judge takes a replica for old until it has answered. The judge was left as it is.
 - **The earlier answer after `--accept-old-disk` was the judge's mistake.** The owner's word makes the next start an ordinary one, and the judge now knows that.
 - **Wrong guess: that writes had waited 32 s in a flood.** The scenario had given up, and the check's own last kill fell within the time that it judged.
 - **A contact may be dated 5 s late,** since links count silence in ticks. The story had allowed exactly 5 s, and now allows 10. With 120 phones it has not been run since.
