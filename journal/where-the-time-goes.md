@@ -132,3 +132,16 @@ Among the quickest 90% of unlimited pairs in the stamped run, a write waited on 
 - **An operation takes 141 µs, which is 3.9 times the limit,** though these machines are about a third slower than the one that set the limit. Signatures take 15% of it, sending 13, saving 13, the fold 12, assembling 12 and admitting 10. No part is large: see [the-path-stage-by-stage.md](the-path-stage-by-stage.md).
 - **0.16 cores allow 80 µs.** The slowest limited replica showed 650 operations a second, and all fall behind for as long as the peak lasts. Part of its cost is the lab's: each stop and start wakes all of its threads.
 - **The last are last** because their machines have no core to spare. Their replicas do the same work, and wait four times as long for a core and for a save.
+
+## A hundred replicas, old and new in turn
+
+This is `field --nodes 100 --seconds 30`, on a quiet machine of 32 cores, with random seeds. All six runs were `ok`.
+
+| | caf34bae | 4ec0c589 |
+| --- | --- | --- |
+| p99, ms | 1,047, 601 and 709 | 712, 749 and 730 |
+| a commit's p99, ms | 189, 82 and 94 | 146, 224 and 159 |
+| µs an operation | 118, 109 and 116 | 118, 119 and 118 |
+| bytes an operation | 845, 883 and 823 | 926, 988 and 952 |
+
+So the calm has gained nothing at this size, and takes an eighth more bytes. Commits may be slower. What has been removed is the costs that grew with the delay, and those show only in a large or slow network.
