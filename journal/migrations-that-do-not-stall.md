@@ -56,3 +56,9 @@ A stand-in does not know its state hash, and at first the status gave zeros. Two
 - A migration inside `BEGIN IMMEDIATE` scans under the write lock.
 - Streams of rows pause during a rebuild.
 - A crash during a rebuild may give rows other local rowids.
+
+## A row can come back unwritten
+
+**Wrong guess: that the rows which change are those that are written.** Under the lock, a scan at first read only the keys that later operations name. A revocation that cancels a delete brings a row back without naming it, and a change that fails on that row was then taken.
+So the scan also reads the rows that the fold has disturbed. If a verdict or the followed groups have changed, it reads every row again, under the lock. Other writes then wait, which is the lesser harm, and rare.
+Only the revocation has a test.

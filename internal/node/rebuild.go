@@ -116,7 +116,7 @@ func migrating(ctx context.Context, s *shown, request func() (replica.Result, er
 }
 
 // scanAhead runs a check of a schema change against the rows, if those are many, with no lock and no limit of time. A check
-// under the context that it returns reads only the rows that have been written since.
+// under the context that it returns reads only the rows that have changed since.
 func scanAhead(ctx context.Context, s *shown, check func(context.Context) error) (context.Context, error) {
 	latest := s.Current()
 	isLarge := latest.IsLarge()

@@ -12,10 +12,10 @@ import (
 )
 
 // Some changes of the schema must be put to every row of a table. That takes too long to do under the write lock,
-// so such a change is first run without the lock. The run that counts then reads only the rows that have been written since.
+// so such a change is first run without the lock. The run that counts then reads only the rows that have changed since.
 
-// passedScans has the position at which each scan has last found no row at fault. It is for one goroutine at a time.
-type passedScans map[scanName]int64
+// passedScans has the mark of the version in which each scan has last found no row at fault. It is for one goroutine at a time.
+type passedScans map[scanName]any
 
 // A scanName identifies a check of a table's rows.
 type scanName struct {
@@ -42,11 +42,14 @@ func (s *Scratch) scanRows(t *schema.Table, check string, query func(rows string
 		passed = nil
 	}
 	name := scanName{s.version.Catalog.Hash(), t.ID, check + query(rows)}
-	if position, hasPassed := passed[name]; hasPassed {
-		if keys, err = s.version.Device.WrittenSince(ctx, position, t.ID); err != nil {
+	if mark, hasPassed := passed[name]; hasPassed {
+		changed, isKnown, err := s.version.Device.ChangedSince(ctx, mark, t)
+		if err != nil {
 			return false, err
 		}
-		rows += " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
+		if isKnown {
+			keys, rows = changed, rows+" WHERE "+joinColumns(t, t.Key, " = ?", " AND ")
+		}
 	}
 	stmt, _, err := s.conn.db.Prepare(query(rows))
 	if err != nil {
@@ -62,7 +65,7 @@ func (s *Scratch) scanRows(t *schema.Table, check string, query func(rows string
 		err = cmp.Or(err, stmt.Reset())
 	}
 	if err = cmp.Or(err, stmt.Close()); err == nil && !found && passed != nil {
-		passed[name] = s.version.Device.Position()
+		passed[name] = s.version.Device.Mark()
 	}
 	return found, err
 }
