@@ -121,7 +121,7 @@ func (g *group) hasStopped(tag string, device op.Key) bool {
 
 func (g *group) addBlock(b block) {
 	if b.first != g.turns+1 && g.misplaced == nil {
-		g.misplaced = &b
+		g.misplaced = new(b)
 	}
 	g.checkSigner(b)
 	g.turns = max(g.turns, b.last)

@@ -1,11 +1,17 @@
 package decide
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -63,7 +69,10 @@ const slotsEach = 8
 
 func (s slot) actor() actor     { return actor(s / slotsEach) }
 func (s slot) pos() replica.Pos { return replica.Pos(s) + 2 } // The first term is at 1.
-func (s slot) tag() string      { return string(rune('A' + s)) }
+func (s slot) tag() string      { return tags[s : s+1] }
+
+// tags has a letter for each slot, counting from A.
+const tags = "ABCDEFGHIJKLMNOPQRSTUVWXYZ[\\]^_`abcdefghijklmnopqrstuvwx"
 
 // A slots is a set.
 type slots uint64
@@ -76,6 +85,14 @@ func (s slots) all(yield func(slot) bool) {
 }
 
 func slotsOf(a actor) slots { return (1<<slotsEach - 1) << (a * slotsEach) }
+
+// slotsOfKey is the slots of every actor that signs with an actor's key.
+func slotsOfKey(a actor) slots {
+	if a == desk || a == deskAgain {
+		return slotsOf(desk) | slotsOf(deskAgain)
+	}
+	return slotsOf(a)
+}
 
 type event struct {
 	past   slots
@@ -96,11 +113,25 @@ type rules struct {
 	ignoresRivals, ignoresQuorum, skipsFence, keepsAny bool
 }
 
+// A view is a set of events that a device could hold. An actor's next writes depend on nothing else, so they are worked out once.
+type view struct {
+	known       slots
+	isWorkedOut bool
+	moves       [actors][]event
+}
+
 type checker struct {
 	rules
 	events  [actors * slotsEach]event
 	written slots
 	writes  int
+
+	views   []view // each part of the history that is closed under ancestry; an event's views go when the event does
+	scratch group  // what groupOf returns
+
+	// shareOut, if it is set, has another checker explore a history that has more than sharedWrites writes.
+	shareOut func(last slot)
+	hasFound *atomic.Bool // The checkers of a search all stop at the first violation.
 
 	histories, handovers int
 	violation            string
@@ -108,29 +139,36 @@ type checker struct {
 
 func (c *checker) withPast(at slot) slots { return c.events[at].past | 1<<at }
 
-func (c *checker) isCancelled(at slot, known slots) bool {
+// cancelled is the events that the revocations among some events cancel.
+func (c *checker) cancelled(known slots) (gone slots) {
 	for r := range known.all {
-		if e := &c.events[r]; e.verb == revokes && e.target.key() == at.actor().key() && !e.keeps.has(at) {
-			return true
+		if e := &c.events[r]; e.verb == revokes {
+			gone |= slotsOfKey(e.target) &^ e.keeps
 		}
 	}
-	return false
+	return gone
 }
 
-func (c *checker) inCausalOrder(known slots) []slot {
-	return slices.SortedStableFunc(known.all, func(a, b slot) int {
-		return bits.OnesCount64(uint64(c.events[a].past)) - bits.OnesCount64(uint64(c.events[b].past))
-	})
-}
-
-// groupOf is what an audit makes of some events.
-func (c *checker) groupOf(known slots) *group {
-	g := newGroup("north")
-	g.addTerm(term{signed: signed{pos: 1, signer: lead.key()}, number: 1, decider: desk.key(), witness: office.key()})
-	for _, at := range c.inCausalOrder(known) {
-		if c.isCancelled(at, known) {
-			continue
+func (c *checker) inCausalOrder(order []slot, known slots) []slot {
+	size := func(at slot) int { return bits.OnesCount64(uint64(c.events[at].past)) }
+	for at := range known.all {
+		i := len(order)
+		for order = append(order, at); i > 0 && size(order[i-1]) > size(at); i-- {
+			order[i-1], order[i] = at, order[i-1]
 		}
+	}
+	return order
+}
+
+// groupOf is what an audit makes of some events. It is good until the next call.
+func (c *checker) groupOf(known slots) *group {
+	g := &c.scratch
+	clear(g.stops)
+	clear(g.unwitnessed)
+	*g = group{name: g.name, stops: g.stops, unwitnessed: g.unwitnessed, requests: g.requests[:0], blocks: g.blocks[:0]}
+	cancelled := c.cancelled(known)
+	g.addTerm(term{signed: signed{pos: 1, signer: lead.key()}, number: 1, decider: desk.key(), witness: office.key()})
+	for _, at := range c.inCausalOrder(make([]slot, 0, 16), known&^cancelled) {
 		switch e, by := &c.events[at], (signed{pos: at.pos(), signer: at.actor().key()}); e.verb {
 		case decides:
 			g.addBlock(block{signed: by, batch: at.tag(), first: int64(e.number), last: int64(e.number)})
@@ -155,21 +193,6 @@ func (c *checker) groupOf(known slots) *group {
 
 func (c *checker) precedes(earlier, later replica.Pos) bool {
 	return later > 1 && c.withPast(slot(later-2)).has(slot(earlier-2))
-}
-
-// eachView calls f with each set of events that a device could hold.
-func (c *checker) eachView(from actor, known, mustHave slots, f func(slots)) {
-	if from == actors {
-		if mustHave&^known == 0 {
-			f(known)
-		}
-		return
-	}
-	c.eachView(from+1, known, mustHave, f)
-	for at := range (c.written & slotsOf(from)).all {
-		known |= 1 << at
-		c.eachView(from+1, known, mustHave|c.events[at].past, f)
-	}
 }
 
 // pairMoves lists what a device's service would write.
@@ -247,14 +270,14 @@ func (c *checker) revocationOf(each cut, g *group) event {
 // judge checks the promise: no witnessed decision is cancelled, and each has all the earlier ones in its past, so no turn has two.
 // Unless a key runs twice, no history halts the group either.
 func (c *checker) judge() string {
-	var told []slot
+	told := make([]slot, 0, 16)
 	for at := range c.written.all {
 		if c.events[at].verb == witnesses {
 			told = append(told, c.events[at].of)
 		}
 	}
 	for _, a := range told {
-		if c.isCancelled(a, c.written) {
+		if c.cancelled(c.written).has(a) {
 			return "a witnessed decision is cancelled"
 		}
 		for _, b := range told {
@@ -272,37 +295,77 @@ func (c *checker) judge() string {
 	return ""
 }
 
-// isCanonical has each history explored once: by adding last the highest of the events that no other follows.
-func (c *checker) isCanonical(at slot, past slots) bool {
+// latest is the events that no other follows.
+func (c *checker) latest() slots {
 	var followed slots
 	for other := range c.written.all {
 		followed |= c.events[other].past
 	}
-	return (c.written&^followed&^past)>>at == 0
+	return c.written &^ followed
 }
 
-func (c *checker) explore() {
+// explore judges the history, which ends with an event, and every history that goes on from it.
+func (c *checker) explore(last slot) {
 	c.histories++
+	if c.events[last].verb == appoints {
+		c.handovers++
+	}
 	if problem := c.judge(); problem != "" {
 		c.violation = problem + ":" + c.tell()
+		c.hasFound.Store(true)
 	}
-	if c.writes == c.mostWrites {
-		return
+	if c.writes < c.mostWrites {
+		earlier := len(c.views)
+		for i := range earlier {
+			if known := c.views[i].known; c.events[last].past&^known == 0 {
+				c.views = append(c.views, view{known: known | 1<<last})
+			}
+		}
+		c.extend()
+		c.views = c.views[:earlier]
 	}
-	c.eachView(0, 0, 0, func(known slots) {
-		var g *group
-		for a := range actors {
-			own := c.written & slotsOf(a)
-			at := slot(int(a)*slotsEach + bits.OnesCount64(uint64(own)))
-			if c.violation != "" || own&^known != 0 || at.actor() != a || a == deskAgain && !c.hasTwin || !c.isCanonical(at, known) || !c.canHold(a, known) {
+}
+
+// extend explores each history that has one more event. A history is reached once: by adding last the highest of its latest events.
+func (c *checker) extend() {
+	latest := c.latest()
+	for a := range actors {
+		own := c.written & slotsOf(a)
+		at := slot(int(a)*slotsEach + bits.OnesCount64(uint64(own)))
+		if at.actor() != a || a == deskAgain && !c.hasTwin {
+			continue
+		}
+		mustHold := own | latest>>at<<at
+		for i := range len(c.views) {
+			if v := &c.views[i]; mustHold&^v.known == 0 {
+				for _, e := range c.movesOf(a, v) {
+					c.move(at, e)
+				}
+			}
+		}
+	}
+}
+
+// movesOf lists what an actor may write next, if it holds a view that has all its own events.
+func (c *checker) movesOf(a actor, v *view) []event {
+	if !v.isWorkedOut {
+		g := c.groupOf(v.known)
+		for each := range actors {
+			if !c.canHold(each, v.known) {
 				continue
 			}
-			if g == nil {
-				g = c.groupOf(known)
+			moves := c.pairMoves(each, g)
+			if each == lead || each == chief {
+				moves = append(moves, c.superiorMoves(each, v.known, g)...)
 			}
-			c.move(at, known, g)
+			for i := range moves {
+				moves[i].past = v.known
+			}
+			v.moves[each] = moves
 		}
-	})
+		v.isWorkedOut = true
+	}
+	return v.moves[a]
 }
 
 // canHold reports whether an actor could hold just some events: a revoked device that has heard writes nothing, and nobody
@@ -317,27 +380,53 @@ func (c *checker) canHold(a actor, known slots) bool {
 	return true
 }
 
-func (c *checker) move(at slot, known slots, g *group) {
-	moves := c.pairMoves(at.actor(), g)
-	if at.actor() == lead || at.actor() == chief {
-		moves = append(moves, c.superiorMoves(at.actor(), known, g)...)
+func (c *checker) move(at slot, e event) {
+	if c.hasFound.Load() || e.verb == asks && c.requests() == 2 {
+		return
 	}
-	for _, e := range moves {
-		if c.violation != "" || e.verb == asks && c.requests() == 2 {
-			continue
-		}
-		writes := c.writes
-		if e.verb != passes {
-			c.writes++
-		}
-		if e.verb == appoints {
-			c.handovers++
-		}
-		e.past = known
-		c.events[at], c.written = e, c.written|1<<at
-		c.explore()
-		c.events[at], c.written, c.writes = event{}, c.written&^(1<<at), writes
+	writes := c.writes
+	if e.verb != passes {
+		c.writes++
 	}
+	c.events[at], c.written = e, c.written|1<<at
+	if c.shareOut != nil && c.writes > sharedWrites {
+		c.shareOut(at)
+	} else {
+		c.explore(at)
+	}
+	c.events[at], c.written, c.writes = event{}, c.written&^(1<<at), writes
+}
+
+// sharedWrites is how many writes a history may have before a goroutine of its own takes it on.
+const sharedWrites = 3
+
+// search explores every history, on several cores. It returns the first violation that any finds.
+func search(r rules) *checker {
+	root := &checker{rules: r, views: []view{{}}, scratch: *newGroup("north"), hasFound: new(atomic.Bool)}
+	var parts []*checker
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	root.shareOut = func(last slot) {
+		part := &checker{
+			rules: r, events: root.events, written: root.written, writes: root.writes,
+			views: slices.Clone(root.views), scratch: *newGroup("north"), hasFound: root.hasFound,
+		}
+		parts = append(parts, part)
+		workers.Go(func() error {
+			part.explore(last)
+			part.views = nil
+			return nil
+		})
+	}
+	root.histories++ // the empty one
+	root.extend()
+	workers.Wait()
+	for _, part := range parts {
+		root.histories += part.histories
+		root.handovers += part.handovers
+		root.violation = cmp.Or(root.violation, part.violation)
+	}
+	return root
 }
 
 func (c *checker) requests() (count int) {
@@ -351,7 +440,7 @@ func (c *checker) requests() (count int) {
 
 func (c *checker) tell() string {
 	var story strings.Builder
-	for _, at := range c.inCausalOrder(c.written) {
+	for _, at := range c.inCausalOrder(nil, c.written) {
 		e := &c.events[at]
 		fmt.Fprintf(&story, "\n%d: the %s %s", at, actorNames[at.actor()], verbNames[e.verb])
 		if e.verb == witnesses || e.verb == stops {
@@ -362,15 +451,21 @@ func (c *checker) tell() string {
 	return story.String()
 }
 
+// collectSeldom lets the heap grow to 100 MB. A search keeps next to nothing, so the collector would otherwise run all the time.
+func collectSeldom(t *testing.T) {
+	before := debug.SetGCPercent(2500)
+	t.Cleanup(func() { debug.SetGCPercent(before) })
+}
+
 func TestNoHandoverChangesAnAnswer(t *testing.T) {
+	collectSeldom(t)
 	for name, r := range map[string]rules{
 		"with two superiors":             {mostWrites: long.Count(8, 6)},
 		"with a decider that runs twice": {mostWrites: long.Count(7, 5), hasTwin: true, needsWitness: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := &checker{rules: r}
-			c.explore()
+			c := search(r)
 			t.Logf("%d histories of up to %d writes, of which %d end with a new term", c.histories, r.mostWrites, c.handovers)
 			if c.violation != "" || c.handovers == 0 {
 				t.Error(c.violation)
@@ -380,6 +475,7 @@ func TestNoHandoverChangesAnAnswer(t *testing.T) {
 }
 
 func TestTheModelFindsEachMissingSafeguard(t *testing.T) {
+	collectSeldom(t)
 	for want, r := range map[string]rules{
 		"two terms have one number":         {mostWrites: 7, ignoresRivals: true},
 		"a witnessed decision is cancelled": {mostWrites: 4, ignoresQuorum: true},
@@ -394,8 +490,7 @@ func TestTheModelFindsEachMissingSafeguard(t *testing.T) {
 				long.Test(t)
 			}
 			t.Parallel()
-			c := &checker{rules: r}
-			c.explore()
+			c := search(r)
 			if t.Log(c.violation); !strings.Contains(c.violation, want) {
 				t.Errorf("none of %d histories shows it", c.histories)
 			}
