@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/record"
@@ -11,17 +12,26 @@ import (
 // giveUp is how long, in microseconds, a replica waits for its peers after a start. It is the protocol's StartPatience.
 const giveUp = 4_500_000
 
+// saysRestored is in the refusal of a replica that waits because its disk is old or empty.
+const saysRestored = "has been restored"
+
 // judgeStarts checks the first reads and the first writes after each start.
 func (e *epoch) judgeStarts() {
 	var start *record.Event
 	synced := false
 	isOld := e.beganWithARestore() // and has not answered since. Such a replica never gives up
 	wrote := map[string]bool{}     // by partition
+	// A restored replica can end its wait, and be stopped before it has answered. Its next start is then an ordinary one. So its
+	// first answer is held to oldAt: its first start, or the last after which it has said that it is restored.
+	var oldAt *record.Event
 	for _, ev := range e.events {
 		if ev.Kind == record.Start {
-			start = ev
+			start, oldAt = ev, cmp.Or(oldAt, ev)
 			synced = false
 			clear(wrote)
+		}
+		if ev.Kind == record.Read && strings.Contains(ev.Name, saysRestored) {
+			oldAt = start
 		}
 		// The owner's word to a stopped replica makes its next start an ordinary one, which may give up on its peers.
 		isOld = isOld && (ev.Kind != record.Word || ev.Name != record.Unasked)
@@ -41,9 +51,12 @@ func (e *epoch) judgeStarts() {
 		case !ev.Synced && !waited:
 			isOld = false
 			e.judgeEarlyRead(start, ev)
-		case ev.Synced || isOld:
-			synced, isOld = ev.Synced, false
+		case ev.Synced:
+			synced, isOld = true, false
 			e.judgeCatchUp(start, ev)
+		case isOld:
+			isOld = false
+			e.judgeCatchUp(oldAt, ev)
 		}
 	}
 }
