@@ -142,8 +142,11 @@ func run(t *testing.T, c local.Config) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report.Print(t.Output())
-	if !report.OK() {
-		t.Error("a promise was broken; -artifacts keeps the records")
+	if report.OK() {
+		report.Print(t.Output())
+		return
 	}
+	t.Error("a promise was broken; -artifacts keeps the records")
+	report.PrintBroken(t.Output())
+	local.Explain(t.Output(), c, report)
 }

@@ -108,7 +108,7 @@ func New(c Config) (*Agent, error) {
 	if a.Record, err = record.Create(c.Out, c.Clock); err != nil {
 		return nil, err
 	}
-	if a.log, err = os.OpenFile(filepath.Join(c.Out, "serve.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644); err != nil {
+	if a.log, err = os.OpenFile(filepath.Join(c.Out, logFile), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644); err != nil {
 		return nil, err
 	}
 	a.Liar = &liar.Liar{World: c.World, Index: c.Index, Record: a.Record, Rand: a.rand("liar")}
@@ -369,22 +369,6 @@ func (a *Agent) Verify(ctx context.Context) error {
 		err = fmt.Errorf("verify is not ok: %q", got.Result.Problems)
 	}
 	return err
-}
-
-// Diagnose saves the replica's status, metrics and goroutines beside its record, for whoever looks into a stall.
-func (a *Agent) Diagnose(ctx context.Context) {
-	s := a.current.Load()
-	if s == nil {
-		return
-	}
-	ctx, done := s.within(ctx, patience)
-	defer done()
-	var report []byte
-	for _, call := range []string{"GET /v1/status", "GET /metrics", "GET /debug/pprof/goroutine?debug=1"} {
-		answer, _ := s.API.Fetch(ctx, call, nil)
-		report = fmt.Appendf(report, "--- %s\n%s\n", call, answer)
-	}
-	os.WriteFile(filepath.Join(a.Out, fmt.Sprintf("stall-%.0f.txt", a.Clock().Seconds())), report, 0o644)
 }
 
 // Close kills the replica, and ends the record.

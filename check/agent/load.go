@@ -251,6 +251,7 @@ func (a *Agent) Finish(ctx context.Context) {
 	if s == nil {
 		return
 	}
+	a.keepStatus(ctx, s)
 	small := a.query(ctx, s, app.Diary, record.Event{Kind: record.Read}, map[string]any{})
 	a.Record.Add(small)
 	streams, done := s.within(ctx, patience)

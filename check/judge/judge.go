@@ -23,9 +23,10 @@ import (
 
 // A Report is the verdict.
 type Report struct {
-	Checked map[record.Promise]int      // how often each promise was put to the test
-	Broken  map[record.Promise][]string // the evidence
-	Figures map[string]int
+	Checked  map[record.Promise]int      // how often each promise was put to the test
+	Broken   map[record.Promise][]string // the evidence
+	Figures  map[string]int
+	Culprits map[int]bool // the replicas at which a promise was broken
 
 	mu sync.Mutex
 }
@@ -39,6 +40,7 @@ func (r *Report) hold(p record.Promise, ok bool, replica int, at int64, format s
 	defer r.mu.Unlock()
 	r.Checked[p]++
 	if !ok {
+		r.Culprits[replica] = true
 		r.Broken[p] = append(r.Broken[p], fmt.Sprintf("replica %d at %.3f s: ", replica, float64(at)/1e6)+fmt.Sprintf(format, args...))
 	}
 	return ok
@@ -63,20 +65,29 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	for _, p := range record.Promises {
-		switch broken := r.Broken[p]; {
-		case len(broken) > 0:
-			fmt.Fprintf(w, "%-13s BROKEN %d times in %d\n", p, len(broken), r.Checked[p])
-			for i, evidence := range broken {
-				if p == record.Recovers { // A panic's stack is printed whole, since the records may not be kept.
-					fmt.Fprintf(w, "    %s\n", evidence)
-				} else if i < 4 {
-					fmt.Fprintf(w, "    %.6000s\n", evidence)
-				}
-			}
+		switch {
 		case r.Checked[p] == 0:
 			fmt.Fprintf(w, "%-13s not put to the test\n", p)
-		default:
+		case len(r.Broken[p]) == 0:
 			fmt.Fprintf(w, "%-13s held %d times\n", p, r.Checked[p])
+		}
+	}
+	r.PrintBroken(w)
+}
+
+// PrintBroken writes only the promises that were broken, with the first evidence against each.
+func (r *Report) PrintBroken(w io.Writer) {
+	for _, p := range record.Promises {
+		broken := r.Broken[p]
+		if len(broken) > 0 {
+			fmt.Fprintf(w, "%-13s BROKEN %d times in %d\n", p, len(broken), r.Checked[p])
+		}
+		for i, evidence := range broken {
+			if p == record.Recovers { // A panic's stack is printed whole, since the records may not be kept.
+				fmt.Fprintf(w, "    %s\n", evidence)
+			} else if i < 4 {
+				fmt.Fprintf(w, "    %.6000s\n", evidence)
+			}
 		}
 	}
 }
@@ -117,7 +128,7 @@ func Folders(dirs ...string) (*Report, error) {
 
 // Judge judges the records of all the replicas, given in any order.
 func Judge(records [][]record.Event) (*Report, error) {
-	j := &judge{Report: &Report{Checked: map[record.Promise]int{}, Broken: map[record.Promise][]string{}, Figures: map[string]int{}}}
+	j := &judge{Report: &Report{Checked: map[record.Promise]int{}, Broken: map[record.Promise][]string{}, Figures: map[string]int{}, Culprits: map[int]bool{}}}
 	if err := j.load(records); err != nil {
 		return nil, err
 	}

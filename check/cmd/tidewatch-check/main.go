@@ -167,7 +167,7 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		c.Size.Tactics = tactic
 		c.Out = filepath.Join(out, strings.ReplaceAll(c.Size.Tactics, " ", "-"))
 		played++
-		if failed := verdict(local.Run(ctx, c)); failed != nil {
+		if failed := runAndJudge(ctx, c); failed != nil {
 			err = errors.Join(err, fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, failed))
 		}
 	}
@@ -252,7 +252,7 @@ func runLocal(ctx context.Context, flags *flag.FlagSet, args []string, c *local.
 			return err
 		}
 	}
-	if err := verdict(local.Run(ctx, *c)); err != nil {
+	if err := runAndJudge(ctx, *c); err != nil {
 		return fmt.Errorf("seed %d, records in %s: %w", c.Seed, c.Out, err)
 	}
 	cleanUp()
@@ -359,6 +359,14 @@ func judgeFolders(_ context.Context, flags *flag.FlagSet, args []string) error {
 		return errors.New("judge needs the folder of each replica's record")
 	}
 	return verdict(judge.Folders(flags.Args()...))
+}
+
+func runAndJudge(ctx context.Context, c local.Config) error {
+	report, err := local.Run(ctx, c)
+	if err = verdict(report, err); errors.Is(err, errBroken) {
+		local.Explain(os.Stdout, c, report)
+	}
+	return err
 }
 
 func verdict(report *judge.Report, err error) error {
