@@ -96,6 +96,7 @@ type session struct {
 	live   atomic.Uint32 // the digest of the live query's result
 	status atomic.Pointer[replica.Status]
 	stream atomic.Int64 // the last position on the change stream
+	shown  sync.Map     // has the ids of the operations on that stream, as keys
 }
 
 // New opens the record, and carries on from it if it is not empty.

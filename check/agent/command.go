@@ -166,6 +166,10 @@ func (a *Agent) Shows(ctx context.Context, op wire.ID) bool {
 	if s == nil {
 		return false
 	}
+	// On a busy machine, a lookup of an operation with thousands of grants can outlast its second every time.
+	if _, isShown := s.shown.Load(op.String()); isShown {
+		return true
+	}
 	ctx, done := s.within(ctx, time.Second)
 	defer done()
 	answer, err := s.lookUp(ctx, op)

@@ -24,6 +24,7 @@ func (a *Agent) followChanges(s *session) {
 		last = max(last, change.Position)
 		a.cursor = last
 		a.Record.Add(event)
+		s.shown.Store(change.Op, true)
 		s.stream.Store(int64(last))
 	})
 }
