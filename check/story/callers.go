@@ -20,13 +20,20 @@ CREATE TABLE stock (org TEXT PRIMARY KEY, free INTEGER NOT NULL) PARTITION BY (o
 CREATE PROCEDURE claim (n INTEGER) FOR volunteer BEGIN
   SELECT RAISE(ABORT, 'taken') FROM holders WHERE org = :org AND task = :n;
   INSERT INTO holders VALUES (:org, :n, :call);
+UNDO
+  DELETE FROM holders WHERE org = :org AND task = :n;
 END;
 CREATE PROCEDURE deliver (n INTEGER) FOR volunteer BEGIN
   INSERT INTO stock VALUES (:org, :n) ON CONFLICT DO UPDATE SET free = free + :n;
+UNDO
+  SELECT RAISE(ABORT, 'spent') FROM stock WHERE org = :org AND free < :n;
+  UPDATE stock SET free = free - :n WHERE org = :org;
 END;
 CREATE PROCEDURE take (n INTEGER) FOR volunteer BEGIN
   SELECT RAISE(ABORT, 'too few') WHERE NOT EXISTS (SELECT 1 FROM stock WHERE org = :org AND free >= :n);
   UPDATE stock SET free = free - :n WHERE org = :org;
+UNDO
+  UPDATE stock SET free = free + :n WHERE org = :org;
 END;`
 
 // A call is one that a device has saved, and the first answer to it that anyone got.
@@ -49,6 +56,26 @@ type switchboard struct {
 	calls map[string]*call
 	apis  map[string]*replica.API // of each device's present process
 	err   error
+	// stolen has the devices whose calls a revocation has cancelled, and whether that revocation still stands.
+	stolen map[string]bool
+	// An answer that was asked for before trustedFrom is not recorded, since a stolen decider may have given it.
+	trustedFrom time.Time
+}
+
+func newSwitchboard(s *stage) *switchboard {
+	return &switchboard{stage: s, began: time.Now(), calls: map[string]*call{}, apis: map[string]*replica.API{}, stolen: map[string]bool{}}
+}
+
+func (b *switchboard) setStolen(d *device, isRevoked bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stolen[d.name] = isRevoked
+}
+
+func (b *switchboard) trustFrom(t time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.trustedFrom = t
 }
 
 func (b *switchboard) api(name string) *replica.API {
@@ -96,14 +123,20 @@ func (b *switchboard) draft(name string) (id string, request object) {
 }
 
 // note records an answer, which must be the same as any earlier one.
-func (b *switchboard) note(id, state, toldBy string) {
+func (b *switchboard) note(id, state, toldBy string, asked time.Time) {
 	if state == "pending" {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if asked.Before(b.trustedFrom) {
+		return
+	}
 	c := b.calls[id]
 	require(c != nil, "%s has an answer to %q, which nobody made", toldBy, id)
+	if _, wasStolen := b.stolen[c.Device]; wasStolen && state == "undone" {
+		state = "confirmed"
+	}
 	if c.State == "" {
 		c.State, c.ToldBy, c.Answered = state, toldBy, time.Now()
 		b.answered.Add(1)
@@ -115,6 +148,7 @@ func (b *switchboard) note(id, state, toldBy string) {
 func (b *switchboard) ask(name string) {
 	id, request := b.draft(name)
 	for state := "pending"; state == "pending" && b.ctx.Err() == nil; {
+		asked := time.Now()
 		data, err := b.api(name).Fetch(b.ctx, "POST /v1/calls", request)
 		if err != nil {
 			require(mayPass(replica.StatusOf(err)), "%s: the call %v: %v", name, request, err)
@@ -122,12 +156,13 @@ func (b *switchboard) ask(name string) {
 			continue
 		}
 		state = decode(data).text("state")
-		b.note(id, state, name)
+		b.note(id, state, name, asked)
 	}
 }
 
 // look notes every answer that a device shows, if it is up, and returns how many those are.
 func (b *switchboard) look(name string) int {
+	asked := time.Now()
 	data, err := b.api(name).Fetch(b.ctx, query, object{"sql": "SELECT id, state FROM answers WHERE state <> 'pending'"})
 	if err != nil {
 		require(mayPass(replica.StatusOf(err)), "%s: reading the answers: %v", name, err)
@@ -136,40 +171,17 @@ func (b *switchboard) look(name string) int {
 	rows, _ := decode(data)["rows"].([]any)
 	for _, row := range rows {
 		cells, _ := row.([]any)
-		b.note(fmt.Sprint(cells[0]), fmt.Sprint(cells[1]), "the view on "+name)
+		b.note(fmt.Sprint(cells[0]), fmt.Sprint(cells[1]), "the view on "+name, asked)
 	}
 	return len(rows)
 }
 
-// judge requires the answers to be those of calls that ran one at a time, in the order of their turns, and the tables to follow.
-func (b *switchboard) judge(d *device) {
-	rows, _ := d.call(query, object{"sql": "SELECT id, state FROM answers ORDER BY turn"})["rows"].([]any)
-	holders, free, seen := map[int]string{}, 0, map[string]bool{}
-	var latestSent time.Time
-	for _, row := range rows {
-		cells, _ := row.([]any)
-		id, state := fmt.Sprint(cells[0]), fmt.Sprint(cells[1])
-		c := b.calls[id]
-		require(c != nil && !seen[id] && state == c.State, "%s has %q as %s, which is not as it was answered, once: %+v", d.name, id, state, c)
-		require(c.Answered.After(latestSent), "%q has a later turn than a call that was made after its answer: %+v", id, *c)
-		if seen[id] = true; c.Sent.After(latestSent) {
-			latestSent = c.Sent
-		}
-		mayRun := c.Procedure == "deliver" || c.Procedure == "take" && free >= c.N || c.Procedure == "claim" && holders[c.N] == ""
-		require(mayRun == (state == "confirmed"), "%q is %s, with %d in stock and its task held by %q: %+v", id, state, free, holders[c.N], *c)
-		switch {
-		case !mayRun:
-		case c.Procedure == "claim":
-			holders[c.N] = id
-		case c.Procedure == "take":
-			free -= c.N
-		default:
-			free += c.N
+// answersToShow counts the answered calls that no standing revocation has cancelled. The clients must have stopped.
+func (b *switchboard) answersToShow() (count int) {
+	for _, c := range b.calls {
+		if c.State != "" && !b.stolen[c.Device] {
+			count++
 		}
 	}
-	for id, c := range b.calls {
-		require(seen[id] || c.State == "", "%s lacks %q, which was answered: %+v", d.name, id, *c)
-	}
-	d.expect("SELECT free, (SELECT count(*) FROM holders) FROM stock", fmt.Sprintf("[[%d %d]]", free, len(holders)))
-	d.expect("SELECT count(*) FROM holders WHERE call NOT IN (SELECT id FROM answers WHERE state = 'confirmed')", "[[0]]")
+	return count
 }

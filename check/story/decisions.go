@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"tidewatch.example/tidewatch/check/replica"
 )
 
 var decisionStories = []Story{
@@ -17,7 +15,7 @@ var decisionStories = []Story{
 // An office is a group whose devices all link to the founder. Its lead appoints a decider and a witness.
 type office struct {
 	*switchboard
-	founder, lead    *device
+	founder, lead    *device // the lead is the one that made the last appointment
 	decider, witness *device
 	callers          []*device
 	desks            int // how many devices have been enrolled to decide or witness
@@ -30,12 +28,14 @@ func (o *office) restart(d *device, flags ...string) {
 }
 
 // newDesk starts a device that can be appointed, and whose disk can be rolled back.
-func (o *office) newDesk() *device {
+func (o *office) newDesk() *device { return o.newDeskOf(o.lead) }
+
+func (o *office) newDeskOf(lead *device) *device {
 	o.desks++
 	d := o.device(fmt.Sprint("desk ", o.desks))
 	d.moveToImage()
-	o.lead.grant(d, "volunteer", "north")
-	d.run("import", o.file("import.ops", o.lead.fetch("POST /v1/export", object{"key": d.key})))
+	lead.grant(d, "volunteer", "north")
+	d.run("import", o.file("import.ops", lead.fetch("POST /v1/export", object{"key": d.key})))
 	o.restart(d)
 	d.awaitStatus("synced", "true")
 	return d
@@ -78,7 +78,7 @@ func (o *office) rollBack(d *device) {
 	o.connect(d)
 	for range 12 {
 		id, request := o.draft(away.name)
-		o.note(id, away.call("POST /v1/calls", request).text("state"), away.name)
+		o.note(id, away.call("POST /v1/calls", request).text("state"), away.name, time.Now())
 	}
 	o.look(d.name)
 	d.link(o.founder)
@@ -153,8 +153,11 @@ func (o *office) restartAll(devices []*device) {
 	}
 }
 
-func decisionsUnderLoad(s *stage) {
-	o := &office{switchboard: &switchboard{stage: s, began: time.Now(), calls: map[string]*call{}, apis: map[string]*replica.API{}}}
+func decisionsUnderLoad(s *stage) { runOffice(s, (*office).faults) }
+
+// runOffice has callers race while each of some faults strikes, and then judges their answers.
+func runOffice(s *stage, listFaults func(*office) map[string]func()) {
+	o := &office{switchboard: newSwitchboard(s)}
 	defer func() {
 		s.end()
 		o.clients.Wait()
@@ -175,7 +178,7 @@ func decisionsUnderLoad(s *stage) {
 	}
 	o.appoint(o.newDesk(), o.newDesk())
 	o.awaitAnswers()
-	faults := o.faults()
+	faults := listFaults(o)
 	for _, name := range shuffled(rand.New(rand.NewPCG(s.Seed, 0)), slices.Sorted(maps.Keys(faults))) {
 		must(wrap(name, attempt(func() {
 			faults[name]()
@@ -185,12 +188,13 @@ func decisionsUnderLoad(s *stage) {
 	o.stopping.Store(true)
 	o.clients.Wait()
 	must(o.failure())
+	undoings := 0
 	for _, d := range append(o.callers, o.lead, o.decider, o.witness) {
 		d.await("SELECT count(*) FROM answers WHERE state = 'pending'", "[[0]]")
-		s.eventually(func() { require(int64(o.look(d.name)) >= o.answered.Load(), "%s lacks answers", d.name) })
-		o.judge(d)
+		s.eventually(func() { require(o.look(d.name) >= o.answersToShow(), "%s lacks answers", d.name) })
+		undoings = o.judge(d)
 	}
 	report := o.lead.call("POST /v1/decisions/verify", object{"group": "north"})
 	require(report.text("result", "ok") == "true", "the decisions do not replay: %v", report)
-	fmt.Printf("        %d calls were answered, by %d desks\n", o.answered.Load(), o.desks)
+	fmt.Printf("        %d calls were answered, by %d desks, and %d were undone\n", o.answered.Load(), o.desks, undoings)
 }

@@ -3,6 +3,7 @@ package story
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,11 +49,12 @@ type moment struct {
 // A warehouse has clerks write while a reader copies a hub's rows, and another client queries the same rows.
 type warehouse struct {
 	*stage
-	hub      *device
-	api      atomic.Pointer[replica.API] // of the hub's present run
-	stopping atomic.Bool
-	clients  sync.WaitGroup
-	copy     rowCopy
+	founder, hub *device
+	hubFlags     []string                    // of serve
+	api          atomic.Pointer[replica.API] // of the hub's present run
+	stopping     atomic.Bool
+	clients      sync.WaitGroup
+	copy         rowCopy
 
 	mu              sync.Mutex
 	copied, queried map[moment]string
@@ -141,12 +143,25 @@ func (w *warehouse) awaitMatch(after string) (matches int) {
 }
 
 func copyUnderLoad(s *stage) {
+	w := newWarehouse(s)
+	random := rand.New(rand.NewPCG(s.Seed, 99))
+	matches := w.run(func() { w.readStream(random) }, func() {})
+	require(w.copy.Resumptions.Load() > 0, "the stream was never resumed")
+	fmt.Printf("        %d of %d marks were compared; the stream was resumed %d times, and refused %d times\n", matches, len(w.copied), w.copy.Resumptions.Load(), w.refusals())
+}
+
+func newWarehouse(s *stage) *warehouse {
 	founder := s.found(wards)
-	w := &warehouse{stage: s, hub: founder.enrol("hub", "member", "*"), copied: map[moment]string{}, queried: map[moment]string{}}
+	return &warehouse{stage: s, founder: founder, hub: founder.enrol("hub", "member", "*"), copied: map[moment]string{}, queried: map[moment]string{}}
+}
+
+// run repeats a reader's step while the hub goes through its faults, and calls alsoStrike after each. It returns how many marks were compared.
+func (w *warehouse) run(read, alsoStrike func()) (matches int) {
+	s, founder := w.stage, w.founder
 	defer w.clients.Wait()
 	defer s.end()
 	restart := func(flags ...string) {
-		w.hub.restart(append(flags, "--peer", founder.Listen)...)
+		w.hub.restart(slices.Concat(flags, w.hubFlags, []string{"--peer", founder.Listen})...)
 		w.api.Store(w.hub.API)
 	}
 	w.hub.kill()
@@ -161,8 +176,7 @@ func copyUnderLoad(s *stage) {
 	for n := range 3 {
 		thief.write(fmt.Sprintf("WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 7999) INSERT INTO bulk SELECT 'north', %d + i FROM n", 8000*n))
 	}
-	random := rand.New(rand.NewPCG(s.Seed, 99))
-	w.repeat(func() { w.readStream(random) })
+	w.repeat(read)
 	w.repeat(w.query)
 
 	var revocation string
@@ -192,16 +206,13 @@ func copyUnderLoad(s *stage) {
 		{"damage", func() { w.hub.damage("label "); restart() }},
 	} {
 		step.do()
+		alsoStrike()
 		time.Sleep(time.Second)
 		w.awaitMatch(fmt.Sprint("step ", n, ", ", step.name))
 	}
 	require(refusable == 0, "the stream was refused %d times after mere kills, revocations and migrations", refusable)
-	matches := w.awaitMatch("the last step")
-	w.stopping.Store(true)
-	s.end()
-	w.clients.Wait()
-	require(w.copy.Resumptions.Load() > 0, "the stream was never resumed")
-	fmt.Printf("        %d of %d marks were compared; the stream was resumed %d times, and refused %d times\n", matches, len(w.copied), w.copy.Resumptions.Load(), w.refusals())
+	defer w.stopping.Store(true)
+	return w.awaitMatch("the last step")
 }
 
 func (w *warehouse) refusals() int { return int(w.copy.Refusals.Load()) }

@@ -182,7 +182,7 @@ func eclipses(ctx context.Context, flags *flag.FlagSet, args []string) error {
 }
 
 func stories(ctx context.Context, flags *flag.FlagSet, args []string) error {
-	return play(ctx, flags, args, func() []story.Story { return story.All })
+	return play(ctx, flags, args, func() []story.Story { return slices.Concat(story.Long, story.All) })
 }
 
 func values(ctx context.Context, flags *flag.FlagSet, args []string) error {
