@@ -66,7 +66,11 @@ func TestTheAppIsInstalledJoinsByALinkAndStartsOffline(t *testing.T) {
 	phone.See("paste the invitation here")
 	join(link)
 	phone.See("That invitation has been used already")
-	join(laptop("invite", "volunteer", "north", "--link", site.URL))
+	// A message has put spaces round this link, and broken it into lines.
+	link = laptop("invite", "volunteer", "north", "--link", site.URL)
+	phone.Open(site.URL).Enter("Invitation", "  "+link[:len(link)-40]+"\n"+link[len(link)-40:]+" ")
+	phone.Enter("Your name", "Vera Lind")
+	phone.Press("Join")
 	phone.See("Up to date", "26 places")
 }
 

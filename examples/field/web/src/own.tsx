@@ -52,8 +52,9 @@ export function Joined({ replica, children }: { replica: Replica; children: Reac
     addEventListener("hashchange", () => setTicket(takeTicket()));
   }, [replica]);
 
+  // A message that carries the invitation may have put spaces round it, or broken it into lines.
   async function join({ invitation, name }: Record<string, string>) {
-    await replica.join(invitation!.split(ticketPrefix).at(-1)!, { name }).catch((error) => {
+    await replica.join(invitation!.split(ticketPrefix).at(-1)!.replace(/\s|%20/g, ""), { name }).catch((error) => {
       const isAway = error instanceof TidewatchError && error.code === "timeout";
       throw isAway ? "The device that invited you is out of reach. Get on its network, allow this site to use that if you are asked, and try again." : error;
     });

@@ -3,8 +3,8 @@
 import { Minus, Plus, X } from "lucide-react";
 import { Component, type FormEvent, type ReactNode, useEffect, useRef, useState } from "react";
 import { createPortal } from "react-dom";
-import { TidewatchError } from "tidewatch/index";
 
+import { explain, type Explained } from "./explain";
 import { closeOnBack } from "./gestures";
 
 /** Keeps what cannot be shown from blanking the rest of the app. Other devices write the rows, and some of them lie. */
@@ -47,50 +47,49 @@ export function Sheet({ title, note, onClose, children }: { title: string; note?
           <button className="round" aria-label="Close" onClick={leave}><X /></button>
         </header>
         {children}
-        {isAsking && (
-          <Sheet title="Discard what you have typed?" onClose={() => setAsking(false)}>
-            <button className="primary" onClick={() => setAsking(false)}>Keep writing</button>
-            <button className="danger" onClick={onClose}>Discard it</button>
-          </Sheet>
-        )}
+        {isAsking && <DiscardQuestion onKeep={() => setAsking(false)} onDiscard={onClose} />}
       </div>
     </dialog>,
     document.body,
   );
 }
 
-const explanations: Record<string, string> = {
-  forbidden: "You are not allowed to change that.",
-  allowance_spent: "This phone has used up its allowance. Ask your coordinator for a top-up.",
-  catching_up: "This phone is still catching up. Try again in a moment.",
-  disk_full: "This phone has no room left.",
-  unreachable: "The app cannot reach this phone's database.",
-  ticket_wrong: "That is not a whole invitation. Scan or paste it again.",
-  ticket_used: "That invitation has been used already. Ask for a new one.",
-  ticket_void: "That invitation has been withdrawn. Ask for a new one.",
-  ticket_expired: "That invitation has expired. Ask for a new one.",
-};
-
-function explain(error: unknown): string {
-  if (!(error instanceof TidewatchError)) return String(error);
-  return `${explanations[error.code] ?? `That did not work: ${error.message}.`} ${error.maybeSaved ? "It may have been saved." : "Nothing was changed."}`;
-}
-
 /** Runs what a button does, and keeps its failure to show beside it. */
 export function useAttempt(): [attempt: (action: () => Promise<unknown>) => Promise<void>, problem: ReactNode, busy: boolean] {
-  const [problem, setProblem] = useState<string>();
+  const [problem, setProblem] = useState<Explained>();
   const [busy, setBusy] = useState(false);
   async function attempt(action: () => Promise<unknown>) {
     setBusy(true);
     await action().then(() => setProblem(undefined), (error) => setProblem(explain(error)));
     setBusy(false);
   }
-  return [attempt, problem && <p className="banner bad" role="alert">{problem}</p>, busy];
+  const banner = problem && (
+    <div className="banner bad" role="alert">{problem.text}{problem.details && <details><summary>Details</summary>{problem.details}</details>}</div>
+  );
+  return [attempt, banner, busy];
+}
+
+function DiscardQuestion({ onKeep, onDiscard }: { onKeep(): void; onDiscard(): void }) {
+  return (
+    <Sheet title="Discard what you have typed?" onClose={onKeep}>
+      <button className="primary" onClick={onKeep}>Keep writing</button>
+      <button className="danger" onClick={onDiscard}>Discard it</button>
+    </Sheet>
+  );
+}
+
+interface FormProps {
+  action: string;
+  onSubmit(fields: Record<string, string>): Promise<unknown>;
+  /** For a form that is only a part of its sheet. It gets a button, which asks before it discards a draft. */
+  onCancel?(): void;
+  children?: ReactNode;
 }
 
 /** A form whose button cannot be pressed twice. */
-export function Form({ action, onSubmit, children }: { action: string; onSubmit(fields: Record<string, string>): Promise<unknown>; children?: ReactNode }) {
+export function Form({ action, onSubmit, onCancel, children }: FormProps) {
   const [attempt, problem, busy] = useAttempt();
+  const [isAsking, setAsking] = useState(false);
   function submit(event: FormEvent<HTMLFormElement>) {
     event.preventDefault();
     // An entry of spaces then counts as missing.
@@ -99,7 +98,14 @@ export function Form({ action, onSubmit, children }: { action: string; onSubmit(
     const fields = [...new FormData(event.currentTarget)].map(([name, value]) => [name, String(value).trim()]);
     void attempt(() => onSubmit(Object.fromEntries(fields)));
   }
-  return <form onSubmit={submit}>{children}{problem}<button className="primary" disabled={busy}>{action}</button></form>;
+  const button = <button className="primary" disabled={busy}>{action}</button>;
+  const cancel = onCancel && <button type="button" onClick={({ currentTarget }) => hasDraft(currentTarget.form!) ? setAsking(true) : onCancel()}>Cancel</button>;
+  return (
+    <>
+      <form onSubmit={submit}>{children}{problem}{cancel ? <div className="buttons">{button}{cancel}</div> : button}</form>
+      {isAsking && onCancel && <DiscardQuestion onKeep={() => setAsking(false)} onDiscard={onCancel} />}
+    </>
+  );
 }
 
 export type Option = [value: string, text: string];

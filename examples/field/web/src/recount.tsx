@@ -10,15 +10,20 @@ interface RecountProps {
   value: number;
   /** The highest total that this phone may enter, if there is a limit. */
   most?: number;
-  /** Whether to offer a recount while nothing is wrong. */
-  isAlwaysOffered?: boolean;
+  /** Whether the sheet is open. A `RecountButton` elsewhere may open it too. */
+  isEntering: boolean;
+  setEntering(isEntering: boolean): void;
   /** Missing if this phone may not change the count. */
   onRecount?(total: number): Promise<unknown>;
 }
 
+export function RecountButton({ what, onClick }: { what: string; onClick(): void }) {
+  return <button className="link" aria-label={`Recount: ${what}`} onClick={onClick}>Recount</button>;
+}
+
 /** Asks for a recount of a count that is below zero, and goes on asking after arrivals have lifted the count, since it is then still too low. */
-export function Recount({ what, value, most, isAlwaysOffered, onRecount }: RecountProps) {
-  const [lowest, setLowest] = useState(0), [isEntering, setEntering] = useState(false);
+export function Recount({ what, value, most, isEntering, setEntering, onRecount }: RecountProps) {
+  const [lowest, setLowest] = useState(0);
   const [last, setLast] = useState<number>();
   if (value !== last) {
     setLast(value);
@@ -30,10 +35,10 @@ export function Recount({ what, value, most, isAlwaysOffered, onRecount }: Recou
     setEntering(false);
   }
   const fell = Math.min(lowest, value);
-  const button = onRecount && <button className="link" aria-label={`Recount: ${what}`} onClick={() => setEntering(true)}>Recount</button>;
+  const button = onRecount && <RecountButton what={what} onClick={() => setEntering(true)} />;
   return (
     <>
-      {fell < 0 ? <p className="banner warn" role="alert">{what} needs a recount: it fell to {fell}, so it may be {-fell} too low. {button}</p> : isAlwaysOffered && button}
+      {fell < 0 && <p className="banner warn" role="alert">{what} needs a recount: it fell to {fell}, so it may be {-fell} too low. {button}</p>}
       {isEntering && (
         <Sheet title={`Recount: ${what}`} note={`The count is now ${value}. Yours replaces all that was counted before.`} onClose={() => setEntering(false)}>
           <Form action="Save the count" onSubmit={save}>

@@ -7,6 +7,7 @@ import { useTidewatch } from "tidewatch/react";
 import { ago, clock, count, nameOf, type Person, useRolesLeft } from "./data";
 import { Dependents } from "./dependents";
 import { describe, latestOps, useExplained } from "./describe";
+import { explainWarning } from "./explain";
 import { useAttempt } from "./parts";
 import { TicketCode, useWhyNoInvitations } from "./tickets";
 
@@ -93,7 +94,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
           {mayWorkElsewhere && ` It may still work in ${stillWorks ? "groups that you do not follow" : "the others"}, so revoke it from a phone that follows them too.`}
           {done.ticket && ` The phone that scans this takes over as ${nameOf(person)}, with their tasks.`}
         </p>
-        {done.warning && <p className="banner warn">Note: {done.warning}.</p>}
+        {done.warning && <p className="banner warn">Note: {explainWarning(done.warning)}.</p>}
         {reason === "leaving" && <HandOver person={person} />}
         {done.whyNoTicket && <p className="banner warn">No ticket could be made, so invite the new phone separately. {done.whyNoTicket}</p>}
         {done.ticket && <TicketCode ticket={done.ticket} />}
@@ -157,7 +158,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
       {refused && !lastHonest && <ChooseCancelled onChoose={setCut} />}
       {problem}
       {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
-      {effect?.warning && <p className="banner warn">Note: {effect.warning}.</p>}
+      {effect?.warning && <p className="banner warn">Note: {explainWarning(effect.warning)}.</p>}
       {isOutdated && <p className="banner warn">More of their work has just arrived, and will be kept too. Confirm again.</p>}
       {effect && !move && !effect.cancelled && <LastSync cut={effect.cut!} />}
       {move && <p className="banner warn">Their phone may hold more work, which a revoked phone cannot send. To keep that, have them save it to a file, and add the file above.</p>}
@@ -250,6 +251,8 @@ function ChooseDisputed({ proposed, onChoose }: { proposed: ProposedCut; onChoos
   );
 }
 
+const isToCome = (time: string) => new Date(time).getTime() > Date.now();
+
 function ChooseCut({ person, undone, move, onChoose }: { person: Person; undone: string[]; move?: true; onChoose(cut?: Cut): void }) {
   const db = useTidewatch();
   const [attempt, problem] = useAttempt();
@@ -265,7 +268,7 @@ function ChooseCut({ person, undone, move, onChoose }: { person: Person; undone:
   }
   function enter(time: string) {
     setShown({ time });
-    onChoose(time ? { since: new Date(time) } : undefined);
+    onChoose(time && !isToCome(time) ? { since: new Date(time) } : undefined);
   }
   const choice = (id: string, label: string, cut: Cut, note?: string, struck?: boolean) => (
     <label className="row">
@@ -284,6 +287,7 @@ function ChooseCut({ person, undone, move, onChoose }: { person: Person; undone:
       {move && <label>Add changes from a file that their phone has saved<input type="file" onChange={(e) => take(e.target.files?.[0])} /></label>}
       {problem}
       <label>Or undo all that came after<input type="datetime-local" value={time} onChange={(e) => enter(e.target.value)} /></label>
+      {isToCome(time) && <p className="banner bad" role="alert">That time has not come yet. Check the date.</p>}
     </>
   );
 }

@@ -1,4 +1,4 @@
-import { LocateFixed } from "lucide-react";
+import { LocateFixed, Pencil } from "lucide-react";
 import { useState } from "react";
 
 import { useCounting } from "./counting";
@@ -7,7 +7,7 @@ import { supplies } from "./layout";
 import { isRoomKnown, kilometres, type Place, room, ShelterMap, toneOf } from "./map";
 import { Form, Meter, Sheet, Stepper, useAttempt } from "./parts";
 import { Photos } from "./photos";
-import { Recount } from "./recount";
+import { Recount, RecountButton } from "./recount";
 import { useSteady } from "./steady";
 
 function roomText(s: Shelter) {
@@ -114,10 +114,18 @@ function ShelterSheet({ shelter: s, isGone, onClose }: ShelterProps & { onClose(
 function Report({ shelter: s, isGone }: ShelterProps) {
   const { me, layout } = useWorld(), headcount = useCounting(layout.headcount);
   const [attempt, problem] = useAttempt();
-  const [editing, setEditing] = useState(false);
+  const [editing, setEditing] = useState(false), [isRecounting, setRecounting] = useState(false);
+  // So many have arrived at a closed shelter. The question comes once while the sheet is open.
+  const [inQuestion, setInQuestion] = useState(0), [isClosureKnown, setClosureKnown] = useState(false);
   const reports = me.holds("volunteer", s.org);
   const key = { org: s.org, id: s.id };
-  const countIn = (people: number) => attempt(() => headcount.add(key, people));
+  const add = (people: number) => attempt(() => headcount.add(key, people));
+  const countIn = (people: number) => s.closed && people > 0 && !isClosureKnown ? setInQuestion(people) : add(people);
+  function countInAnyway() {
+    void add(inQuestion);
+    setClosureKnown(true);
+    setInQuestion(0);
+  }
   if (isGone && !editing) return null;
   return (
     <>
@@ -126,38 +134,50 @@ function Report({ shelter: s, isGone }: ShelterProps) {
           <Stepper value={s.occupancy} note={s.occupancy < 0 ? "more out than in" : `of ${s.capacity} people`} less="Count one out" more="Count one in" onStep={reports ? countIn : undefined} />
           <Meter share={s.occupancy / s.capacity} tone={toneOf(s)} label="How full it is" />
           {reports && <div className="buttons" data-repeats>{[2, 4, 10].map((n) => <button key={n} onClick={() => countIn(n)}>{n} arrived</button>)}</div>}
+          {!reports && <p className="quiet">Only the {s.org} group's volunteers can count people here.</p>}
         </div>
       )}
+      {inQuestion > 0 && (
+        <Sheet title="This shelter is closed" onClose={() => setInQuestion(0)}>
+          <p>People should go to another shelter. Count them in only if they are staying here.</p>
+          <button className="primary" onClick={countInAnyway}>Count {inQuestion} in all the same</button>
+          <button onClick={() => setInQuestion(0)}>Go back</button>
+        </Sheet>
+      )}
+      {!isGone && reports && <RecountButton what="The headcount" onClick={() => setRecounting(true)} />}
       {!isGone && (
         <Recount
           what="The headcount"
           value={s.occupancy}
           most={me.holds("coordinator", s.org) ? undefined : layout.headcount.mostByVolunteer}
-          isAlwaysOffered
+          isEntering={isRecounting}
+          setEntering={setRecounting}
           onRecount={reports ? (total) => headcount.recount(key, total) : undefined}
         />
       )}
       {problem}
       <h3>Note {reports && !editing && <button className="link" onClick={() => setEditing(true)}>Edit note</button>}</h3>
-      {editing ? <NoteForm shelter={s} isGone={isGone} onSaved={() => setEditing(false)} /> : <p className={s.note ? "" : "quiet"}>{s.note || (s.isKnown ? "Nothing to report." : "Not known.")}</p>}
+      {editing ? <NoteForm shelter={s} isGone={isGone} onClose={() => setEditing(false)} /> : <p className={s.note ? "lines" : "quiet"}>{s.note || (s.isKnown ? "Nothing to report." : "Not known.")}</p>}
     </>
   );
 }
 
+const putCaretLast = (field: HTMLTextAreaElement | null) => field?.setSelectionRange(field.value.length, field.value.length);
+
 /** Saves a note only over the text that its writer has seen. */
-function NoteForm({ shelter: s, isGone, onSaved }: ShelterProps & { onSaved(): void }) {
+function NoteForm({ shelter: s, isGone, onClose }: ShelterProps & { onClose(): void }) {
   const { layout } = useWorld(), write = useWrite();
   const [first] = useState(s.note), [seen, setSeen] = useState(s.note);
   async function save({ note }: Record<string, string>) {
     if (isGone) throw "The note is not saved, since its shelter has been removed.";
     const { rows_affected } = await write(layout.saveNote, { org: s.org, id: s.id, note: note!, seen });
-    if (rows_affected > 0) return onSaved();
+    if (rows_affected > 0) return onClose();
     setSeen(s.note);
     throw "Yours is not saved yet. Add what you need of theirs, and save again to replace it.";
   }
   return (
-    <Form action="Save note" onSubmit={save}>
-      <textarea name="note" aria-label="Note" defaultValue={first} maxLength={2000} autoFocus />
+    <Form action="Save note" onSubmit={save} onCancel={onClose}>
+      <textarea name="note" aria-label="Note" defaultValue={first} maxLength={2000} autoFocus ref={putCaretLast} />
       {!isGone && s.note !== first && <p className="banner warn" role="alert">Someone has just {s.note ? `changed the note to “${s.note}”` : "cleared the note"}.</p>}
     </Form>
   );
@@ -166,7 +186,7 @@ function NoteForm({ shelter: s, isGone, onSaved }: ShelterProps & { onSaved(): v
 function Stock({ shelter: s, isGone }: ShelterProps) {
   const { me, status } = useWorld(), quantities = useCounting(supplies);
   const [attempt, problem] = useAttempt();
-  const [adding, setAdding] = useState(false);
+  const [adding, setAdding] = useState(false), [recounting, setRecounting] = useState<string>();
   const stock = useRows<{ org: string; item: string; quantity: number }>(
     "SELECT org, item, quantity FROM supplies WHERE shelter_org = ? AND shelter = ? ORDER BY item, org",
     [s.org, s.id],
@@ -181,7 +201,7 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
     <>
       <h3>Stock {me.reports && !adding && <button className="link" onClick={() => setAdding(true)}>Add a delivery</button>}</h3>
       {adding && (
-        <Form action="Add to stock" onSubmit={({ item, quantity }) => add(me.org, spelt(item!), Number(quantity)).then(() => setAdding(false))}>
+        <Form action="Add to stock" onSubmit={({ item, quantity }) => add(me.org, spelt(item!), Number(quantity)).then(() => setAdding(false))} onCancel={() => setAdding(false)}>
           <div className="pair">
             <label>Item<input name="item" list="items" required maxLength={60} autoFocus /></label>
             <label>How many<input name="quantity" type="number" required min={1} max={supplies.mostByVolunteer} /></label>
@@ -194,8 +214,10 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
       <ul className="list" data-steady>
         {shown.map(({ org, item, quantity, isGone: isRemoved }) => (
           <li key={`${org}/${item}`} className="row">
-            <span className="grow">{item}{org !== me.org && <small>the {org} group's</small>}</span>
-            {quantity < 10 && <span className="chip warn">Low</span>}
+            <span className="grow">{item}{org !== me.org && <small>the {org} group's</small>}{quantity < 10 && <small className="low">Low</small>}</span>
+            {me.holds("volunteer", org) && !isRemoved && (
+              <button className="round plain" aria-label={`Recount: ${item}`} onClick={() => setRecounting(`${org}/${item}`)}><Pencil /></button>
+            )}
             <Stepper
               value={quantity}
               less={`Take one: ${item}`}
@@ -211,6 +233,8 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
           what={item}
           value={quantity}
           most={me.holds("coordinator", org) ? undefined : supplies.mostByVolunteer}
+          isEntering={recounting === `${org}/${item}`}
+          setEntering={(isEntering) => setRecounting(isEntering ? `${org}/${item}` : undefined)}
           onRecount={me.holds("volunteer", org) ? (total) => quantities.recount(keyOf(org, item), total) : undefined}
         />
       ))}

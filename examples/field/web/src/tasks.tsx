@@ -137,7 +137,7 @@ function Board() {
   );
 }
 
-type DoneTask = Pick<Task, "org" | "id" | "title"> & { declined: number };
+type DoneTask = Pick<Task, "org" | "id" | "title"> & { status: string; declined: number };
 
 /** The closed tasks that were assigned to this phone, and for a coordinator all the group's. Answers and photos may still arrive. */
 function DoneLately() {
@@ -146,7 +146,7 @@ function DoneLately() {
   const [most, setMost] = useState(5);
   const [picked, setPicked] = useState<DoneTask>();
   const done = useRows<DoneTask>(
-    `SELECT org, id, title, (SELECT count(*) FROM assignments a WHERE (a.org, a.task) = (t.org, t.id) AND a.status = 'declined') AS declined
+    `SELECT org, id, title, status, (SELECT count(*) FROM assignments a WHERE (a.org, a.task) = (t.org, t.id) AND a.status = 'declined') AS declined
      FROM tasks t WHERE status <> 'open' AND (org = ? OR (org, id) IN (SELECT org, task FROM assignments WHERE volunteer = ?))
      ORDER BY tidewatch_time('tasks', org, id) DESC LIMIT ?`,
     [me.coordinates ? me.org : null, me.acts_as, most + 1],
@@ -160,6 +160,7 @@ function DoneLately() {
         {done.slice(0, most).map((task) => (
           <li className="row" key={`${task.org}/${task.id}`}>
             <span className="grow"><s>{task.title}</s>{task.declined > 0 && <small><em>{task.declined} declined</em></small>}</span>
+            {task.status === "cancelled" && <span className="chip off">Cancelled</span>}
             {me.holds("coordinator", task.org) && <button className="small" aria-label={`Reopen: ${task.title}`} onClick={() => reopen(task)}>Reopen</button>}
             <button className="round" aria-label={`Details: ${task.title}`} onClick={() => setPicked(task)}><ChevronRight /></button>
           </li>
@@ -174,7 +175,7 @@ function DoneLately() {
 function DoneSheet({ task, onClose }: { task: DoneTask; onClose(): void }) {
   const assignments = useAssignments(task.org).filter((a) => a.task === task.id);
   return (
-    <Sheet title={task.title} onClose={onClose}>
+    <Sheet title={task.title} note={task.status === "cancelled" && "This task was cancelled."} onClose={onClose}>
       {assignments.length === 0 && <Empty className="quiet">Nobody was assigned.</Empty>}
       {assignments.map((a) => <div className="spread" key={a.key}><Answer assignment={a} /></div>)}
       <Photos of="task" org={task.org} id={task.id} title={task.title} />
