@@ -7,7 +7,7 @@ import "tidewatch.example/tidewatch/internal/store/replica"
 // A whole threshold of any earlier set of founders can still act.
 type Succession struct {
 	Retire []Key `json:"retire"`
-	Add    []Key `json:"add"`
+	Add    []Key `json:"add" jsonschema:"required"`
 }
 
 // ForgetSuccession has the folder dir forget a succession that its key has co-signed. Until then, the

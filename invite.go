@@ -89,7 +89,7 @@ type IssuedTicket struct {
 	Joined  []Key     `json:"joined"` // the devices that have used it
 	Issued  time.Time `json:"issued"`
 	Expires time.Time `json:"expires"`
-	Status  string    `json:"status"` // open, used, expired or void
+	Status  string    `json:"status" jsonschema:"enum=open,enum=used,enum=expired,enum=void"` // open, used, expired or void
 }
 
 // Tickets lists the tickets that this device has issued, newest first.

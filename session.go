@@ -20,7 +20,7 @@ type StatementResult struct {
 	// RowsAffected leaves out what triggers and foreign keys did, as SQLite does.
 	RowsAffected int64 `json:"rows_affected"`
 	// LastInsertID is the INTEGER PRIMARY KEY of the last row that it inserted, or nil.
-	LastInsertID *int64 `json:"last_insert_id"`
+	LastInsertID *int64 `json:"last_insert_id" jsonschema_extras:"nullable=true"`
 }
 
 func statementResultOf(r sandbox.Result) StatementResult {

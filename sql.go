@@ -36,7 +36,7 @@ type Change struct {
 	// Conflict says that a change of Op, which is this device's, has come to be listed in
 	// tidewatch_conflicts, with this id and this Kind. See [DB.Settle].
 	Conflict string `json:"conflict,omitempty"`
-	Kind     string `json:"kind,omitempty"`
+	Kind     string `json:"kind,omitempty" jsonschema:"enum=stranded,enum=barred,enum=hidden,enum=entered_again,enum=saved_back,enum=copied"`
 	// Resume is what to give [DB.ChangesFrom] in order to go on after this change.
 	Resume Bookmark `json:"resume"`
 }
@@ -49,7 +49,7 @@ type Bookmark = watch.Bookmark
 // A Result is what a write did.
 type Result struct {
 	// Op is nil if no row was written.
-	Op           *ID   `json:"op"`
+	Op           *ID   `json:"op" jsonschema_extras:"nullable=true"`
 	RowsAffected int64 `json:"rows_affected"`
 	// Ops lists the operations of an Action, of which Op is the last. A revocation
 	// across groups takes several, and so does a grant with a name.

@@ -1,7 +1,7 @@
 // Package apitype declares the requests and answers of package tidewatch, and so the JSON of the HTTP API.
 // Programs need not import it: package tidewatch has each type under the same name.
 //
-// The schemas in docs/openapi.yaml and the TypeScript client's types are generated from these types, with their comments and tags.
+// The schemas in docs/openapi.yaml and the TypeScript client's types are generated from these types and the HTTP API's own, with their comments and tags.
 package apitype
 
 //go:generate go test ../e2e/openapi -run TestTheSchemasAreThoseOfApitype -update

@@ -245,7 +245,7 @@ paths:
       summary: Run a group's decisions again.
       description: Names each decision that is not what its procedure gives, and says so if the group has halted. It writes nothing, and answers as import does.
       requestBody:
-        content: {application/json: {schema: {type: object, properties: {group: {$ref: "#/components/schemas/DecidedGroup"}}}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/DecidedGroup"}}}
       responses:
         "200":
           description: Progress, and then the result.
@@ -839,12 +839,7 @@ paths:
         receives everything as before. A peer that has no other source still gets other devices' writes from it, a moment later.
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              minProperties: 1
-              properties: {paused: {type: boolean}, metered: {type: boolean}, battery_low: {type: boolean}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/NetworkRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
@@ -868,13 +863,7 @@ paths:
         A member stays awaited when its link ends, if it was linked at the first call or has since said that it has more. To go on without it, leave `since` out again.
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                since: {type: integer, description: "That of the last answer. Leave it out to begin."}
-                peers: {type: array, items: {type: string}, description: "Addresses that have been added, and must be among the peers."}
+        content: {application/json: {schema: {$ref: "#/components/schemas/SyncRequest"}}}
       responses:
         "200":
           description: How far it has come.
@@ -939,9 +928,7 @@ paths:
       responses:
         "200":
           description: The value is on this device's disk.
-          content:
-            application/json:
-              schema: {type: object, required: [handle], properties: {handle: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredValue"}}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/values/{handle}:
@@ -996,13 +983,7 @@ paths:
       description: |
         It waits for as long as values are moving, and takes in `to` up to 32 keys of [trusted keepers](values.md#releasing-copies). The answer counts the copies that were `released`, and those that had to be `kept`.
       requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                to: {$ref: "#/components/schemas/Keepers"}
-                abandon_values: {type: boolean, description: Give the values up without asking anybody.}
+        content: {application/json: {schema: {$ref: "#/components/schemas/HandOverRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Released"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1015,25 +996,11 @@ paths:
         It waits for as long as values are moving, and takes in `to` up to 32 keys of [trusted keepers](values.md#releasing-copies). This device is trusted too. The answer has `may_wipe`, and otherwise a `reason`.
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [key]
-              properties:
-                key: {$ref: "#/components/schemas/Prefix"}
-                to: {$ref: "#/components/schemas/Keepers"}
+        content: {application/json: {schema: {$ref: "#/components/schemas/AskRequest"}}}
       responses:
         "200":
           description: Whether the device may be wiped.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [may_wipe]
-                properties:
-                  may_wipe: {type: boolean}
-                  reason: {type: string, description: Why the device must not be wiped yet.}
+          content: {application/json: {schema: {$ref: "#/components/schemas/HandedOver"}}}
         default: {$ref: "#/components/responses/Failure"}
 
   /v1/wipe:
@@ -1043,14 +1010,7 @@ paths:
       description: |
         It waits for as long as values are moving, and takes in `to` up to 32 keys of [trusted keepers](values.md#releasing-copies). It [fails with `constraint`](members.md#a-device-that-is-leaving), and deletes nothing, while the device may have an only copy. New values are refused meanwhile.
       requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              properties:
-                to: {$ref: "#/components/schemas/Keepers"}
-                abandon_values: {type: boolean, description: Give the values up without asking anybody.}
-                abandon_writes: {type: boolean, description: Go ahead although the device may have writes that no peer has.}
+        content: {application/json: {schema: {$ref: "#/components/schemas/WipeRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1096,7 +1056,7 @@ paths:
         is traded for a read-only token. Either token ends with the run, since any user of the machine can take the port afterwards.
         If `--api` fixes the port, the answer also has `addr`, a second address of the API that is new in each run. Open the link there.
       requestBody:
-        content: {application/json: {schema: {type: object, properties: {read_only: {type: boolean}}}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/LoginRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Login"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1214,14 +1174,7 @@ components:
     Status: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
     Released:
       description: How many copies of values were deleted, and how many had to be kept.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [released, kept]
-            properties:
-              released: {type: integer}
-              kept: {type: integer, description: The copies that no trusted keeper has confirmed.}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Released"}}}
     Empty: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
     Login: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NewLogin"}}}}
     Token: {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
@@ -1229,7 +1182,6 @@ components:
 
   schemas:
     Hex: {type: string, pattern: "^[0-9a-f]{64}$", description: "A key, an id or a hash."}
-    Hexes: {type: array, items: {$ref: "#/components/schemas/Hex"}}
     Keepers:
       description: The devices that are trusted to keep values, besides a founder who can act alone.
       type: array
@@ -1303,261 +1255,21 @@ components:
       properties:
         code: {type: string, enum: [syntax, bad_request, unauthorized, forbidden, allowance_spent, cross_partition, upgrade_needed, not_found, constraint, too_large, ticket_wrong, ticket_used, ticket_void, ticket_expired, catching_up, lost_write, overloaded, timeout, disk_full, internal]}
         message: {type: string}
-
-    # Requests
-    Statement:
-      type: object
-      required: [sql]
-      properties:
-        sql: {type: string}
-        params: {$ref: "#/components/schemas/Params"}
-    WriteOptions:
-      type: object
-      properties:
-        after: {$ref: "#/components/schemas/Prefixes"}
-        request_id: {type: string, description: "A retry with the same id gets the first answer, and writes nothing."}
-    ActionOptions:
-      allOf:
-        - {$ref: "#/components/schemas/WriteOptions"}
-        - type: object
-          properties:
-            dry_run: {type: boolean, description: "Say what would happen, and write nothing."}
-    ExecuteRequest:
-      allOf:
-        - {$ref: "#/components/schemas/WriteOptions"}
-        - type: object
-          required: [statements]
-          properties:
-            stale: {type: boolean, description: "Write while catching up, once that cannot fork this device's chain."}
-            statements: {type: array, items: {$ref: "#/components/schemas/Statement"}}
-    SettleRequest:
-      allOf:
-        - {$ref: "#/components/schemas/WriteOptions"}
-        - type: object
-          required: [conflict, decision]
-          properties:
-            conflict: {type: string, description: "Its id. The part before the dot may be a prefix."}
-            decision: {type: string, enum: [apply, dismiss]}
-            row: {$ref: "#/components/schemas/Row"}
-            set: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
-    DecidedGroup: {type: string, description: It may be left out if the database has one decider for all its rows.}
-    CallRequest:
-      type: object
-      required: [procedure]
-      properties:
-        procedure: {type: string}
-        group: {$ref: "#/components/schemas/DecidedGroup"}
-        args: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
-        id: {type: string, description: "Up to 64 bytes that name the call among this device's in the group. By default it is random."}
-        wait_ms: {type: integer, format: int64, minimum: 0, maximum: 60000, description: "How long to wait for the answer. The default is 5,000."}
-        stale: {type: boolean, description: Save the call even while catching up.}
-    AppointRequest:
-      type: object
-      required: [decider, witness]
-      properties:
-        group: {$ref: "#/components/schemas/DecidedGroup"}
-        decider: {$ref: "#/components/schemas/Prefix"}
-        witness: {$ref: "#/components/schemas/Prefix"}
-        force: {type: boolean, description: "Go ahead without the last term's devices. Answers that only they know of may then change."}
     DecisionsLine:
       type: object
       properties:
         progress: {$ref: "#/components/schemas/Progress"}
         result: {$ref: "#/components/schemas/DecisionsReport"}
         error: {$ref: "#/components/schemas/Error"}
-    QueryRequest:
-      allOf:
-        - {$ref: "#/components/schemas/Statement"}
-        - type: object
-          properties:
-            after: {$ref: "#/components/schemas/Prefixes"}
-            stale: {type: boolean, description: "Read at once, even while catching up."}
-            at: {$ref: "#/components/schemas/Prefixes"}
-            from: {$ref: "#/components/schemas/Prefixes"}
-    NewGrant:
-      type: object
-      required: [key, role, scope]
-      properties:
-        key: {$ref: "#/components/schemas/Prefix"}
-        role: {type: string}
-        scope: {type: string}
-        name: {type: string}
-    RenameRequest:
-      allOf:
-        - {$ref: "#/components/schemas/ActionOptions"}
-        - type: object
-          required: [key, name]
-          properties:
-            key: {$ref: "#/components/schemas/Prefix"}
-            name: {type: string}
     Namesakes:
       type: object
       required: [devices]
       properties:
         devices: {type: array, items: {allOf: [{$ref: "#/components/schemas/PartialNamesake"}, {required: [key, name]}]}}
-    GrantRequest:
-      description: One grant as key, role and scope, or several as grants.
-      allOf:
-        - {$ref: "#/components/schemas/ActionOptions"}
-        - type: object
-          properties:
-            name: {type: string}
-            key: {$ref: "#/components/schemas/Prefix"}
-            role: {type: string}
-            scope: {type: string}
-            grants: {type: array, items: {$ref: "#/components/schemas/NewGrant"}}
-    Revocation:
-      description: Exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled is given.
-      type: object
-      required: [key]
-      properties:
-        key: {$ref: "#/components/schemas/Prefix"}
-        role: {type: string, description: "End only the key's grants of this role. The cut then cancels only the work under those."}
-        scope: {type: string, description: "With role, end only the grants with this scope."}
-        keep_through: {$ref: "#/components/schemas/Prefixes"}
-        cancel_unordered: {type: boolean, description: "With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused."}
-        cancel_bystanders: {type: boolean, description: "Also cancel the work of other keys that stay members, where the revocation would otherwise be refused."}
-        abandon_values: {type: boolean, description: "With keep_all, keep_live or keep_cancelled, leave out the warning that the device may have the last copies of erasable values."}
-        partial: {type: boolean, description: "Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused."}
-        move: {type: boolean, description: "Replace the cut of the key's standing revocations with this one."}
-        tips: {type: array, items: {$ref: "#/components/schemas/Prefix"}, description: "The tips of a dry run's cut. They keep just what that showed."}
-        keep_none: {type: boolean}
-        keep_all: {type: boolean, description: "Keep all that is here now, as for someone who is leaving."}
-        keep_live: {type: boolean, description: "Keep all that is here now, but for work that is cancelled already. If there is such work, keep_all is refused."}
-        keep_cancelled: {type: boolean, description: "Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn."}
-        since: {type: string, format: date-time, description: "Keep what this replica had received by then."}
-    RevokeRequest:
-      allOf:
-        - {$ref: "#/components/schemas/Revocation"}
-        - {$ref: "#/components/schemas/ActionOptions"}
-    MigrateRequest:
-      allOf:
-        - {$ref: "#/components/schemas/SchemaText"}
-        - {$ref: "#/components/schemas/ActionOptions"}
-        - type: object
-          properties:
-            based_on: {type: string, description: "The text that GET gave. The call is refused if the schema has changed since."}
-    Succession:
-      type: object
-      required: [add]
-      properties:
-        retire: {type: array, items: {$ref: "#/components/schemas/Hex"}}
-        add: {type: array, items: {$ref: "#/components/schemas/Hex"}}
-    FoundersRequest:
-      allOf:
-        - {$ref: "#/components/schemas/Succession"}
-        - {$ref: "#/components/schemas/ActionOptions"}
-    ProposeRequest:
-      description: Exactly one field is given.
-      type: object
-      properties:
-        grants: {type: array, items: {$ref: "#/components/schemas/NewGrant"}}
-        revoke: {$ref: "#/components/schemas/Revocation"}
-        withdraw: {$ref: "#/components/schemas/Prefix"}
-        schema: {type: string}
-        founders: {$ref: "#/components/schemas/Succession"}
-    SubmitRequest:
-      type: object
-      required: [file]
-      properties:
-        file: {type: string, format: byte}
-        dry_run: {type: boolean, description: "Only say what it would do here, whoever has signed it so far."}
-        force: {type: boolean, description: "Submit the proposal despite its dry run's warning."}
-    InviteRequest:
-      type: object
-      description: Role and scope are needed, unless `as` is given.
-      properties:
-        as: {$ref: "#/components/schemas/Prefix"}
-        qr: {type: boolean, description: Also give the ticket as a QR code.}
-        role: {type: string}
-        scope: {type: string}
-        name: {type: string, description: For the new device.}
-        label: {type: string, description: For the inviter's list.}
-        uses: {type: integer, minimum: 1, maximum: 1000, default: 1}
-        seconds: {type: integer, format: int64, description: "An hour by default, and at most 30 days."}
-        addrs: {type: array, items: {type: string}}
-    ReplaceRequest:
-      allOf:
-        - {$ref: "#/components/schemas/NamedRole"}
-        - {$ref: "#/components/schemas/ActionOptions"}
-        - {$ref: "#/components/schemas/Revocation"}
-        - type: object
-          properties:
-            qr: {type: boolean, description: Also give the ticket as a QR code.}
-            seconds: {type: integer, format: int64}
-            addrs: {type: array, items: {type: string}}
-    JoinRequest:
-      type: object
-      required: [ticket]
-      properties:
-        ticket: {type: string}
-        name: {type: string, description: "What to call this device, unless the inviter has named it."}
-        addrs: {type: array, items: {type: string}, description: "Replaces the ticket's."}
-    PeerRequest:
-      type: object
-      required: [addr]
-      properties:
-        addr: {type: string, description: "HOST:PORT, KEY@HOST:PORT or a multiaddr."}
-
-    # Reads and writes
-    Written:
-      type: object
-      required: [op]
-      properties:
-        ops: {$ref: "#/components/schemas/Hexes"}
-        disputed: {$ref: "#/components/schemas/Hexes"}
-        op: {type: string, pattern: "^[0-9a-f]{64}$", nullable: true, description: "Null if nothing was written."}
-        warning: {type: string, description: "Present if a revocation keeps less than was asked, or a counter that was saved back with its row was not recounted."}
-    Executed:
-      allOf:
-        - {$ref: "#/components/schemas/Written"}
-        - type: object
-          required: [rows_affected]
-          properties:
-            rows_affected: {type: integer, format: int64}
-            results:
-              description: One for each statement. A retry of a request that wrote nothing may lack them.
-              type: array
-              items: {$ref: "#/components/schemas/StatementResult"}
-    StatementResult:
-      type: object
-      required: [columns, rows, rows_affected, last_insert_id]
-      properties:
-        columns: {type: array, items: {type: string}}
-        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
-        rows_affected: {type: integer, format: int64}
-        last_insert_id: {type: integer, nullable: true, format: int64, description: "The INTEGER PRIMARY KEY of the last row that it inserted."}
-    RowsChange:
-      type: object
-      required: [added, removed, order, position, synced]
-      properties:
-        added: {type: array, items: {$ref: "#/components/schemas/Row"}}
-        removed: {type: array, items: {$ref: "#/components/schemas/Row"}}
-        order:
-          description: The new answer, as runs of [start, length] in the old rows followed by the added ones.
-          type: array
-          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
-        position: {type: integer, format: int64}
-        synced: {type: boolean}
-        groups: {type: array, items: {type: string}}
-        unsynced_groups: {type: array, items: {type: string}}
     Bookmark:
       type: string
       pattern: "^[0-9]+-[0-9a-f]{16}$"
       description: A position, and a digest of the log up to there.
-    Change:
-      type: object
-      required: [position, op, author, status, resume]
-      properties:
-        resume: {$ref: "#/components/schemas/Bookmark"}
-        conflict: {type: string, description: "The id of a conflict about this write, which is this device's."}
-        kind: {type: string, enum: [stranded, barred, hidden, entered_again, saved_back, copied]}
-        overwritten: {type: boolean, description: "A concurrent write has beaten this write, which is this device's."}
-        by: {$ref: "#/components/schemas/Hex"}
-        position: {type: integer, format: int64}
-        op: {$ref: "#/components/schemas/Hex"}
-        author: {$ref: "#/components/schemas/Hex"}
-        status: {$ref: "#/components/schemas/OpStatus"}
 
     # Authority
     Acted:
@@ -1566,31 +1278,6 @@ components:
         - {$ref: "#/components/schemas/Written"}
         - {$ref: "#/components/schemas/PartialEffect"}
         - {type: object, properties: {dry_run: {type: boolean}}}
-    SchemaText:
-      type: object
-      required: [schema]
-      properties:
-        schema: {type: string}
-    Invites:
-      type: object
-      required: [invites]
-      properties:
-        invites:
-          type: array
-          items:
-            type: object
-            required: [id, label, role, scope, name, uses, joined, issued, expires, status]
-            properties:
-              id: {$ref: "#/components/schemas/Hex"}
-              label: {type: string}
-              role: {type: string}
-              scope: {type: string}
-              name: {type: string}
-              uses: {type: integer}
-              joined: {$ref: "#/components/schemas/Hexes"}
-              issued: {type: string, format: date-time}
-              expires: {type: string, format: date-time}
-              status: {type: string, enum: [open, used, expired, void]}
     Replaced:
       description: The revocation and the ticket, or from a dry run, what the revocation would do.
       allOf:
@@ -1602,33 +1289,6 @@ components:
             ticket: {type: string}
             expires: {type: string, format: date-time}
             addrs: {type: array, items: {type: string}}
-    Invitation:
-      type: object
-      required: [id, ticket, expires, addrs]
-      properties:
-        affords: {type: integer, description: "How many such devices the allowance can pay for. Absent if there is no limit."}
-        qr: {type: array, items: {type: string}, description: Rows in which 1 is dark.}
-        id: {$ref: "#/components/schemas/Hex"}
-        ticket: {type: string}
-        expires: {type: string, format: date-time}
-        addrs: {type: array, items: {type: string}}
-    Enrolment:
-      allOf:
-        - {$ref: "#/components/schemas/Grant"}
-        - type: object
-          required: [db, op]
-          properties:
-            name: {type: string}
-            warning: {type: string}
-            db: {$ref: "#/components/schemas/Hex"}
-            op: {$ref: "#/components/schemas/Hex"}
-
-    # History
-    History:
-      type: object
-      required: [writes]
-      properties:
-        writes: {type: array, items: {$ref: "#/components/schemas/RowWrite"}}
 
     # Files
     CSVLine:
@@ -1651,32 +1311,6 @@ components:
         error: {$ref: "#/components/schemas/Error"}
 
     # The replica
-    NamedRole:
-      description: The one role to renew. It is needed if the device may have been enrolled in either of two.
-      type: object
-      properties:
-        role: {type: string}
-        scope: {type: string, description: "Needed only if the device has the role in several."}
-    AcceptRequest: {type: object, required: [op], properties: {op: {$ref: "#/components/schemas/Prefix"}}}
-    MoveRequest:
-      allOf:
-        - {$ref: "#/components/schemas/ActionOptions"}
-        - type: object
-          required: [key, from, to]
-          properties:
-            key: {$ref: "#/components/schemas/Prefix"}
-            from: {type: string}
-            to: {type: string}
-            role: {type: string, description: Moves only this role.}
-    TopUpRequest:
-      allOf:
-        - {$ref: "#/components/schemas/NamedRole"}
-        - {$ref: "#/components/schemas/ActionOptions"}
-        - type: object
-          description: Exactly one of key and group is given.
-          properties:
-            key: {$ref: "#/components/schemas/Prefix"}
-            group: {type: string, description: Renews in the root the grants that were made in this group under rules 1.}
     Ready:
       type: object
       required: [ready]
@@ -1687,19 +1321,18 @@ components:
       required: [code]
       properties:
         code: {type: string}
-    NewLogin:
-      type: object
-      required: [code]
-      properties:
-        code: {type: string}
-        addr: {type: string, description: "The HOST:PORT to which a link should lead, if the API's own port is fixed."}
     Token:
       type: object
       required: [token]
       properties:
         token: {type: string}
 
-    # The rest is generated from package apitype, by go generate ./apitype
+    # The rest is generated from the types in internal/api/described.go, by go generate ./apitype
+    AcceptRequest:
+      properties:
+        op: {$ref: '#/components/schemas/Prefix'}
+      type: object
+      required: [op]
     Alert:
       properties:
         kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, halted_group, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
@@ -1730,6 +1363,14 @@ components:
       type: object
       required: [id, state]
       description: An Answer is what has become of a call.
+    AppointRequest:
+      properties:
+        group: {type: string, description: It may be left out if the database has one decider for all its rows.}
+        decider: {$ref: '#/components/schemas/Prefix'}
+        witness: {$ref: '#/components/schemas/Prefix'}
+        force: {type: boolean, description: Go ahead without the last term's devices. Answers that only they know of may then change.}
+      type: object
+      required: [decider, witness]
     Appointed:
       properties:
         term: {type: integer, format: int64, description: '`term` counts the group''s appointments. It has not grown if the same two devices were at work already.'}
@@ -1738,6 +1379,12 @@ components:
       type: object
       required: [term, revoked]
       description: Appointed is the outcome of an Appointment.
+    AskRequest:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        to: {items: {$ref: '#/components/schemas/Prefix'}, type: array, maxItems: 32, description: 'The devices that are trusted to keep values, besides a founder who can act alone.'}
+      type: object
+      required: [key]
     AskedHub:
       properties:
         key: {$ref: '#/components/schemas/Hex'}
@@ -1763,6 +1410,16 @@ components:
       type: object
       required: [rows, saved, unchanged, operations, failed, problems, notes]
       description: A CSVReport is the outcome of importing rows.
+    CallRequest:
+      properties:
+        procedure: {type: string}
+        group: {type: string, description: It may be left out if the database has one decider for all its rows.}
+        args: {additionalProperties: {$ref: '#/components/schemas/Value'}, type: object}
+        id: {type: string, description: Up to 64 bytes that name the call among this device's in the group. By default it is random.}
+        wait_ms: {type: integer, maximum: 60000, minimum: 0, format: int64, description: 'How long to wait for the answer. The default is 5,000.'}
+        stale: {type: boolean, description: Save the call even while catching up.}
+      type: object
+      required: [procedure]
     Catalog:
       properties:
         tables: {items: {$ref: '#/components/schemas/Table'}, type: array}
@@ -1771,6 +1428,20 @@ components:
       type: object
       required: [tables, roles, founders]
       description: A Catalog is the schema's outline, for programs that work on any database.
+    Change:
+      properties:
+        position: {type: integer, format: int64, description: '`position` is that of the operation, or of the later one that cancels, revives or overwrites it.'}
+        op: {$ref: '#/components/schemas/Hex'}
+        author: {$ref: '#/components/schemas/Hex'}
+        status: {$ref: '#/components/schemas/OpStatus'}
+        overwritten: {type: boolean, description: '`overwritten` says that `op` is this device''s, and that the concurrent operation `by` has beaten some of what it wrote.'}
+        by: {$ref: '#/components/schemas/Hex'}
+        conflict: {type: string, description: '`conflict` says that a change of `op`, which is this device''s, has come to be listed in tidewatch_conflicts, with this id and this `kind`. See Go''s DB.Settle.'}
+        kind: {type: string, enum: [stranded, barred, hidden, entered_again, saved_back, copied]}
+        resume: {allOf: [{$ref: '#/components/schemas/Bookmark'}], description: '`resume` is what to give Go''s DB.ChangesFrom in order to go on after this change.'}
+      type: object
+      required: [position, op, author, status, resume]
+      description: A Change says that an operation has become visible, or that something has become of an earlier one.
     Column:
       properties:
         name: {type: string}
@@ -1789,6 +1460,10 @@ components:
       type: object
       required: [tips, disputed, last_sync_ms, linked]
       description: A Cut is what a revocation would keep.
+    DecidedGroup:
+      properties:
+        group: {type: string, description: It may be left out if the database has one decider for all its rows.}
+      type: object
     DecisionsReport:
       properties:
         ok: {type: boolean}
@@ -1812,6 +1487,18 @@ components:
       type: object
       required: [revocations, grants, cancelled, revived, cancelled_ops, revived_ops]
       description: An Effect is what an Action would change.
+    Enrolment:
+      properties:
+        db: {$ref: '#/components/schemas/Hex'}
+        key: {$ref: '#/components/schemas/Hex'}
+        role: {type: string}
+        scope: {type: string}
+        name: {type: string}
+        op: {allOf: [{$ref: '#/components/schemas/Hex'}], description: that made the grant}
+        warning: {type: string, description: '`warning` is set if the device replaces another, whose rows stay with the lost key.'}
+      type: object
+      required: [db, key, role, scope, op]
+      description: An Enrolment is the grant that a ticket came to.
     Entry:
       properties:
         op: {$ref: '#/components/schemas/Hex'}
@@ -1827,6 +1514,24 @@ components:
       type: object
       required: [op, author, seq, kind, status, position, time_ms, received_ms, summary]
       description: An Entry is one line of the history.
+    ExecuteRequest:
+      properties:
+        statements: {items: {$ref: '#/components/schemas/Statement'}, type: array}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+        stale: {type: boolean, description: 'Write while catching up, once that cannot fork this device''s chain.'}
+      type: object
+      required: [statements]
+    Executed:
+      properties:
+        op: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`op` is null if no row was written.', nullable: true}
+        rows_affected: {type: integer, format: int64}
+        ops: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`ops` lists the operations of an Action, of which `op` is the last. A revocation across groups takes several, and so does a grant with a name.'}
+        disputed: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`disputed` lists the operations of `disputed`, for a revocation by time.'}
+        results: {items: {$ref: '#/components/schemas/StatementResult'}, type: array, description: '`results` has one entry for each statement given to Exec or Write.'}
+        warning: {type: string, description: '`warning` says so if a revocation kept less than was asked, or if a counter was saved back with its row at the value that it had, which is no recount.'}
+      type: object
+      required: [op, rows_affected]
     Explanation:
       properties:
         op: {$ref: '#/components/schemas/Hex'}
@@ -1865,6 +1570,15 @@ components:
       type: object
       required: [keys, retired, threshold]
       description: Founders says who may sign as the founders.
+    FoundersRequest:
+      properties:
+        retire: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        add: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [add]
     Grant:
       properties:
         key: {$ref: '#/components/schemas/Hex'}
@@ -1875,6 +1589,19 @@ components:
       type: object
       required: [key, role, scope]
       description: A Grant gives a device a role within a scope.
+    GrantRequest:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        role: {type: string}
+        scope: {type: string}
+        name: {type: string, description: What to call the device.}
+        replaces: {allOf: [{$ref: '#/components/schemas/Prefix'}], description: 'A lost device, whose identity the key inherits.'}
+        grants: {items: {$ref: '#/components/schemas/NewGrant'}, type: array}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      description: A GrantRequest has one grant as key, role and scope, or several as grants.
     GrantState:
       properties:
         id: {$ref: '#/components/schemas/Hex'}
@@ -1889,6 +1616,25 @@ components:
       type: object
       required: [id, key, role, scope, op, granter, status]
       description: A GrantState is a grant and the verdict on it.
+    HandOverRequest:
+      properties:
+        to: {items: {$ref: '#/components/schemas/Prefix'}, type: array, maxItems: 32, description: 'The devices that are trusted to keep values, besides a founder who can act alone.'}
+        abandon_values: {type: boolean, description: Give the values up without asking anybody.}
+      type: object
+      description: A HandOverRequest names keepers by their keys, or by prefixes of those.
+    HandedOver:
+      properties:
+        may_wipe: {type: boolean}
+        reason: {type: string, description: '`reason` says why the device must not be wiped yet, or is empty.'}
+      type: object
+      required: [may_wipe]
+      description: HandedOver says whether a revoked device has handed over all its values.
+    History:
+      properties:
+        writes: {items: {$ref: '#/components/schemas/RowWrite'}, type: array}
+      type: object
+      required: [writes]
+      description: A History is the answer of GET /v1/history.
     Holdings:
       properties:
         heads: {items: {$ref: '#/components/schemas/Hex'}, type: array}
@@ -1912,6 +1658,57 @@ components:
       type: object
       required: [imported, known, refused, refusals]
       description: An ImportReport accounts for every operation in a file.
+    Invitation:
+      properties:
+        id: {$ref: '#/components/schemas/Hex'}
+        ticket: {type: string}
+        expires: {type: string, format: date-time}
+        addrs: {items: {type: string}, type: array}
+        affords: {type: integer, format: int64, description: '`affords` is how many such devices the inviter''s allowance can pay for, if there is a limit.'}
+        qr: {items: {type: string}, type: array, description: '`qr` is the ticket''s code, if it was asked for: rows in which 1 is dark.'}
+      type: object
+      required: [id, ticket, expires, addrs]
+    InviteRequest:
+      properties:
+        role: {type: string}
+        scope: {type: string}
+        name: {type: string, description: 'For the new device. On a ticket for several, each may ask for its own instead.'}
+        label: {type: string, description: For the inviter's list.}
+        uses: {type: integer, maximum: 1000, minimum: 1, format: int64, description: 'How many devices may join with the ticket: one by default.'}
+        as: {allOf: [{$ref: '#/components/schemas/Prefix'}], description: 'A member, for a further device of its owner. The ticket has all the member''s roles, unless it names one.'}
+        seconds: {type: integer, format: int64, description: 'How long the ticket works: an hour by default, and at most 30 days.'}
+        addrs: {items: {type: string}, type: array, description: Where this replica can be reached. The default is where it listens.}
+        qr: {type: boolean, description: Also give the ticket as a code to scan.}
+      type: object
+      description: An InviteRequest needs role and scope, unless it has as.
+    Invites:
+      properties:
+        invites: {items: {$ref: '#/components/schemas/IssuedTicket'}, type: array}
+      type: object
+      required: [invites]
+      description: Invites is the answer of GET /v1/invites.
+    IssuedTicket:
+      properties:
+        id: {$ref: '#/components/schemas/Hex'}
+        label: {type: string}
+        role: {type: string}
+        scope: {type: string}
+        name: {type: string}
+        uses: {type: integer, format: int64}
+        joined: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: the devices that have used it}
+        issued: {type: string, format: date-time}
+        expires: {type: string, format: date-time}
+        status: {type: string, enum: [open, used, expired, void], description: 'open, used, expired or void'}
+      type: object
+      required: [id, label, role, scope, name, uses, joined, issued, expires, status]
+      description: An IssuedTicket is what an inviter remembers of a ticket, which is all but its secret.
+    JoinRequest:
+      properties:
+        ticket: {type: string}
+        name: {type: string, description: 'What to call this device, unless the inviter has named it.'}
+        addrs: {items: {type: string}, type: array, description: These replace the ticket's.}
+      type: object
+      required: [ticket]
     LineProblem:
       properties:
         line: {type: integer, format: int64}
@@ -1926,6 +1723,10 @@ components:
       type: object
       required: [ops, next]
       description: A LogPage is part of the history, newest first.
+    LoginRequest:
+      properties:
+        read_only: {type: boolean, description: The code is traded for a token that only reads.}
+      type: object
     Mark:
       properties:
         group: {type: string}
@@ -1935,6 +1736,33 @@ components:
       type: object
       required: [group, author, seq, op]
       description: A Mark names an operation in a group, which a revocation or a schema change spares with all before it.
+    MigrateRequest:
+      properties:
+        schema: {type: string}
+        based_on: {type: string, description: The text that GET gave. The call is refused if the schema has changed since.}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [schema]
+    MoveRequest:
+      properties:
+        key: {allOf: [{$ref: '#/components/schemas/Prefix'}], description: Any of the person's devices.}
+        from: {type: string}
+        to: {type: string}
+        role: {type: string, description: Move only this role.}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [key, from, to]
+      description: A MoveRequest gives each of a person's devices its roles in another scope, and ends its grants in the first.
+    NamedRole:
+      properties:
+        role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
+        scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
+      type: object
+      description: NamedRole is the one role that a renewal or a revocation is for, if it names any.
     Namesake:
       properties:
         key: {$ref: '#/components/schemas/Hex'}
@@ -1948,6 +1776,29 @@ components:
       type: object
       required: [key, name, role, scope, status, named_by, asked]
       description: A Namesake is a device that bears a name under one of its grants.
+    NetworkRequest:
+      properties:
+        paused: {type: boolean, description: 'Close every link, as an app should on going into the background.'}
+        metered: {type: boolean, description: 'Leave relaying to the peers, since the link is paid for by the byte.'}
+        battery_low: {type: boolean, description: 'Leave relaying to the peers, since the battery is low.'}
+      type: object
+      minProperties: 1
+      description: A NetworkRequest changes only what it mentions.
+    NewGrant:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        role: {type: string}
+        scope: {type: string}
+        name: {type: string, description: What to call the device.}
+        replaces: {allOf: [{$ref: '#/components/schemas/Prefix'}], description: 'A lost device, whose identity the key inherits.'}
+      type: object
+      required: [key, role, scope]
+    NewLogin:
+      properties:
+        code: {type: string}
+        addr: {type: string, description: '`addr` is where a link should lead, if the API''s own port is fixed. Whoever had that port before this run can have left a script in the browser, which would get a link''s code.'}
+      type: object
+      required: [code]
     Op:
       properties:
         op: {$ref: '#/components/schemas/Hex'}
@@ -2015,6 +1866,11 @@ components:
       type: object
       required: [key, addr, bytes_in, bytes_out, relayed, member, caught_up, behind, lacks, rules]
       description: A Peer is a device that this one has a link to.
+    PeerRequest:
+      properties:
+        addr: {type: string, description: 'HOST:PORT, KEY@HOST:PORT or a multiaddr.'}
+      type: object
+      required: [addr]
     Person:
       properties:
         acts_as: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`acts_as` is what author() gives there: the key of the person''s first device.'}
@@ -2055,6 +1911,25 @@ components:
       type: object
       required: [file, op, db, signers, parents, depth]
       description: A Proposal is an Action that is gathering the founders' signatures.
+    ProposeRequest:
+      properties:
+        grants: {items: {$ref: '#/components/schemas/NewGrant'}, type: array}
+        revoke: {$ref: '#/components/schemas/Revocation'}
+        withdraw: {$ref: '#/components/schemas/Prefix'}
+        schema: {type: string}
+        founders: {$ref: '#/components/schemas/Succession'}
+      type: object
+      description: A ProposeRequest has exactly one field.
+    QueryRequest:
+      properties:
+        sql: {type: string}
+        params: {$ref: '#/components/schemas/Params'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        stale: {type: boolean, description: 'Read at once, even while catching up.'}
+        at: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'A past view, of these operations and their ancestors.'}
+        from: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The past view is judged by the revocations among these operations and their ancestors.}
+      type: object
+      required: [sql]
     Refusal:
       properties:
         op: {$ref: '#/components/schemas/Hex'}
@@ -2062,6 +1937,67 @@ components:
       type: object
       required: [op, reason]
       description: A Refusal says why an operation was not imported.
+    Released:
+      properties:
+        released: {type: integer, format: int64}
+        kept: {type: integer, format: int64}
+      type: object
+      required: [released, kept]
+      description: Released counts the copies of values that a device has deleted, and those that it had to keep since no trusted keeper has confirmed them.
+    RenameRequest:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        name: {type: string}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [key, name]
+    ReplaceRequest:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
+        scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
+        tips: {items: {$ref: '#/components/schemas/Prefix'}, type: array, description: The tips of a dry run's cut. They keep just what that showed.}
+        keep_through: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'Keep these operations of the key''s, and all that it had written before them.'}
+        since: {type: string, format: date-time, description: Keep what this replica had received by then.}
+        keep_none: {type: boolean, description: Keep nothing.}
+        keep_all: {type: boolean, description: 'Keep all that is here now, as for someone who is leaving.'}
+        keep_live: {type: boolean, description: 'Keep all that is here now, but for work that is cancelled already. If there is such work, `keep_all` is refused.'}
+        keep_cancelled: {type: boolean, description: 'Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.'}
+        cancel_unordered: {type: boolean, description: 'With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused.'}
+        cancel_bystanders: {type: boolean, description: 'Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.'}
+        abandon_values: {type: boolean, description: 'With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values.'}
+        partial: {type: boolean, description: 'Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key''s cancelled grants. Without it, that is refused.'}
+        move: {type: boolean, description: Replace the cut of the key's standing revocations with this one.}
+        seconds: {type: integer, format: int64, description: 'How long the ticket works: an hour by default, and at most 30 days.'}
+        addrs: {items: {type: string}, type: array, description: Where this replica can be reached. The default is where it listens.}
+        qr: {type: boolean, description: Also give the ticket as a code to scan.}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [key]
+    Revocation:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
+        scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
+        tips: {items: {$ref: '#/components/schemas/Prefix'}, type: array, description: The tips of a dry run's cut. They keep just what that showed.}
+        keep_through: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'Keep these operations of the key''s, and all that it had written before them.'}
+        since: {type: string, format: date-time, description: Keep what this replica had received by then.}
+        keep_none: {type: boolean, description: Keep nothing.}
+        keep_all: {type: boolean, description: 'Keep all that is here now, as for someone who is leaving.'}
+        keep_live: {type: boolean, description: 'Keep all that is here now, but for work that is cancelled already. If there is such work, `keep_all` is refused.'}
+        keep_cancelled: {type: boolean, description: 'Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.'}
+        cancel_unordered: {type: boolean, description: 'With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused.'}
+        cancel_bystanders: {type: boolean, description: 'Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.'}
+        abandon_values: {type: boolean, description: 'With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values.'}
+        partial: {type: boolean, description: 'Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key''s cancelled grants. Without it, that is refused.'}
+        move: {type: boolean, description: Replace the cut of the key's standing revocations with this one.}
+      type: object
+      required: [key]
+      description: A Revocation has exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled.
     RevocationState:
       properties:
         op: {$ref: '#/components/schemas/Hex'}
@@ -2071,6 +2007,28 @@ components:
       type: object
       required: [op, author, keys, status]
       description: A RevocationState is a revocation and the verdict on it.
+    RevokeRequest:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
+        scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
+        tips: {items: {$ref: '#/components/schemas/Prefix'}, type: array, description: The tips of a dry run's cut. They keep just what that showed.}
+        keep_through: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'Keep these operations of the key''s, and all that it had written before them.'}
+        since: {type: string, format: date-time, description: Keep what this replica had received by then.}
+        keep_none: {type: boolean, description: Keep nothing.}
+        keep_all: {type: boolean, description: 'Keep all that is here now, as for someone who is leaving.'}
+        keep_live: {type: boolean, description: 'Keep all that is here now, but for work that is cancelled already. If there is such work, `keep_all` is refused.'}
+        keep_cancelled: {type: boolean, description: 'Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.'}
+        cancel_unordered: {type: boolean, description: 'With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused.'}
+        cancel_bystanders: {type: boolean, description: 'Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.'}
+        abandon_values: {type: boolean, description: 'With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values.'}
+        partial: {type: boolean, description: 'Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key''s cancelled grants. Without it, that is refused.'}
+        move: {type: boolean, description: Replace the cut of the key's standing revocations with this one.}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [key]
     Role:
       properties:
         name: {type: string}
@@ -2146,6 +2104,22 @@ components:
       type: object
       required: [columns, rows, position, synced]
       description: Rows is a query's answer, from one snapshot.
+    RowsChange:
+      properties:
+        added: {items: {items: {$ref: '#/components/schemas/Value'}, type: array}, type: array}
+        removed: {items: {items: {$ref: '#/components/schemas/Value'}, type: array}, type: array}
+        order: {items: {items: {type: integer, format: int64}, type: array, maxItems: 2, minItems: 2}, type: array, description: '`order` is the new answer, as runs of [start, length] in the old rows followed by the added ones.'}
+        position: {type: integer, format: int64}
+        synced: {type: boolean}
+        groups: {items: {type: string}, type: array}
+        unsynced_groups: {items: {type: string}, type: array}
+      type: object
+      required: [added, removed, order, position, synced]
+    SchemaText:
+      properties:
+        schema: {type: string}
+      type: object
+      required: [schema]
     Set:
       properties:
         column: {type: string}
@@ -2154,6 +2128,31 @@ components:
       type: object
       required: [column, value]
       description: A Set is what a change did to one column.
+    SettleRequest:
+      properties:
+        conflict: {type: string, description: The conflict's id. The part before the dot may be a prefix.}
+        decision: {type: string, enum: [apply, dismiss]}
+        row: {items: {$ref: '#/components/schemas/Value'}, type: array, description: 'The primary key of the row that a stranded write is applied to, if that is not its own.'}
+        set: {additionalProperties: {$ref: '#/components/schemas/Value'}, type: object, description: Values that replace those of a stranded write or of a hidden row.}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      required: [conflict, decision]
+    Statement:
+      properties:
+        sql: {type: string}
+        params: {$ref: '#/components/schemas/Params'}
+      type: object
+      required: [sql]
+    StatementResult:
+      properties:
+        columns: {items: {type: string}, type: array}
+        rows: {items: {items: {$ref: '#/components/schemas/Value'}, type: array}, type: array}
+        rows_affected: {type: integer, format: int64, description: '`rows_affected` leaves out what triggers and foreign keys did, as SQLite does.'}
+        last_insert_id: {type: integer, format: int64, description: '`last_insert_id` is the INTEGER PRIMARY KEY of the last row that it inserted, or null.', nullable: true}
+      type: object
+      required: [columns, rows, rows_affected, last_insert_id]
+      description: A StatementResult is what one statement returned and did.
     Status:
       properties:
         db: {$ref: '#/components/schemas/Hex'}
@@ -2193,6 +2192,31 @@ components:
       type: object
       required: [db, key, acts_as, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, lag_ms, unacknowledged, last_sync_ms, rules, upgrade_needed, allowance, alerts, writers, metered, battery_low, paused, addrs, peers, forked]
       description: A Status describes a replica.
+    StoredValue:
+      properties:
+        handle: {type: string}
+      type: object
+      required: [handle]
+      description: A StoredValue is the answer to POST /v1/values.
+    SubmitRequest:
+      properties:
+        file: {type: string, format: byte}
+        dry_run: {type: boolean, description: 'Only say what the proposal would do here, whoever has signed it so far.'}
+        force: {type: boolean, description: Submit the proposal despite its dry run's warning.}
+      type: object
+      required: [file]
+    Succession:
+      properties:
+        retire: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        add: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+      type: object
+      required: [add]
+      description: A Succession retires some founders, and adds at least as many.
+    SyncRequest:
+      properties:
+        since: {type: integer, format: int64, description: That of the last answer. Leave it out to begin.}
+        peers: {items: {type: string}, type: array, description: 'Addresses that have been added, and must be among the peers.'}
+      type: object
     SyncState:
       properties:
         since: {type: integer, format: int64, description: '`since` names the moment that it speaks of.'}
@@ -2211,6 +2235,13 @@ components:
       type: object
       required: [name, columns, key]
       description: A Table is a table's name and shape.
+    TicketOptions:
+      properties:
+        seconds: {type: integer, format: int64, description: 'How long the ticket works: an hour by default, and at most 30 days.'}
+        addrs: {items: {type: string}, type: array, description: Where this replica can be reached. The default is where it listens.}
+        qr: {type: boolean, description: Also give the ticket as a code to scan.}
+      type: object
+      description: TicketOptions is what every call that issues a ticket takes.
     Tip:
       properties:
         author: {$ref: '#/components/schemas/Hex'}
@@ -2219,6 +2250,17 @@ components:
       type: object
       required: [author, seq, op]
       description: A Tip is the last operation on one branch of an author's chain.
+    TopUpRequest:
+      properties:
+        key: {$ref: '#/components/schemas/Prefix'}
+        group: {type: string, description: Renews in the root the grants that were made in this group under rules 1.}
+        role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
+        scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
+        dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
+        after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
+        request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
+      type: object
+      description: A TopUpRequest has exactly one of key and group.
     ValueInfo:
       properties:
         size: {type: integer, format: int64}
@@ -2251,6 +2293,12 @@ components:
       type: object
       required: [ok, ops, state_hash, recomputed, problems]
       description: A VerifyReport is the outcome of checking the whole history again.
+    WipeRequest:
+      properties:
+        to: {items: {$ref: '#/components/schemas/Prefix'}, type: array, maxItems: 32, description: 'The devices that are trusted to keep values, besides a founder who can act alone.'}
+        abandon_values: {type: boolean, description: Give the values up without asking anybody.}
+        abandon_writes: {type: boolean, description: Go ahead although the device may have writes that no peer has.}
+      type: object
     Writer:
       properties:
         key: {$ref: '#/components/schemas/Hex'}
@@ -2260,3 +2308,12 @@ components:
       type: object
       required: [key, spent, recent]
       description: A Writer is a device, and how many bytes it has written or handed on.
+    Written:
+      properties:
+        op: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`op` is null if nothing was written.', nullable: true}
+        ops: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`ops` has all the operations of an action, of which `op` is the last. A revocation across groups takes several.'}
+        disputed: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`disputed` lists those of a revocation by time. An alert stays until the cut is moved, be it to the same place.'}
+        warning: {type: string, description: '`warning` is present if a revocation keeps less than was asked.'}
+      type: object
+      required: [op]
+      description: Written is the answer to an action.

@@ -8,5 +8,8 @@ So the client's types come from the same schemas that `e2e/openapi` checks again
 
 **Not tried.** kin-openapi's generator reads no comments and marks no field as required. A generator from Go straight to TypeScript would bypass the checked schemas.
 
-**What is left.** Requests, and the answers whose Go types are private to `internal/api`, are still described by hand.
-The console keeps its own `api.js`. Its editor must tell the REAL 1.0 from the INTEGER 1, and the client's decoder gives the same number for both.
+**Requests** are reflected from the structs that `internal/api` decodes, which `described.go` lists, and so are the answers that are declared there or in the root package.
+Moving them all into `apitype` would have made public some types that only HTTP has, such as a prefix of a key. The library reads the comments of exported types alone, so the generator has a reader of 30 lines.
+The first run found a field that the server took and the file lacked: a grant's `replaces`.
+
+**What is left.** Types with a JSON of their own, the lines of streams and jobs, and the unions of a dry run's answer and a write's are still described by hand.

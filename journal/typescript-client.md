@@ -17,4 +17,4 @@ which came out as `timeout`, and no client should retry that. It now answers `ca
 **The OpenAPI file is kept by hand, and held by a test.** Generating it from the Go types would miss those that have their own JSON
 forms, such as values, ids and one-or-a-list, and those are the ones that matter. The test fails for a route that is on one side only, for
 a field in a real answer that is not described, and for a described request field that the server has not accepted in some call. It
-does not notice a request field that the server gains and the file lacks.
+did not notice a request field that the server gained and the file lacked, so the schemas are now [generated](generated-api-types.md).

@@ -324,6 +324,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "role": "volunteer", "scope": "south", "dry_run": true}`, lost)
 	mover := apitest.NewDevice(c.t).Key
 	c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "south"}`, mover)
+	c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "south", "replaces": %q, "dry_run": true}`, apitest.NewDevice(c.t).Key, mover)
 	c.call(a, 200, "POST /v1/invites", `{"as": %q}`, mover)
 	c.call(a, 200, "GET /v1/people/"+mover, "").Want(c.t, "devices.0", mover)
 	act("POST /v1/moves", `"key": %q, "from": "south", "to": "north", "role": "volunteer"`, mover)

@@ -2,6 +2,7 @@ package openapi_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"maps"
@@ -15,22 +16,13 @@ import (
 	"github.com/invopop/jsonschema"
 	"go.yaml.in/yaml/v4"
 
-	"tidewatch.example/tidewatch/apitype"
-	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/api"
 )
 
-var update = flag.Bool("update", false, "write the schemas of package apitype to docs/openapi.yaml")
+var update = flag.Bool("update", false, "write the schemas of the Go types to docs/openapi.yaml")
 
 // generatedMark is the last line of docs/openapi.yaml that is written by hand.
-const generatedMark = "    # The rest is generated from package apitype, by go generate ./apitype\n"
-
-// answers has the types of apitype that the HTTP API sends. Those that they contain are described too.
-var answers = []any{
-	apitype.RowEvent{}, apitype.AskedHubs{}, apitype.Person{},
-	apitype.Rows{}, apitype.Catalog{}, apitype.Effect{}, apitype.Proposal{}, apitype.Namesake{}, apitype.Holdings{}, apitype.Progress{},
-	apitype.ImportReport{}, apitype.VerifyReport{}, apitype.CSVReport{}, apitype.Op{}, apitype.Explanation{}, apitype.LogPage{},
-	apitype.RowWrite{}, apitype.Status{}, apitype.SyncState{}, apitype.ValueInfo{}, apitype.Answer{}, apitype.Appointed{}, apitype.DecisionsReport{},
-}
+const generatedMark = "    # The rest is generated from the types in internal/api/described.go, by go generate ./apitype\n"
 
 func TestTheSchemasAreThoseOfApitype(t *testing.T) {
 	const path = "../../docs/openapi.yaml"
@@ -39,23 +31,12 @@ func TestTheSchemasAreThoseOfApitype(t *testing.T) {
 	if !isMarked {
 		t.Fatalf("docs/openapi.yaml lacks the line %q", generatedMark)
 	}
-	want := slices.Concat(byHand, []byte(generatedMark), asYAML(reflectAnswers(readComments())))
+	want := slices.Concat(byHand, []byte(generatedMark), asYAML(reflectAll()))
 	if *update {
 		must(0, os.WriteFile(path, want, 0o644))
 	} else if !bytes.Equal(found, want) {
-		t.Error("docs/openapi.yaml differs from package apitype: run go generate ./apitype")
+		t.Error("docs/openapi.yaml differs from the Go types: run go generate ./apitype")
 	}
-}
-
-// readComments returns the comments of package apitype, by "TYPE" or "TYPE.FIELD".
-func readComments() map[string]string {
-	var reader jsonschema.Reflector
-	must(0, reader.AddGoComments("", "../../apitype"))
-	comments := map[string]string{}
-	for name, text := range reader.CommentMap {
-		comments[strings.TrimPrefix(name, "../../apitype.")] = strings.Join(strings.Fields(text), " ")
-	}
-	return comments
 }
 
 // goName matches a name of Go's in a comment, such as Synced, [Cut.Tips] or tidewatch.DB.Accept.
@@ -70,6 +51,9 @@ func inJSONTerms(comment string, owner reflect.Type, field string) string {
 			}
 			return "null"
 		}
+		if strings.HasPrefix(name, "[DB.") {
+			return "Go's " + strings.Trim(name, "[]")
+		}
 		if _, other, hasDot := strings.Cut(strings.Trim(name, "[]"), "."); hasDot && name[0] == '[' {
 			return "`" + strings.ToLower(innerCapital.ReplaceAllString(other, "${1}_$2")) + "`"
 		}
@@ -83,36 +67,63 @@ func inJSONTerms(comment string, owner reflect.Type, field string) string {
 
 var innerCapital = regexp.MustCompile(`([a-z])([A-Z])`)
 
-// reflectAnswers describes the answers, and all the structs that they contain, by name.
-func reflectAnswers(comments map[string]string) jsonschema.Definitions {
-	// These have a JSON of their own, which the first part of the file describes.
-	byHand := map[reflect.Type]string{
-		reflect.TypeFor[op.ID](): "Hex", reflect.TypeFor[op.Key](): "Hex", reflect.TypeFor[op.Value](): "Value", reflect.TypeFor[apitype.OpStatus](): "OpStatus",
+// byHand has the types with a JSON of their own, which the first part of the file describes.
+var byHand = map[string]string{
+	"op.ID": "Hex", "op.Key": "Hex", "op.Value": "Value", "apitype.OpStatus": "OpStatus", "watch.Bookmark": "Bookmark",
+	"api.prefix": "Prefix", "api.opList": "Prefixes", "api.cutList": "Prefixes", "api.params": "Params",
+}
+
+func mapType(t reflect.Type) *jsonschema.Schema {
+	switch {
+	case byHand[t.String()] != "":
+		return &jsonschema.Schema{Ref: "#/$defs/" + byHand[t.String()]}
+	case t.String() == "api.cutTime":
+		return &jsonschema.Schema{Type: "string", Format: "date-time"}
+	case t == reflect.TypeFor[[]byte]():
+		return &jsonschema.Schema{Type: "string", Format: "byte"}
+	case t.ConvertibleTo(reflect.TypeFor[int]()) && t.Kind() != reflect.Float64:
+		return &jsonschema.Schema{Type: "integer", Format: "int64"}
 	}
+	return nil
+}
+
+// otherNames has the schemas that are not called after their Go types.
+var otherNames = map[string]string{"tidewatch.Result": "Executed", "api.changeEvent": "RowsChange", "api.Invite": "Invitation", "api.Login": "NewLogin"}
+
+func schemaName(t reflect.Type) string {
+	if t.Name() == "" {
+		return ""
+	}
+	return cmp.Or(otherNames[t.String()], strings.ToUpper(t.Name()[:1])+t.Name()[1:])
+}
+
+// reflectAll describes the requests, the answers, and all the structs that they contain, by name.
+func reflectAll() jsonschema.Definitions {
+	comments := comments{}
 	reflector := jsonschema.Reflector{
 		AllowAdditionalProperties: true,
-		Mapper: func(t reflect.Type) *jsonschema.Schema {
-			switch {
-			case byHand[t] != "":
-				return &jsonschema.Schema{Ref: "#/$defs/" + byHand[t]}
-			case t == reflect.TypeFor[[]byte]():
-				return &jsonschema.Schema{Type: "string", Format: "byte"}
-			case t.ConvertibleTo(reflect.TypeFor[int]()) && t.Kind() != reflect.Float64:
-				return &jsonschema.Schema{Type: "integer", Format: "int64"}
-			}
-			return nil
-		},
+		Mapper:                    mapType,
+		Namer:                     schemaName,
 		LookupComment: func(t reflect.Type, field string) string {
-			if field == "" {
-				return comments[t.Name()]
+			if field == "" && otherNames[t.String()] != "" {
+				return ""
+			} else if field == "" {
+				return strings.Replace(comments.of(t, ""), t.Name(), schemaName(t), 1)
 			}
-			return inJSONTerms(comments[t.Name()+"."+field], t, field)
+			return inJSONTerms(comments.of(t, field), t, field)
 		},
 	}
 	all := jsonschema.Definitions{}
-	for _, answer := range answers {
+	for _, answer := range api.Answers() {
 		maps.Copy(all, reflector.Reflect(answer).Definitions)
 	}
+	reflector.RequiredFromJSONSchemaTags = true
+	for _, request := range api.Requests() {
+		maps.Copy(all, reflector.Reflect(request).Definitions)
+	}
+	// One grant is only one of two ways to fill a request.
+	all["GrantRequest"].Required = nil
+	all["NetworkRequest"].MinProperties = new(uint64(1))
 	// A request may give any part of some holdings. An action's answer has an effect only after a dry run, and a search by key gives only names.
 	all["Holdings"].Required = nil
 	for _, name := range []string{"Effect", "Namesake"} {

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"reflect"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -90,15 +89,6 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	}
 	s.mux.Handle("/", s.answering(s.otherPath))
 	return s.answering(s.guarded)
-}
-
-// Patterns lists every route that the server has, for a check against docs/openapi.yaml.
-func Patterns() (patterns []string) {
-	s := new(server)
-	for _, r := range slices.Concat(s.readRoutes(), s.writeRoutes(), s.openRoutes()) {
-		patterns = append(patterns, r.pattern)
-	}
-	return patterns
 }
 
 // openRoutes need no token.

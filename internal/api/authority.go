@@ -13,10 +13,13 @@ import (
 
 // actionOptions is what every call that makes an Action also takes.
 type actionOptions struct {
-	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
-	// it to preview a change. The gain was not measured. See journal/authority.md.
-	DryRun    bool   `json:"dry_run"`
-	After     opList `json:"after"`
+	// Say what would happen, and write nothing.
+	//
+	// It is off because the call is made in order to act. Set it to preview a change. The gain was not measured. See journal/authority.md.
+	DryRun bool `json:"dry_run"`
+	// The call waits up to 10 seconds until these operations are visible here.
+	After opList `json:"after"`
+	// A retry with the same id gets the first answer, and writes nothing.
 	RequestID string `json:"request_id"`
 }
 
@@ -69,10 +72,14 @@ type DryRun struct {
 
 // Written is the answer to an action.
 type Written struct {
-	Op       *tidewatch.ID  `json:"op"`
-	Ops      []tidewatch.ID `json:"ops,omitempty"`
+	// Op is nil if nothing was written.
+	Op *tidewatch.ID `json:"op" jsonschema_extras:"nullable=true"`
+	// Ops has all the operations of an action, of which Op is the last. A revocation across groups takes several.
+	Ops []tidewatch.ID `json:"ops,omitempty"`
+	// Disputed lists those of a revocation by time. An alert stays until the cut is moved, be it to the same place.
 	Disputed []tidewatch.ID `json:"disputed,omitempty"`
-	Warning  string         `json:"warning,omitempty"`
+	// Warning is present if a revocation keeps less than was asked.
+	Warning string `json:"warning,omitempty"`
 }
 
 func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ any, err error) {
@@ -88,33 +95,36 @@ func (s *server) act(r *http.Request, a tidewatch.Action, o actionOptions) (_ an
 	return o.answer(result), err
 }
 
-type grant struct {
-	Key      string `json:"key"`
-	Role     string `json:"role"`
-	Scope    string `json:"scope"`
-	Name     string `json:"name"`
-	Replaces string `json:"replaces"`
+type newGrant struct {
+	Key   prefix `json:"key" jsonschema:"required"`
+	Role  string `json:"role" jsonschema:"required"`
+	Scope string `json:"scope" jsonschema:"required"`
+	// What to call the device.
+	Name string `json:"name"`
+	// A lost device, whose identity the key inherits.
+	Replaces prefix `json:"replaces"`
 }
 
+// A grantRequest has one grant as key, role and scope, or several as grants.
 type grantRequest struct {
-	grant
-	Grants []grant `json:"grants"`
+	newGrant
+	Grants []newGrant `json:"grants"`
 	actionOptions
 }
 
-func (s *server) resolveGrants(in []grant) ([]tidewatch.Grant, error) {
+func (s *server) resolveGrants(in []newGrant) ([]tidewatch.Grant, error) {
 	var grants []tidewatch.Grant
 	for _, g := range in {
 		if g.Key == "" || g.Role == "" || g.Scope == "" {
 			return nil, badRequest(`a grant needs "key", "role" and "scope"`)
 		}
-		key, err := s.db.FindKey(g.Key)
+		key, err := s.findKey(g.Key)
 		if err != nil {
 			return nil, err
 		}
 		var lost tidewatch.Key
 		if g.Replaces != "" {
-			if lost, err = s.db.FindKey(g.Replaces); err != nil {
+			if lost, err = s.findKey(g.Replaces); err != nil {
 				return nil, err
 			}
 		}
@@ -124,8 +134,8 @@ func (s *server) resolveGrants(in []grant) ([]tidewatch.Grant, error) {
 }
 
 func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
-	if in.grant != (grant{}) || len(in.Grants) == 0 {
-		in.Grants = append(in.Grants, in.grant)
+	if in.newGrant != (newGrant{}) || len(in.Grants) == 0 {
+		in.Grants = append(in.Grants, in.newGrant)
 	}
 	grants, err := s.resolveGrants(in.Grants)
 	if err != nil {
@@ -136,12 +146,16 @@ func (s *server) grant(r *http.Request, in grantRequest) (any, error) {
 
 // namedRole is the one role that a renewal or a revocation is for, if it names any.
 type namedRole struct {
-	Role  string `json:"role"`
+	// The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.
+	Role string `json:"role"`
+	// The one scope. A renewal needs it only if the device has the role in several.
 	Scope string `json:"scope"`
 }
 
+// A topUpRequest has exactly one of key and group.
 type topUpRequest struct {
-	Key   string `json:"key"`
+	Key prefix `json:"key"`
+	// Renews in the root the grants that were made in this group under rules 1.
 	Group string `json:"group"`
 	namedRole
 	actionOptions
@@ -154,7 +168,7 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 		}
 		return s.act(r, tidewatch.Action{RenewGroup: in.Group}, in.actionOptions)
 	}
-	key, err := s.db.FindKey(in.Key)
+	key, err := s.findKey(in.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -162,35 +176,48 @@ func (s *server) topUp(r *http.Request, in topUpRequest) (any, error) {
 }
 
 type acceptRequest struct {
-	Op string `json:"op"`
+	Op prefix `json:"op" jsonschema:"required"`
 }
 
 func (s *server) accept(r *http.Request, in acceptRequest) (any, error) {
-	id, err := s.db.FindOp(in.Op)
+	id, err := s.findOp(in.Op)
 	if err != nil {
 		return nil, err
 	}
 	return struct{}{}, s.db.Accept(r.Context(), id)
 }
 
+// A revocation has exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled.
+//
+// tidewatch.Revocation says what each switch gains, why it is off and when to turn it on, and names its journal entry.
 type revocation struct {
-	Key         string   `json:"key"`
-	Tips        []string `json:"tips"`
-	KeepThrough cutList  `json:"keep_through"`
+	Key prefix `json:"key" jsonschema:"required"`
 	namedRole
-	// tidewatch.Revocation.KeepNone says what this gains, why it is off and when to turn it on. See
-	// journal/authority.md.
-	KeepNone bool    `json:"keep_none"`
-	Since    cutTime `json:"since"`
-	// tidewatch.Revocation says what each of these gains, why it is off and when to turn it on, and names its journal entry.
-	KeepAll          bool `json:"keep_all"`
-	KeepLive         bool `json:"keep_live"`
-	KeepCancelled    bool `json:"keep_cancelled"`
-	CancelUnordered  bool `json:"cancel_unordered"`
+	// The tips of a dry run's cut. They keep just what that showed.
+	Tips []prefix `json:"tips"`
+	// Keep these operations of the key's, and all that it had written before them.
+	KeepThrough cutList `json:"keep_through"`
+	// Keep what this replica had received by then.
+	Since cutTime `json:"since"`
+	// Keep nothing.
+	KeepNone bool `json:"keep_none"`
+	// Keep all that is here now, as for someone who is leaving.
+	KeepAll bool `json:"keep_all"`
+	// Keep all that is here now, but for work that is cancelled already. If there is such work, KeepAll is refused.
+	KeepLive bool `json:"keep_live"`
+	// Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.
+	KeepCancelled bool `json:"keep_cancelled"`
+	// With KeepThrough, cancel work that may be earlier, where the revocation would otherwise be refused.
+	CancelUnordered bool `json:"cancel_unordered"`
+	// Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.
 	CancelBystanders bool `json:"cancel_bystanders"`
-	AbandonValues    bool `json:"abandon_values"`
-	Partial          bool `json:"partial"`
-	Move             bool `json:"move"`
+	// With KeepAll, KeepLive or KeepCancelled, leave out the warning that the device may have the last copies of erasable values.
+	AbandonValues bool `json:"abandon_values"`
+	// Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name
+	// all the key's cancelled grants. Without it, that is refused.
+	Partial bool `json:"partial"`
+	// Replace the cut of the key's standing revocations with this one.
+	Move bool `json:"move"`
 }
 
 // A cutTime is a time that may be left out, but may not be null. JavaScript makes null of an invalid date.
@@ -223,7 +250,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	if in.KeepThrough != nil && len(in.KeepThrough) == 0 && !in.KeepNone {
 		return nil, badRequest(`"keep_through" names no operation; to keep nothing, give "keep_none": true`)
 	}
-	key, err := s.db.FindKey(in.Key)
+	key, err := s.findKey(in.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -257,7 +284,7 @@ func (s *server) revoke(r *http.Request, in revokeRequest) (any, error) {
 // inQuery adapts a call that has no body, and takes its options from the URL's query.
 func inQuery(f func(*http.Request, actionOptions) (any, error)) handler {
 	return get(func(r *http.Request) (_ any, err error) {
-		o := actionOptions{RequestID: r.URL.Query().Get("request_id"), After: r.URL.Query()["after"]}
+		o := actionOptions{RequestID: r.URL.Query().Get("request_id"), After: prefixesOf(r.URL.Query()["after"])}
 		// The comment on actionOptions.DryRun says what this gains, why it is off and when to turn it on. See
 		// journal/authority.md.
 		if o.DryRun, err = flag(r, "dry_run"); err != nil {
@@ -276,7 +303,7 @@ func (s *server) withdraw(r *http.Request, o actionOptions) (any, error) {
 }
 
 type schemaText struct {
-	Schema string `json:"schema"`
+	Schema string `json:"schema" jsonschema:"required"`
 }
 
 func (s *server) schema(r *http.Request) (any, error) {
@@ -288,6 +315,7 @@ func (s *server) catalog(r *http.Request) (any, error) { return s.db.Catalog(r.C
 
 type migrateRequest struct {
 	schemaText
+	// The text that GET gave. The call is refused if the schema has changed since.
 	BasedOn string `json:"based_on"`
 	actionOptions
 }
@@ -299,10 +327,11 @@ func (s *server) migrate(r *http.Request, in migrateRequest) (any, error) {
 	return s.act(r, tidewatch.Action{Schema: in.Schema, BasedOn: in.BasedOn}, in.actionOptions)
 }
 
+// A proposeRequest has exactly one field.
 type proposeRequest struct {
-	Grants   []grant     `json:"grants"`
+	Grants   []newGrant  `json:"grants"`
 	Revoke   *revocation `json:"revoke"`
-	Withdraw string      `json:"withdraw"`
+	Withdraw prefix      `json:"withdraw"`
 	Schema   string      `json:"schema"`
 
 	Founders *tidewatch.Succession `json:"founders"`
@@ -319,7 +348,7 @@ func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) 
 		}
 	}
 	if in.Withdraw != "" {
-		id, err := s.db.FindOp(in.Withdraw)
+		id, err := s.findOp(in.Withdraw)
 		if err != nil {
 			return nil, err
 		}
@@ -329,12 +358,16 @@ func (s *server) propose(r *http.Request, in proposeRequest) (_ any, err error) 
 }
 
 type submitRequest struct {
-	File []byte `json:"file"`
-	// It shows the effect, or the refusal, and saves nothing. It is off because the call is made in order to act. Set
-	// it to preview a change. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
+	File []byte `json:"file" jsonschema:"required"`
+	// Only say what the proposal would do here, whoever has signed it so far.
+	//
+	// It is off because the call is made in order to act. Set it to preview a change. The gain was not measured. See
+	// journal/bugs/fixed/backdated-proposal.md.
 	DryRun bool `json:"dry_run"`
-	// This gets a proposal past a warning. It is off because the proposal may cancel honest writes. Set it after
-	// reading what would be cancelled. The gain was not measured. See journal/bugs/fixed/backdated-proposal.md.
+	// Submit the proposal despite its dry run's warning.
+	//
+	// It is off because the proposal may cancel honest writes. Set it after reading what would be cancelled. The gain was not
+	// measured. See journal/bugs/fixed/backdated-proposal.md.
 	Force bool `json:"force"`
 }
 

@@ -7,12 +7,17 @@ import (
 )
 
 type settleRequest struct {
-	Conflict  string                     `json:"conflict"`
-	Decision  tidewatch.Decision         `json:"decision"`
-	Row       []tidewatch.Value          `json:"row"`
-	Set       map[string]tidewatch.Value `json:"set"`
-	After     opList                     `json:"after"`
-	RequestID string                     `json:"request_id"`
+	// The conflict's id. The part before the dot may be a prefix.
+	Conflict string             `json:"conflict" jsonschema:"required"`
+	Decision tidewatch.Decision `json:"decision" jsonschema:"required,enum=apply,enum=dismiss"`
+	// The primary key of the row that a stranded write is applied to, if that is not its own.
+	Row []tidewatch.Value `json:"row"`
+	// Values that replace those of a stranded write or of a hidden row.
+	Set map[string]tidewatch.Value `json:"set"`
+	// The call waits up to 10 seconds until these operations are visible here.
+	After opList `json:"after"`
+	// A retry with the same id gets the first answer, and writes nothing.
+	RequestID string `json:"request_id"`
 }
 
 func (in settleRequest) retryID() string { return in.RequestID }

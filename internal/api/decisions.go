@@ -10,13 +10,22 @@ import (
 // longestCallWait keeps a call shorter than any client's or proxy's patience.
 const longestCallWait = time.Minute
 
+type decidedGroup struct {
+	// It may be left out if the database has one decider for all its rows.
+	Group string `json:"group"`
+}
+
 type callRequest struct {
-	Procedure string                     `json:"procedure"`
-	Group     string                     `json:"group"`
-	Args      map[string]tidewatch.Value `json:"args"`
-	ID        string                     `json:"id"`
-	WaitMs    *int64                     `json:"wait_ms"`
-	// tidewatch.Transaction says what this gains, why it is off and when to turn it on. See journal/catching-up-and-repair.md.
+	Procedure string `json:"procedure" jsonschema:"required"`
+	decidedGroup
+	Args map[string]tidewatch.Value `json:"args"`
+	// Up to 64 bytes that name the call among this device's in the group. By default it is random.
+	ID string `json:"id"`
+	// How long to wait for the answer. The default is 5,000.
+	WaitMs *int64 `json:"wait_ms" jsonschema:"minimum=0,maximum=60000"`
+	// Save the call even while catching up.
+	//
+	// tidewatch.Transaction.Stale says what this gains, why it is off and when to turn it on. See journal/catching-up-and-repair.md.
 	Stale bool `json:"stale"`
 }
 
@@ -38,9 +47,11 @@ func (s *server) call(r *http.Request, in callRequest) (any, error) {
 }
 
 type appointRequest struct {
-	Group   string `json:"group"`
-	Decider string `json:"decider"`
-	Witness string `json:"witness"`
+	decidedGroup
+	Decider prefix `json:"decider" jsonschema:"required"`
+	Witness prefix `json:"witness" jsonschema:"required"`
+	// Go ahead without the last term's devices. Answers that only they know of may then change.
+	//
 	// tidewatch.Appointment says what this gains, why it is off and when to turn it on. See journal/decisions.md.
 	Force bool `json:"force"`
 }
@@ -48,10 +59,10 @@ type appointRequest struct {
 func (s *server) appoint(r *http.Request, in appointRequest) (_ any, err error) {
 	a := tidewatch.Appointment{Group: in.Group, Force: in.Force}
 	if in.Decider != "" && in.Witness != "" { // Otherwise Appoint says what is missing.
-		if a.Decider, err = s.db.FindKey(in.Decider); err != nil {
+		if a.Decider, err = s.findKey(in.Decider); err != nil {
 			return nil, err
 		}
-		if a.Witness, err = s.db.FindKey(in.Witness); err != nil {
+		if a.Witness, err = s.findKey(in.Witness); err != nil {
 			return nil, err
 		}
 	}
@@ -59,9 +70,7 @@ func (s *server) appoint(r *http.Request, in appointRequest) (_ any, err error) 
 }
 
 func (s *server) verifyDecisions(w http.ResponseWriter, r *http.Request) error {
-	var in struct {
-		Group string `json:"group"`
-	}
+	var in decidedGroup
 	if err := decode(w, r, &in); err != nil {
 		return err
 	}

@@ -8,15 +8,18 @@ import (
 
 // A handOverRequest names keepers by their keys, or by prefixes of those.
 type handOverRequest struct {
-	To []string `json:"to"`
+	// The devices that are trusted to keep values, besides a founder who can act alone.
+	To []prefix `json:"to" jsonschema:"maxItems=32"`
+	// Give the values up without asking anybody.
+	//
 	// tidewatch.HandOver says what this gains, why it is off and when to turn it on. See journal/the-holder-decides.md.
 	AbandonValues bool `json:"abandon_values"`
 }
 
 func (s *server) handOverOf(in handOverRequest) (tidewatch.HandOver, error) {
 	h := tidewatch.HandOver{AbandonValues: in.AbandonValues}
-	for _, prefix := range in.To {
-		key, err := s.db.FindKey(prefix)
+	for _, keeper := range in.To {
+		key, err := s.findKey(keeper)
 		if err != nil {
 			return h, err
 		}
@@ -38,7 +41,7 @@ func (s *server) dropGroup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	h, err := s.handOverOf(handOverRequest{r.URL.Query()["to"], abandons})
+	h, err := s.handOverOf(handOverRequest{prefixesOf(r.URL.Query()["to"]), abandons})
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +50,8 @@ func (s *server) dropGroup(r *http.Request) (any, error) {
 
 type wipeRequest struct {
 	handOverRequest
+	// Go ahead although the device may have writes that no peer has.
+	//
 	// tidewatch.Wipe says what this gains, why it is off and when to turn it on. See journal/the-holder-decides.md.
 	AbandonWrites bool `json:"abandon_writes"`
 }
@@ -60,12 +65,13 @@ func (s *server) wipe(r *http.Request, in wipeRequest) (any, error) {
 }
 
 type askRequest struct {
-	Key string   `json:"key"`
-	To  []string `json:"to"`
+	Key prefix `json:"key" jsonschema:"required"`
+	// The devices that are trusted to keep values, besides a founder who can act alone.
+	To []prefix `json:"to" jsonschema:"maxItems=32"`
 }
 
 func (s *server) askToHandOver(r *http.Request, in askRequest) (any, error) {
-	key, err := s.db.FindKey(in.Key)
+	key, err := s.findKey(in.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -16,22 +16,30 @@ import (
 
 // ticketOptions is what every call that issues a ticket takes.
 type ticketOptions struct {
-	Seconds uint32   `json:"seconds"`
-	Addrs   []string `json:"addrs"`
-	// A phone can then scan the ticket. It is off because it lengthens the answer. Set it to show the ticket on a
-	// screen. The gain was not measured. See journal/invites.md.
+	// How long the ticket works: an hour by default, and at most 30 days.
+	Seconds uint32 `json:"seconds"`
+	// Where this replica can be reached. The default is where it listens.
+	Addrs []string `json:"addrs"`
+	// Also give the ticket as a code to scan.
+	//
+	// It is off because it lengthens the answer. Set it to show the ticket on a screen. The gain was not measured. See journal/invites.md.
 	QR bool `json:"qr"`
 }
 
 func (o ticketOptions) life() time.Duration { return time.Duration(o.Seconds) * time.Second }
 
+// An inviteRequest needs role and scope, unless it has as.
 type inviteRequest struct {
 	Role  string `json:"role"`
 	Scope string `json:"scope"`
-	Name  string `json:"name"`
+	// For the new device. On a ticket for several, each may ask for its own instead.
+	Name string `json:"name"`
+	// For the inviter's list.
 	Label string `json:"label"`
-	Uses  int    `json:"uses"`
-	As    string `json:"as"`
+	// How many devices may join with the ticket: one by default.
+	Uses int `json:"uses" jsonschema:"minimum=1,maximum=1000"`
+	// A member, for a further device of its owner. The ticket has all the member's roles, unless it names one.
+	As prefix `json:"as"`
 	ticketOptions
 }
 
@@ -72,7 +80,7 @@ func (s *server) invite(r *http.Request, in inviteRequest) (any, error) {
 	var as tidewatch.Key
 	var err error
 	if in.As != "" {
-		as, err = s.db.FindKey(in.As)
+		as, err = s.findKey(in.As)
 	} else if in.Role == "" || in.Scope == "" {
 		err = badRequest(`an invite needs "role" and "scope", or "as"`)
 	}
@@ -156,9 +164,11 @@ func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
 }
 
 type joinRequest struct {
-	Ticket string   `json:"ticket"`
-	Name   string   `json:"name"`
-	Addrs  []string `json:"addrs"`
+	Ticket string `json:"ticket" jsonschema:"required"`
+	// What to call this device, unless the inviter has named it.
+	Name string `json:"name"`
+	// These replace the ticket's.
+	Addrs []string `json:"addrs"`
 }
 
 func (s *server) join(r *http.Request, in joinRequest) (any, error) {

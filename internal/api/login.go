@@ -65,6 +65,8 @@ type Login struct {
 }
 
 type loginRequest struct {
+	// The code is traded for a token that only reads.
+	//
 	// A token that leaks can then change nothing. It is off because most clients write. Set it for a display or a
 	// report. The gain was not measured. See journal/small-switches.md.
 	ReadOnly bool `json:"read_only"`

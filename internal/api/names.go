@@ -8,13 +8,13 @@ import (
 )
 
 type renameRequest struct {
-	Key  string `json:"key"`
-	Name string `json:"name"`
+	Key  prefix `json:"key" jsonschema:"required"`
+	Name string `json:"name" jsonschema:"required"`
 	actionOptions
 }
 
 func (s *server) rename(r *http.Request, in renameRequest) (any, error) {
-	key, err := s.db.FindKey(in.Key)
+	key, err := s.findKey(in.Key)
 	if err != nil {
 		return nil, err
 	}

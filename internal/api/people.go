@@ -14,16 +14,19 @@ func (s *server) person(r *http.Request) (any, error) {
 	return s.db.Person(r.Context(), key)
 }
 
+// A moveRequest gives each of a person's devices its roles in another scope, and ends its grants in the first.
 type moveRequest struct {
-	Key  string `json:"key"`
-	From string `json:"from"`
-	To   string `json:"to"`
+	// Any of the person's devices.
+	Key  prefix `json:"key" jsonschema:"required"`
+	From string `json:"from" jsonschema:"required"`
+	To   string `json:"to" jsonschema:"required"`
+	// Move only this role.
 	Role string `json:"role"`
 	actionOptions
 }
 
 func (s *server) move(r *http.Request, in moveRequest) (any, error) {
-	key, err := s.db.FindKey(in.Key)
+	key, err := s.findKey(in.Key)
 	if err != nil {
 		return nil, err
 	}

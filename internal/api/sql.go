@@ -33,40 +33,20 @@ func (p *params) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 	return err
 }
 
-// opList is ids of operations, or prefixes of them: one, or a list.
-type opList []string
-
-func (l *opList) UnmarshalJSONFrom(d *jsontext.Decoder) error {
-	if d.PeekKind() == '"' {
-		*l = make(opList, 1)
-		return json.UnmarshalDecode(d, &(*l)[0])
-	}
-	return json.UnmarshalDecode(d, (*[]string)(l))
-}
-
-func (s *server) findOps(prefixes opList) ([]tidewatch.ID, error) {
-	var ids []tidewatch.ID
-	for _, prefix := range prefixes {
-		id, err := s.db.FindOp(prefix)
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, id)
-	}
-	return ids, nil
-}
-
 type statement struct {
-	SQL    string `json:"sql"`
+	SQL    string `json:"sql" jsonschema:"required"`
 	Params params `json:"params"`
 }
 
 type executeRequest struct {
-	Statements []statement `json:"statements"`
-	After      opList      `json:"after"`
-	RequestID  string      `json:"request_id"`
-	// tidewatch.Transaction.Stale says what this gains, why it is off and when to turn it on. See
-	// journal/catching-up-and-repair.md.
+	Statements []statement `json:"statements" jsonschema:"required"`
+	// The call waits up to 10 seconds until these operations are visible here.
+	After opList `json:"after"`
+	// A retry with the same id gets the first answer, and writes nothing.
+	RequestID string `json:"request_id"`
+	// Write while catching up, once that cannot fork this device's chain.
+	//
+	// tidewatch.Transaction.Stale says what this gains, why it is off and when to turn it on. See journal/catching-up-and-repair.md.
 	Stale bool `json:"stale"`
 }
 
@@ -91,12 +71,16 @@ func (s *server) execute(r *http.Request, in executeRequest) (any, error) {
 
 type queryRequest struct {
 	statement
+	// The call waits up to 10 seconds until these operations are visible here.
 	After opList `json:"after"`
-	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
-	// journal/catching-up-and-repair.md.
-	Stale bool   `json:"stale"`
-	At    opList `json:"at"`
-	From  opList `json:"from"`
+	// Read at once, even while catching up.
+	//
+	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See journal/catching-up-and-repair.md.
+	Stale bool `json:"stale"`
+	// A past view, of these operations and their ancestors.
+	At opList `json:"at"`
+	// The past view is judged by the revocations among these operations and their ancestors.
+	From opList `json:"from"`
 }
 
 func (s *server) resolveQuery(in queryRequest) (q tidewatch.Query, err error) {

@@ -13,11 +13,14 @@ func (s *server) readyz(w http.ResponseWriter, _ *http.Request) error {
 }
 
 // A networkRequest changes only what it mentions.
+//
+// tidewatch.DB.Pause, SetMetered and SetBatteryLow say what these gain, why they are off and when to turn them on. See journal/apps.md.
 type networkRequest struct {
-	// tidewatch.DB.Pause, SetMetered and SetBatteryLow say what these gain, why they are off and when to turn them on.
-	// See journal/apps.md.
-	Paused     *bool `json:"paused"`
-	Metered    *bool `json:"metered"`
+	// Close every link, as an app should on going into the background.
+	Paused *bool `json:"paused"`
+	// Leave relaying to the peers, since the link is paid for by the byte.
+	Metered *bool `json:"metered"`
+	// Leave relaying to the peers, since the battery is low.
 	BatteryLow *bool `json:"battery_low"`
 }
 
@@ -45,7 +48,9 @@ func (s *server) setNetwork(_ *http.Request, in networkRequest) (any, error) {
 }
 
 type syncRequest struct {
-	Since uint64   `json:"since"`
+	// That of the last answer. Leave it out to begin.
+	Since uint64 `json:"since"`
+	// Addresses that have been added, and must be among the peers.
 	Peers []string `json:"peers"`
 }
 
@@ -54,7 +59,8 @@ func (s *server) checkSync(r *http.Request, in syncRequest) (any, error) {
 }
 
 type peerRequest struct {
-	Addr string `json:"addr"`
+	// HOST:PORT, KEY@HOST:PORT or a multiaddr.
+	Addr string `json:"addr" jsonschema:"required"`
 }
 
 func (s *server) addPeer(_ *http.Request, in peerRequest) (any, error) {

@@ -78,10 +78,11 @@ func (s *stream) fail(err error) error {
 
 // A changeEvent leads from a live query's last answer to its next one, and says what that covers.
 type changeEvent struct {
-	Added    [][]tidewatch.Value `json:"added"`
-	Removed  [][]tidewatch.Value `json:"removed"`
-	Order    [][2]int            `json:"order"`
-	Position int64               `json:"position"`
+	Added   [][]tidewatch.Value `json:"added"`
+	Removed [][]tidewatch.Value `json:"removed"`
+	// Order is the new answer, as runs of [start, length] in the old rows followed by the added ones.
+	Order    [][2]int `json:"order"`
+	Position int64    `json:"position"`
 
 	Synced         bool     `json:"synced"`
 	Groups         []string `json:"groups,omitzero"`

@@ -6,7 +6,6 @@ export interface components {
     schemas: {
         /** A key, an id or a hash. */
         Hex: string;
-        Hexes: components["schemas"]["Hex"][];
         /** The devices that are trusted to keep values, besides a founder who can act alone. */
         Keepers: components["schemas"]["Prefix"][];
         /** A key or an id, or enough of its digits. */
@@ -58,265 +57,19 @@ export interface components {
             code: "syntax" | "bad_request" | "unauthorized" | "forbidden" | "allowance_spent" | "cross_partition" | "upgrade_needed" | "not_found" | "constraint" | "too_large" | "ticket_wrong" | "ticket_used" | "ticket_void" | "ticket_expired" | "catching_up" | "lost_write" | "overloaded" | "timeout" | "disk_full" | "internal";
             message: string;
         };
-        Statement: {
-            sql: string;
-            params?: components["schemas"]["Params"];
-        };
-        WriteOptions: {
-            after?: components["schemas"]["Prefixes"];
-            /** A retry with the same id gets the first answer, and writes nothing. */
-            request_id?: string;
-        };
-        ActionOptions: components["schemas"]["WriteOptions"] & {
-            /** Say what would happen, and write nothing. */
-            dry_run?: boolean;
-        };
-        ExecuteRequest: components["schemas"]["WriteOptions"] & {
-            /** Write while catching up, once that cannot fork this device's chain. */
-            stale?: boolean;
-            statements: components["schemas"]["Statement"][];
-        };
-        SettleRequest: components["schemas"]["WriteOptions"] & {
-            /** Its id. The part before the dot may be a prefix. */
-            conflict: string;
-            /** @enum {string} */
-            decision: "apply" | "dismiss";
-            row?: components["schemas"]["Row"];
-            set?: {
-                [key: string]: components["schemas"]["Value"];
-            };
-        };
-        /** It may be left out if the database has one decider for all its rows. */
-        DecidedGroup: string;
-        CallRequest: {
-            procedure: string;
-            group?: components["schemas"]["DecidedGroup"];
-            args?: {
-                [key: string]: components["schemas"]["Value"];
-            };
-            /** Up to 64 bytes that name the call among this device's in the group. By default it is random. */
-            id?: string;
-            /**
-             * Format: int64
-             * How long to wait for the answer. The default is 5,000.
-             */
-            wait_ms?: number;
-            /** Save the call even while catching up. */
-            stale?: boolean;
-        };
-        AppointRequest: {
-            group?: components["schemas"]["DecidedGroup"];
-            decider: components["schemas"]["Prefix"];
-            witness: components["schemas"]["Prefix"];
-            /** Go ahead without the last term's devices. Answers that only they know of may then change. */
-            force?: boolean;
-        };
         DecisionsLine: {
             progress?: components["schemas"]["Progress"];
             result?: components["schemas"]["DecisionsReport"];
             error?: components["schemas"]["Error"];
         };
-        QueryRequest: components["schemas"]["Statement"] & {
-            after?: components["schemas"]["Prefixes"];
-            /** Read at once, even while catching up. */
-            stale?: boolean;
-            at?: components["schemas"]["Prefixes"];
-            from?: components["schemas"]["Prefixes"];
-        };
-        NewGrant: {
-            key: components["schemas"]["Prefix"];
-            role: string;
-            scope: string;
-            name?: string;
-        };
-        RenameRequest: components["schemas"]["ActionOptions"] & {
-            key: components["schemas"]["Prefix"];
-            name: string;
-        };
         Namesakes: {
             devices: (components["schemas"]["PartialNamesake"] & unknown)[];
         };
-        /** One grant as key, role and scope, or several as grants. */
-        GrantRequest: components["schemas"]["ActionOptions"] & {
-            name?: string;
-            key?: components["schemas"]["Prefix"];
-            role?: string;
-            scope?: string;
-            grants?: components["schemas"]["NewGrant"][];
-        };
-        /** Exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled is given. */
-        Revocation: {
-            key: components["schemas"]["Prefix"];
-            /** End only the key's grants of this role. The cut then cancels only the work under those. */
-            role?: string;
-            /** With role, end only the grants with this scope. */
-            scope?: string;
-            keep_through?: components["schemas"]["Prefixes"];
-            /** With keep_through, cancel work that may be earlier, where the revocation would otherwise be refused. */
-            cancel_unordered?: boolean;
-            /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
-            cancel_bystanders?: boolean;
-            /** With keep_all, keep_live or keep_cancelled, leave out the warning that the device may have the last copies of erasable values. */
-            abandon_values?: boolean;
-            /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */
-            partial?: boolean;
-            /** Replace the cut of the key's standing revocations with this one. */
-            move?: boolean;
-            /** The tips of a dry run's cut. They keep just what that showed. */
-            tips?: components["schemas"]["Prefix"][];
-            keep_none?: boolean;
-            /** Keep all that is here now, as for someone who is leaving. */
-            keep_all?: boolean;
-            /** Keep all that is here now, but for work that is cancelled already. If there is such work, keep_all is refused. */
-            keep_live?: boolean;
-            /** Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn. */
-            keep_cancelled?: boolean;
-            /**
-             * Format: date-time
-             * Keep what this replica had received by then.
-             */
-            since?: string;
-        };
-        RevokeRequest: components["schemas"]["Revocation"] & components["schemas"]["ActionOptions"];
-        MigrateRequest: components["schemas"]["SchemaText"] & components["schemas"]["ActionOptions"] & {
-            /** The text that GET gave. The call is refused if the schema has changed since. */
-            based_on?: string;
-        };
-        Succession: {
-            retire?: components["schemas"]["Hex"][];
-            add: components["schemas"]["Hex"][];
-        };
-        FoundersRequest: components["schemas"]["Succession"] & components["schemas"]["ActionOptions"];
-        /** Exactly one field is given. */
-        ProposeRequest: {
-            grants?: components["schemas"]["NewGrant"][];
-            revoke?: components["schemas"]["Revocation"];
-            withdraw?: components["schemas"]["Prefix"];
-            schema?: string;
-            founders?: components["schemas"]["Succession"];
-        };
-        SubmitRequest: {
-            /** Format: byte */
-            file: string;
-            /** Only say what it would do here, whoever has signed it so far. */
-            dry_run?: boolean;
-            /** Submit the proposal despite its dry run's warning. */
-            force?: boolean;
-        };
-        /** Role and scope are needed, unless `as` is given. */
-        InviteRequest: {
-            as?: components["schemas"]["Prefix"];
-            /** Also give the ticket as a QR code. */
-            qr?: boolean;
-            role?: string;
-            scope?: string;
-            /** For the new device. */
-            name?: string;
-            /** For the inviter's list. */
-            label?: string;
-            /** @default 1 */
-            uses: number;
-            /**
-             * Format: int64
-             * An hour by default, and at most 30 days.
-             */
-            seconds?: number;
-            addrs?: string[];
-        };
-        ReplaceRequest: components["schemas"]["NamedRole"] & components["schemas"]["ActionOptions"] & components["schemas"]["Revocation"] & {
-            /** Also give the ticket as a QR code. */
-            qr?: boolean;
-            /** Format: int64 */
-            seconds?: number;
-            addrs?: string[];
-        };
-        JoinRequest: {
-            ticket: string;
-            /** What to call this device, unless the inviter has named it. */
-            name?: string;
-            /** Replaces the ticket's. */
-            addrs?: string[];
-        };
-        PeerRequest: {
-            /** HOST:PORT, KEY@HOST:PORT or a multiaddr. */
-            addr: string;
-        };
-        Written: {
-            ops?: components["schemas"]["Hexes"];
-            disputed?: components["schemas"]["Hexes"];
-            /** Null if nothing was written. */
-            op: string | null;
-            /** Present if a revocation keeps less than was asked, or a counter that was saved back with its row was not recounted. */
-            warning?: string;
-        };
-        Executed: components["schemas"]["Written"] & {
-            /** Format: int64 */
-            rows_affected: number;
-            /** One for each statement. A retry of a request that wrote nothing may lack them. */
-            results?: components["schemas"]["StatementResult"][];
-        };
-        StatementResult: {
-            columns: string[];
-            rows: components["schemas"]["Row"][];
-            /** Format: int64 */
-            rows_affected: number;
-            /**
-             * Format: int64
-             * The INTEGER PRIMARY KEY of the last row that it inserted.
-             */
-            last_insert_id: number | null;
-        };
-        RowsChange: {
-            added: components["schemas"]["Row"][];
-            removed: components["schemas"]["Row"][];
-            /** The new answer, as runs of [start, length] in the old rows followed by the added ones. */
-            order: number[][];
-            /** Format: int64 */
-            position: number;
-            synced: boolean;
-            groups?: string[];
-            unsynced_groups?: string[];
-        };
         /** A position, and a digest of the log up to there. */
         Bookmark: string;
-        Change: {
-            resume: components["schemas"]["Bookmark"];
-            /** The id of a conflict about this write, which is this device's. */
-            conflict?: string;
-            /** @enum {string} */
-            kind?: "stranded" | "barred" | "hidden" | "entered_again" | "saved_back" | "copied";
-            /** A concurrent write has beaten this write, which is this device's. */
-            overwritten?: boolean;
-            by?: components["schemas"]["Hex"];
-            /** Format: int64 */
-            position: number;
-            op: components["schemas"]["Hex"];
-            author: components["schemas"]["Hex"];
-            status: components["schemas"]["OpStatus"];
-        };
         /** All but op comes only from a dry run. Each list stops at 1,000 entries. */
         Acted: components["schemas"]["Written"] & components["schemas"]["PartialEffect"] & {
             dry_run?: boolean;
-        };
-        SchemaText: {
-            schema: string;
-        };
-        Invites: {
-            invites: {
-                id: components["schemas"]["Hex"];
-                label: string;
-                role: string;
-                scope: string;
-                name: string;
-                uses: number;
-                joined: components["schemas"]["Hexes"];
-                /** Format: date-time */
-                issued: string;
-                /** Format: date-time */
-                expires: string;
-                /** @enum {string} */
-                status: "open" | "used" | "expired" | "void";
-            }[];
         };
         /** The revocation and the ticket, or from a dry run, what the revocation would do. */
         Replaced: components["schemas"]["Acted"] & {
@@ -327,26 +80,6 @@ export interface components {
             /** Format: date-time */
             expires?: string;
             addrs?: string[];
-        };
-        Invitation: {
-            /** How many such devices the allowance can pay for. Absent if there is no limit. */
-            affords?: number;
-            /** Rows in which 1 is dark. */
-            qr?: string[];
-            id: components["schemas"]["Hex"];
-            ticket: string;
-            /** Format: date-time */
-            expires: string;
-            addrs: string[];
-        };
-        Enrolment: components["schemas"]["Grant"] & {
-            name?: string;
-            warning?: string;
-            db: components["schemas"]["Hex"];
-            op: components["schemas"]["Hex"];
-        };
-        History: {
-            writes: components["schemas"]["RowWrite"][];
         };
         CSVLine: {
             progress?: components["schemas"]["Progress"];
@@ -363,40 +96,17 @@ export interface components {
             result?: components["schemas"]["VerifyReport"];
             error?: components["schemas"]["Error"];
         };
-        /** The one role to renew. It is needed if the device may have been enrolled in either of two. */
-        NamedRole: {
-            role?: string;
-            /** Needed only if the device has the role in several. */
-            scope?: string;
-        };
-        AcceptRequest: {
-            op: components["schemas"]["Prefix"];
-        };
-        MoveRequest: components["schemas"]["ActionOptions"] & {
-            key: components["schemas"]["Prefix"];
-            from: string;
-            to: string;
-            /** Moves only this role. */
-            role?: string;
-        };
-        TopUpRequest: components["schemas"]["NamedRole"] & components["schemas"]["ActionOptions"] & {
-            key?: components["schemas"]["Prefix"];
-            /** Renews in the root the grants that were made in this group under rules 1. */
-            group?: string;
-        };
         Ready: {
             ready: boolean;
         };
         Login: {
             code: string;
         };
-        NewLogin: {
-            code: string;
-            /** The HOST:PORT to which a link should lead, if the API's own port is fixed. */
-            addr?: string;
-        };
         Token: {
             token: string;
+        };
+        AcceptRequest: {
+            op: components["schemas"]["Prefix"];
         };
         /** An Alert is something that a person should look at. */
         Alert: {
@@ -443,6 +153,14 @@ export interface components {
             /** `reason` says why the call was refused: the text of the procedure's RAISE, or the constraint that failed. */
             reason?: string;
         };
+        AppointRequest: {
+            /** It may be left out if the database has one decider for all its rows. */
+            group?: string;
+            decider: components["schemas"]["Prefix"];
+            witness: components["schemas"]["Prefix"];
+            /** Go ahead without the last term's devices. Answers that only they know of may then change. */
+            force?: boolean;
+        };
         /** Appointed is the outcome of an Appointment. */
         Appointed: {
             /**
@@ -453,6 +171,11 @@ export interface components {
             /** `revoked` lists the devices that have lost the deciders' role in the group, since they were silent or had written what they should not. */
             revoked: components["schemas"]["Hex"][];
             warning?: string;
+        };
+        AskRequest: {
+            key: components["schemas"]["Prefix"];
+            /** The devices that are trusted to keep values, besides a founder who can act alone. */
+            to?: components["schemas"]["Prefix"][];
         };
         /** An AskedHub is one of those. */
         AskedHub: {
@@ -493,12 +216,49 @@ export interface components {
             /** `notes` says what was passed over, such as a title or a generated column. It stops at about 1,000. */
             notes: components["schemas"]["LineProblem"][];
         };
+        CallRequest: {
+            procedure: string;
+            /** It may be left out if the database has one decider for all its rows. */
+            group?: string;
+            args?: {
+                [key: string]: components["schemas"]["Value"];
+            };
+            /** Up to 64 bytes that name the call among this device's in the group. By default it is random. */
+            id?: string;
+            /**
+             * Format: int64
+             * How long to wait for the answer. The default is 5,000.
+             */
+            wait_ms?: number;
+            /** Save the call even while catching up. */
+            stale?: boolean;
+        };
         /** A Catalog is the schema's outline, for programs that work on any database. */
         Catalog: {
             tables: components["schemas"]["Table"][];
             /** the founder first, and each after those that grant it */
             roles: components["schemas"]["Role"][];
             founders: components["schemas"]["Founders"];
+        };
+        /** A Change says that an operation has become visible, or that something has become of an earlier one. */
+        Change: {
+            /**
+             * Format: int64
+             * `position` is that of the operation, or of the later one that cancels, revives or overwrites it.
+             */
+            position: number;
+            op: components["schemas"]["Hex"];
+            author: components["schemas"]["Hex"];
+            status: components["schemas"]["OpStatus"];
+            /** `overwritten` says that `op` is this device's, and that the concurrent operation `by` has beaten some of what it wrote. */
+            overwritten?: boolean;
+            by?: components["schemas"]["Hex"];
+            /** `conflict` says that a change of `op`, which is this device's, has come to be listed in tidewatch_conflicts, with this id and this `kind`. See Go's DB.Settle. */
+            conflict?: string;
+            /** @enum {string} */
+            kind?: "stranded" | "barred" | "hidden" | "entered_again" | "saved_back" | "copied";
+            /** `resume` is what to give Go's DB.ChangesFrom in order to go on after this change. */
+            resume: components["schemas"]["Bookmark"];
         };
         /** A Column is one column of a table. */
         Column: {
@@ -522,6 +282,10 @@ export interface components {
             linked: boolean;
             /** `bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives `tips` or `cancel_bystanders`. */
             bystanders?: components["schemas"]["Hex"][];
+        };
+        DecidedGroup: {
+            /** It may be left out if the database has one decider for all its rows. */
+            group?: string;
         };
         /** A DecisionsReport is what a replay of a group's decisions has found. */
         DecisionsReport: {
@@ -559,6 +323,18 @@ export interface components {
             /** `warning` says what else to know first, as that a revocation would keep less than was asked. */
             warning?: string;
         };
+        /** An Enrolment is the grant that a ticket came to. */
+        Enrolment: {
+            db: components["schemas"]["Hex"];
+            key: components["schemas"]["Hex"];
+            role: string;
+            scope: string;
+            name?: string;
+            /** that made the grant */
+            op: components["schemas"]["Hex"];
+            /** `warning` is set if the device replaces another, whose rows stay with the lost key. */
+            warning?: string;
+        };
         /** An Entry is one line of the history. */
         Entry: {
             op: components["schemas"]["Hex"];
@@ -583,6 +359,29 @@ export interface components {
             received_ms: number;
             /** one line, for people */
             summary: string;
+        };
+        ExecuteRequest: {
+            statements: components["schemas"]["Statement"][];
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+            /** Write while catching up, once that cannot fork this device's chain. */
+            stale?: boolean;
+        };
+        Executed: {
+            /** `op` is null if no row was written. */
+            op: components["schemas"]["Hex"] | null;
+            /** Format: int64 */
+            rows_affected: number;
+            /** `ops` lists the operations of an Action, of which `op` is the last. A revocation across groups takes several, and so does a grant with a name. */
+            ops?: components["schemas"]["Hex"][];
+            /** `disputed` lists the operations of `disputed`, for a revocation by time. */
+            disputed?: components["schemas"]["Hex"][];
+            /** `results` has one entry for each statement given to Exec or Write. */
+            results?: components["schemas"]["StatementResult"][];
+            /** `warning` says so if a revocation kept less than was asked, or if a counter was saved back with its row at the value that it had, which is no recount. */
+            warning?: string;
         };
         /** An Explanation is an Op, what it did, and by whose authority. */
         Explanation: {
@@ -641,6 +440,16 @@ export interface components {
              */
             threshold: number;
         };
+        FoundersRequest: {
+            retire?: components["schemas"]["Hex"][];
+            add: components["schemas"]["Hex"][];
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+        };
         /** A Grant gives a device a role within a scope. */
         Grant: {
             key: components["schemas"]["Hex"];
@@ -651,6 +460,23 @@ export interface components {
             name?: string;
             /** `replaces`, if set, is a lost device whose identity the key inherits: author() then means on the new device what it meant on the lost one. The role must be REPLACEABLE, unless the founders make the grant. Nothing is revoked. */
             replaces?: components["schemas"]["Hex"];
+        };
+        /** A GrantRequest has one grant as key, role and scope, or several as grants. */
+        GrantRequest: {
+            key?: components["schemas"]["Prefix"];
+            role?: string;
+            scope?: string;
+            /** What to call the device. */
+            name?: string;
+            /** A lost device, whose identity the key inherits. */
+            replaces?: components["schemas"]["Prefix"];
+            grants?: components["schemas"]["NewGrant"][];
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
         };
         /** A GrantState is a grant and the verdict on it. */
         GrantState: {
@@ -671,6 +497,23 @@ export interface components {
              * @enum {string}
              */
             status: "live" | "revoked" | "cancelled" | "renewed";
+        };
+        /** A HandOverRequest names keepers by their keys, or by prefixes of those. */
+        HandOverRequest: {
+            /** The devices that are trusted to keep values, besides a founder who can act alone. */
+            to?: components["schemas"]["Prefix"][];
+            /** Give the values up without asking anybody. */
+            abandon_values?: boolean;
+        };
+        /** HandedOver says whether a revoked device has handed over all its values. */
+        HandedOver: {
+            may_wipe: boolean;
+            /** `reason` says why the device must not be wiped yet, or is empty. */
+            reason?: string;
+        };
+        /** A History is the answer of GET /v1/history. */
+        History: {
+            writes: components["schemas"]["RowWrite"][];
         };
         /** Holdings says what a replica has: these operations, and so their ancestors. */
         Holdings: {
@@ -713,6 +556,77 @@ export interface components {
             /** Format: int64 */
             values_skipped?: number;
         };
+        Invitation: {
+            id: components["schemas"]["Hex"];
+            ticket: string;
+            /** Format: date-time */
+            expires: string;
+            addrs: string[];
+            /**
+             * Format: int64
+             * `affords` is how many such devices the inviter's allowance can pay for, if there is a limit.
+             */
+            affords?: number;
+            /** `qr` is the ticket's code, if it was asked for: rows in which 1 is dark. */
+            qr?: string[];
+        };
+        /** An InviteRequest needs role and scope, unless it has as. */
+        InviteRequest: {
+            role?: string;
+            scope?: string;
+            /** For the new device. On a ticket for several, each may ask for its own instead. */
+            name?: string;
+            /** For the inviter's list. */
+            label?: string;
+            /**
+             * Format: int64
+             * How many devices may join with the ticket: one by default.
+             */
+            uses?: number;
+            /** A member, for a further device of its owner. The ticket has all the member's roles, unless it names one. */
+            as?: components["schemas"]["Prefix"];
+            /**
+             * Format: int64
+             * How long the ticket works: an hour by default, and at most 30 days.
+             */
+            seconds?: number;
+            /** Where this replica can be reached. The default is where it listens. */
+            addrs?: string[];
+            /** Also give the ticket as a code to scan. */
+            qr?: boolean;
+        };
+        /** Invites is the answer of GET /v1/invites. */
+        Invites: {
+            invites: components["schemas"]["IssuedTicket"][];
+        };
+        /** An IssuedTicket is what an inviter remembers of a ticket, which is all but its secret. */
+        IssuedTicket: {
+            id: components["schemas"]["Hex"];
+            label: string;
+            role: string;
+            scope: string;
+            name: string;
+            /** Format: int64 */
+            uses: number;
+            /** the devices that have used it */
+            joined: components["schemas"]["Hex"][];
+            /** Format: date-time */
+            issued: string;
+            /** Format: date-time */
+            expires: string;
+            /**
+             * open, used, expired or void
+             * @enum {string}
+             */
+            status: "open" | "used" | "expired" | "void";
+        };
+        JoinRequest: {
+            ticket: string;
+            /** What to call this device, unless the inviter has named it. */
+            name?: string;
+            /** These replace the ticket's. */
+            addrs?: string[];
+        };
         /** A LineProblem says what is wrong with the row that starts at a line of a file. */
         LineProblem: {
             /** Format: int64 */
@@ -728,6 +642,10 @@ export interface components {
              */
             next: number;
         };
+        LoginRequest: {
+            /** The code is traded for a token that only reads. */
+            read_only?: boolean;
+        };
         /** A Mark names an operation in a group, which a revocation or a schema change spares with all before it. */
         Mark: {
             group: string;
@@ -735,6 +653,39 @@ export interface components {
             /** Format: int64 */
             seq: number;
             op: components["schemas"]["Hex"];
+        };
+        MigrateRequest: {
+            schema: string;
+            /** The text that GET gave. The call is refused if the schema has changed since. */
+            based_on?: string;
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+        };
+        /** A MoveRequest gives each of a person's devices its roles in another scope, and ends its grants in the first. */
+        MoveRequest: {
+            /** Any of the person's devices. */
+            key: components["schemas"]["Prefix"];
+            from: string;
+            to: string;
+            /** Move only this role. */
+            role?: string;
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+        };
+        /** NamedRole is the one role that a renewal or a revocation is for, if it names any. */
+        NamedRole: {
+            /** The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two. */
+            role?: string;
+            /** The one scope. A renewal needs it only if the device has the role in several. */
+            scope?: string;
         };
         /** A Namesake is a device that bears a name under one of its grants. */
         Namesake: {
@@ -752,6 +703,29 @@ export interface components {
             asked: boolean;
             /** `partial` is set if this replica lacks a group that it manages, where another device may bear the name. */
             partial?: boolean;
+        };
+        /** A NetworkRequest changes only what it mentions. */
+        NetworkRequest: {
+            /** Close every link, as an app should on going into the background. */
+            paused?: boolean;
+            /** Leave relaying to the peers, since the link is paid for by the byte. */
+            metered?: boolean;
+            /** Leave relaying to the peers, since the battery is low. */
+            battery_low?: boolean;
+        };
+        NewGrant: {
+            key: components["schemas"]["Prefix"];
+            role: string;
+            scope: string;
+            /** What to call the device. */
+            name?: string;
+            /** A lost device, whose identity the key inherits. */
+            replaces?: components["schemas"]["Prefix"];
+        };
+        NewLogin: {
+            code: string;
+            /** `addr` is where a link should lead, if the API's own port is fixed. Whoever had that port before this run can have left a script in the browser, which would get a link's code. */
+            addr?: string;
         };
         /** An Op is an operation, and where it stands on this replica. */
         Op: {
@@ -863,6 +837,10 @@ export interface components {
             /** `refusal` is why it does not let this replica read. */
             refusal?: string;
         };
+        PeerRequest: {
+            /** HOST:PORT, KEY@HOST:PORT or a multiaddr. */
+            addr: string;
+        };
         /** A Person is the devices on which author() gives the same. */
         Person: {
             /** `acts_as` is what author() gives there: the key of the person's first device. */
@@ -924,10 +902,131 @@ export interface components {
             /** Format: int64 */
             threshold?: number;
         };
+        /** A ProposeRequest has exactly one field. */
+        ProposeRequest: {
+            grants?: components["schemas"]["NewGrant"][];
+            revoke?: components["schemas"]["Revocation"];
+            withdraw?: components["schemas"]["Prefix"];
+            schema?: string;
+            founders?: components["schemas"]["Succession"];
+        };
+        QueryRequest: {
+            sql: string;
+            params?: components["schemas"]["Params"];
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** Read at once, even while catching up. */
+            stale?: boolean;
+            /** A past view, of these operations and their ancestors. */
+            at?: components["schemas"]["Prefixes"];
+            /** The past view is judged by the revocations among these operations and their ancestors. */
+            from?: components["schemas"]["Prefixes"];
+        };
         /** A Refusal says why an operation was not imported. */
         Refusal: {
             op: components["schemas"]["Hex"];
             reason: string;
+        };
+        /** Released counts the copies of values that a device has deleted, and those that it had to keep since no trusted keeper has confirmed them. */
+        Released: {
+            /** Format: int64 */
+            released: number;
+            /** Format: int64 */
+            kept: number;
+        };
+        RenameRequest: {
+            key: components["schemas"]["Prefix"];
+            name: string;
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+        };
+        ReplaceRequest: {
+            key: components["schemas"]["Prefix"];
+            /** The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two. */
+            role?: string;
+            /** The one scope. A renewal needs it only if the device has the role in several. */
+            scope?: string;
+            /** The tips of a dry run's cut. They keep just what that showed. */
+            tips?: components["schemas"]["Prefix"][];
+            /** Keep these operations of the key's, and all that it had written before them. */
+            keep_through?: components["schemas"]["Prefixes"];
+            /**
+             * Format: date-time
+             * Keep what this replica had received by then.
+             */
+            since?: string;
+            /** Keep nothing. */
+            keep_none?: boolean;
+            /** Keep all that is here now, as for someone who is leaving. */
+            keep_all?: boolean;
+            /** Keep all that is here now, but for work that is cancelled already. If there is such work, `keep_all` is refused. */
+            keep_live?: boolean;
+            /** Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn. */
+            keep_cancelled?: boolean;
+            /** With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused. */
+            cancel_unordered?: boolean;
+            /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
+            cancel_bystanders?: boolean;
+            /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
+            abandon_values?: boolean;
+            /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */
+            partial?: boolean;
+            /** Replace the cut of the key's standing revocations with this one. */
+            move?: boolean;
+            /**
+             * Format: int64
+             * How long the ticket works: an hour by default, and at most 30 days.
+             */
+            seconds?: number;
+            /** Where this replica can be reached. The default is where it listens. */
+            addrs?: string[];
+            /** Also give the ticket as a code to scan. */
+            qr?: boolean;
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+        };
+        /** A Revocation has exactly one of tips, keep_through, since, keep_none, keep_all, keep_live and keep_cancelled. */
+        Revocation: {
+            key: components["schemas"]["Prefix"];
+            /** The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two. */
+            role?: string;
+            /** The one scope. A renewal needs it only if the device has the role in several. */
+            scope?: string;
+            /** The tips of a dry run's cut. They keep just what that showed. */
+            tips?: components["schemas"]["Prefix"][];
+            /** Keep these operations of the key's, and all that it had written before them. */
+            keep_through?: components["schemas"]["Prefixes"];
+            /**
+             * Format: date-time
+             * Keep what this replica had received by then.
+             */
+            since?: string;
+            /** Keep nothing. */
+            keep_none?: boolean;
+            /** Keep all that is here now, as for someone who is leaving. */
+            keep_all?: boolean;
+            /** Keep all that is here now, but for work that is cancelled already. If there is such work, `keep_all` is refused. */
+            keep_live?: boolean;
+            /** Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn. */
+            keep_cancelled?: boolean;
+            /** With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused. */
+            cancel_unordered?: boolean;
+            /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
+            cancel_bystanders?: boolean;
+            /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
+            abandon_values?: boolean;
+            /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */
+            partial?: boolean;
+            /** Replace the cut of the key's standing revocations with this one. */
+            move?: boolean;
         };
         /** A RevocationState is a revocation and the verdict on it. */
         RevocationState: {
@@ -937,6 +1036,46 @@ export interface components {
             keys: components["schemas"]["Hex"][];
             /** @enum {string} */
             status: "live" | "withdrawn" | "cancelled";
+        };
+        RevokeRequest: {
+            key: components["schemas"]["Prefix"];
+            /** The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two. */
+            role?: string;
+            /** The one scope. A renewal needs it only if the device has the role in several. */
+            scope?: string;
+            /** The tips of a dry run's cut. They keep just what that showed. */
+            tips?: components["schemas"]["Prefix"][];
+            /** Keep these operations of the key's, and all that it had written before them. */
+            keep_through?: components["schemas"]["Prefixes"];
+            /**
+             * Format: date-time
+             * Keep what this replica had received by then.
+             */
+            since?: string;
+            /** Keep nothing. */
+            keep_none?: boolean;
+            /** Keep all that is here now, as for someone who is leaving. */
+            keep_all?: boolean;
+            /** Keep all that is here now, but for work that is cancelled already. If there is such work, `keep_all` is refused. */
+            keep_live?: boolean;
+            /** Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn. */
+            keep_cancelled?: boolean;
+            /** With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused. */
+            cancel_unordered?: boolean;
+            /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
+            cancel_bystanders?: boolean;
+            /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
+            abandon_values?: boolean;
+            /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */
+            partial?: boolean;
+            /** Replace the cut of the key's standing revocations with this one. */
+            move?: boolean;
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
         };
         /** A Role is a rank, and the roles directly above it. */
         Role: {
@@ -1035,12 +1174,61 @@ export interface components {
             /** `unsynced_groups` is those of them whose rows may be out of date or missing. */
             unsynced_groups?: string[];
         };
+        RowsChange: {
+            added: components["schemas"]["Value"][][];
+            removed: components["schemas"]["Value"][][];
+            /** `order` is the new answer, as runs of [start, length] in the old rows followed by the added ones. */
+            order: number[][];
+            /** Format: int64 */
+            position: number;
+            synced: boolean;
+            groups?: string[];
+            unsynced_groups?: string[];
+        };
+        SchemaText: {
+            schema: string;
+        };
         /** A Set is what a change did to one column. */
         Set: {
             column: string;
             value: components["schemas"]["Value"];
             /** `value` was added to a counter */
             add?: boolean;
+        };
+        SettleRequest: {
+            /** The conflict's id. The part before the dot may be a prefix. */
+            conflict: string;
+            /** @enum {string} */
+            decision: "apply" | "dismiss";
+            /** The primary key of the row that a stranded write is applied to, if that is not its own. */
+            row?: components["schemas"]["Value"][];
+            /** Values that replace those of a stranded write or of a hidden row. */
+            set?: {
+                [key: string]: components["schemas"]["Value"];
+            };
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
+        };
+        Statement: {
+            sql: string;
+            params?: components["schemas"]["Params"];
+        };
+        /** A StatementResult is what one statement returned and did. */
+        StatementResult: {
+            columns: string[];
+            rows: components["schemas"]["Value"][][];
+            /**
+             * Format: int64
+             * `rows_affected` leaves out what triggers and foreign keys did, as SQLite does.
+             */
+            rows_affected: number;
+            /**
+             * Format: int64
+             * `last_insert_id` is the INTEGER PRIMARY KEY of the last row that it inserted, or null.
+             */
+            last_insert_id: number | bigint | null;
         };
         /** A Status describes a replica. */
         Status: {
@@ -1130,6 +1318,32 @@ export interface components {
             peers: components["schemas"]["Peer"][];
             forked: components["schemas"]["Hex"][];
         };
+        /** A StoredValue is the answer to POST /v1/values. */
+        StoredValue: {
+            handle: string;
+        };
+        SubmitRequest: {
+            /** Format: byte */
+            file: string;
+            /** Only say what the proposal would do here, whoever has signed it so far. */
+            dry_run?: boolean;
+            /** Submit the proposal despite its dry run's warning. */
+            force?: boolean;
+        };
+        /** A Succession retires some founders, and adds at least as many. */
+        Succession: {
+            retire?: components["schemas"]["Hex"][];
+            add: components["schemas"]["Hex"][];
+        };
+        SyncRequest: {
+            /**
+             * Format: int64
+             * That of the last answer. Leave it out to begin.
+             */
+            since?: number;
+            /** Addresses that have been added, and must be among the peers. */
+            peers?: string[];
+        };
         /** A SyncState is the answer of tidewatch.DB.CheckSync. */
         SyncState: {
             /**
@@ -1156,12 +1370,40 @@ export interface components {
             /** the primary key's columns, in its order */
             key: string[];
         };
+        /** TicketOptions is what every call that issues a ticket takes. */
+        TicketOptions: {
+            /**
+             * Format: int64
+             * How long the ticket works: an hour by default, and at most 30 days.
+             */
+            seconds?: number;
+            /** Where this replica can be reached. The default is where it listens. */
+            addrs?: string[];
+            /** Also give the ticket as a code to scan. */
+            qr?: boolean;
+        };
         /** A Tip is the last operation on one branch of an author's chain. */
         Tip: {
             author: components["schemas"]["Hex"];
             /** Format: int64 */
             seq: number;
             op: components["schemas"]["Hex"];
+        };
+        /** A TopUpRequest has exactly one of key and group. */
+        TopUpRequest: {
+            key?: components["schemas"]["Prefix"];
+            /** Renews in the root the grants that were made in this group under rules 1. */
+            group?: string;
+            /** The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two. */
+            role?: string;
+            /** The one scope. A renewal needs it only if the device has the role in several. */
+            scope?: string;
+            /** Say what would happen, and write nothing. */
+            dry_run?: boolean;
+            /** The call waits up to 10 seconds until these operations are visible here. */
+            after?: components["schemas"]["Prefixes"];
+            /** A retry with the same id gets the first answer, and writes nothing. */
+            request_id?: string;
         };
         /** ValueInfo says how one erasable value stands on this device. */
         ValueInfo: {
@@ -1223,6 +1465,14 @@ export interface components {
              */
             values?: number;
         };
+        WipeRequest: {
+            /** The devices that are trusted to keep values, besides a founder who can act alone. */
+            to?: components["schemas"]["Prefix"][];
+            /** Give the values up without asking anybody. */
+            abandon_values?: boolean;
+            /** Go ahead although the device may have writes that no peer has. */
+            abandon_writes?: boolean;
+        };
         /** A Writer is a device, and how many bytes it has written or handed on. */
         Writer: {
             key: components["schemas"]["Hex"];
@@ -1237,6 +1487,17 @@ export interface components {
              * within the last minute or two
              */
             recent: number;
+        };
+        /** Written is the answer to an action. */
+        Written: {
+            /** `op` is null if nothing was written. */
+            op: components["schemas"]["Hex"] | null;
+            /** `ops` has all the operations of an action, of which `op` is the last. A revocation across groups takes several. */
+            ops?: components["schemas"]["Hex"][];
+            /** `disputed` lists those of a revocation by time. An alert stays until the cut is moved, be it to the same place. */
+            disputed?: components["schemas"]["Hex"][];
+            /** `warning` is present if a revocation keeps less than was asked. */
+            warning?: string;
         };
     };
     responses: {
@@ -1390,11 +1651,7 @@ export interface components {
                 [name: string]: unknown;
             };
             content: {
-                "application/json": {
-                    released: number;
-                    /** The copies that no trusted keeper has confirmed. */
-                    kept: number;
-                };
+                "application/json": components["schemas"]["Released"];
             };
         };
         /** OK */

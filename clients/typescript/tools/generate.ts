@@ -9,8 +9,8 @@ import ts from "typescript";
 /** The client decodes these into more than JSON has: see json.ts. */
 function decoded(path = ""): ts.TypeNode | undefined {
   if (path.endsWith("/schemas/Value")) return ts.factory.createTypeReferenceNode("Value");
-  // An author may claim any time.
-  if (path.endsWith("/time_ms")) return ts.factory.createTypeReferenceNode("number | bigint");
+  // An author may claim any time, and choose any key.
+  if (path.endsWith("/time_ms") || path.endsWith("/last_insert_id")) return ts.factory.createTypeReferenceNode("number | bigint");
   return undefined;
 }
 
