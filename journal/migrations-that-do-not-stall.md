@@ -53,12 +53,19 @@ A stand-in does not know its state hash, and at first the status gave zeros. Two
 ## What is left
 
 - A changed constraint closes its tables for about 40 µs a row. Judging only the suspects and the rows that fail would end most of that.
-- A migration inside `BEGIN IMMEDIATE` scans under the write lock.
+- A transaction that has read or written rows scans under the write lock.
 - Streams of rows pause during a rebuild.
 - A crash during a rebuild may give rows other local rowids.
 
 ## A row can come back unwritten
 
 **Wrong guess: that the rows which change are those that are written.** Under the lock, a scan at first read only the keys that later operations name. A revocation that cancels a delete brings a row back without naming it, and a change that fails on that row was then taken.
-So the scan also reads the rows that the fold has disturbed. If a verdict or the followed groups have changed, it reads every row again, under the lock. Other writes then wait, which is the lesser harm, and rare.
-Only the revocation has a test.
+
+**A second wrong guess: that the rows which the fold disturbs are the rest.** That list is of rows whose conflicts may differ. `ON DELETE SET NULL` changes a row that no operation names and that goes on showing, so [it was missed](bugs/fixed/scan-misses-nulled-row.md).
+The scan now reads the list that streams of rows use. The fold makes an entry wherever it changes the hash of the rows, so no way of changing a row needs a case of its own. A revocation no longer has the whole table read under the lock either.
+The scan is repeated without the lock until a run is short. Only if over 131,072 rows change while it waits for the lock is the table read again under it.
+
+## Inside a transaction
+
+A transaction that holds the write lock, and has only changed the schema, has shown its client nothing. So when a change needs a scan, the transaction gives up the lock, scans, takes the lock again and repeats its statements.
+One that has read or written rows keeps the lock, as in SQLite: `BEGIN IMMEDIATE` promises that what it has read stays true.

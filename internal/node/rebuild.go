@@ -115,16 +115,28 @@ func migrating(ctx context.Context, s *shown, request func() (replica.Result, er
 	return result, err
 }
 
-// scanAhead runs a check of a schema change against the rows, if those are many, with no lock and no limit of time. A check
-// under the context that it returns reads only the rows that have changed since.
-func scanAhead(ctx context.Context, s *shown, check func(context.Context) error) (context.Context, error) {
+func (s *shown) isLarge() bool {
 	latest := s.Current()
-	isLarge := latest.IsLarge()
-	if latest.Release(); !isLarge {
+	defer latest.Release()
+	return latest.IsLarge()
+}
+
+// scanAhead runs a check of a schema change against the rows, if those are many, with no lock and no limit of time. A check
+// under the context that it returns reads only the rows that have changed since. The fold lists those until ctx ends.
+func scanAhead(ctx context.Context, s *shown, check func(context.Context) error) (context.Context, error) {
+	if !s.isLarge() {
 		return ctx, nil
 	}
+	context.AfterFunc(ctx, s.Last().ListChanges())
 	ctx = sandbox.RememberingScans(ctx)
-	return ctx, check(ctx)
+	// Each run leaves less for the next. The second reads all again if the fold was in a step that listed no changes.
+	const mostRuns = 4
+	for runs := 1; ; runs++ {
+		began := time.Now()
+		if err := check(ctx); err != nil || runs == mostRuns || time.Since(began) < limit.RebuildLag {
+			return ctx, err
+		}
+	}
 }
 
 // scanAheadOf is scanAhead for the changes of the schema with which a transaction begins.

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
-	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
@@ -232,47 +230,5 @@ func TestACrashDuringARebuildLosesNothing(t *testing.T) {
 	}
 	if report := must(again.Verify(again.ctx(), nil)); !report.OK {
 		t.Errorf("verifying gave %+v", report)
-	}
-}
-
-func TestARowThatIsWrittenAfterTheScanForAChangeIsCheckedToo(t *testing.T) {
-	t.Parallel()
-	for change, meanwhile := range map[string]string{
-		`ALTER TABLE site ALTER CHECK (name <> 'x') TO (name <> 'y')`: `UPDATE site SET name = 'y' WHERE id = 2`,
-		`CREATE UNIQUE INDEX one ON other (a)`:                        `INSERT INTO other (id, a) VALUES (1, 1)`,
-		`CREATE INDEX size ON item (abs(n))`:                          `INSERT INTO item (name, n) VALUES ('pit', -9223372036854775808)`,
-	} {
-		h := withRows(t, 1)
-		for range 5 {
-			must(h.answer(h.ctx(), `INSERT INTO other (b) VALUES (zeroblob(500000))`))
-		}
-		ctx := must(scanAheadOf(h.ctx(), &h.shown, statementsOf(change)))
-		if !h.shown.Last().IsLarge() {
-			t.Fatal("the database is too small for a scan ahead")
-		}
-		must(h.answer(h.ctx(), meanwhile))
-		if _, err := h.writeSlowly(&write{ctx: ctx, statements: statementsOf(change)}); err == nil {
-			t.Errorf("%s was taken after %s", change, meanwhile)
-		}
-	}
-}
-
-func TestAScanAheadMeetsARowThatARevocationBringsBack(t *testing.T) {
-	const change = `CREATE INDEX size ON notes (abs(-9223372036854775807 - (id = 'pit')))` // which overflows for that one row
-	h := foundHost(t)
-	clerk := h.enrol()
-	for i := range 5 {
-		must(h.answer(h.ctx(), fmt.Sprintf(`INSERT INTO notes VALUES ('bulk %d', zeroblob(500000))`, i)))
-	}
-	clerk.await(*must(h.noteOnce("", `INSERT INTO notes VALUES ('pit', NULL)`)).Op)
-	h.await(*must(clerk.noteOnce("", `DELETE FROM notes WHERE id = 'pit'`)).Op)
-	if !h.shown.Last().IsLarge() {
-		t.Fatal("the database is too small for a scan ahead")
-	}
-	ctx := must(scanAheadOf(h.ctx(), &h.shown, statementsOf(change)))
-	revocation := must(h.Do(h.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: clerk.key, KeepNone: true}}))
-	h.await(*revocation.Op)
-	if _, err := h.writeSlowly(&write{ctx: ctx, statements: statementsOf(change)}); err == nil || !strings.Contains(err.Error(), "overflow") {
-		t.Errorf("the change gave %v, though it fails on a row that is back", err)
 	}
 }

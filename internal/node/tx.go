@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,9 @@ type Tx struct {
 	lastUsed time.Time
 	hasLock  bool
 	hasRun   bool // it has run a statement
+	// definitions are its statements, until it runs one that is no successful change of the schema, and so is bound to its snapshot.
+	definitions []sandbox.Statement
+	isBound     bool
 
 	// Until it has the write lock, it has these.
 	epoch uint64 // the lock's, from before the draft began
@@ -143,17 +147,58 @@ func (t *Tx) Run(ctx context.Context, st sandbox.Statement) (result sandbox.Resu
 		if err := t.node.mayRunSQL(); err != nil { // A peer may have shown meanwhile that the disk is old.
 			return apitype.Rows{}, err
 		}
-		result, err = t.run(ctx, st)
+		result, err = t.runOrStepAside(ctx, st)
 		for !t.hasRun && errors.Is(err, sandbox.ErrRebuilding) {
 			if err := t.reopenAfterRebuild(ctx); err != nil {
 				return apitype.Rows{}, err
 			}
-			result, err = t.run(ctx, st)
+			result, err = t.runOrStepAside(ctx, st)
 		}
-		t.hasRun = true
+		t.hasRun, t.isBound = true, t.isBound || err != nil || !changesSchema(st)
+		if !t.isBound {
+			t.definitions = append(t.definitions, st)
+		}
+		if t.ended != nil {
+			return apitype.Rows{}, err
+		}
 		return newRows(result, t.draft.Position(), t.covered), err
 	})
 	return result, rows, err
+}
+
+// runOrStepAside is run, but a transaction that has only changed the schema gives up the write lock while a further change scans a large table.
+// It has shown its client no row, so it can begin again afterwards. It ends if that fails.
+func (t *Tx) runOrStepAside(ctx context.Context, st sandbox.Statement) (sandbox.Result, error) {
+	if !t.isWriting() || t.isBound || !changesSchema(st) || !t.node.shown.isLarge() {
+		return t.run(ctx, st)
+	}
+	result, err := t.run(sandbox.RefusingScans(ctx), st)
+	if !errors.Is(err, sandbox.ErrScanDue) {
+		return result, err
+	}
+	t.letGo()
+	ctx, refusal := scanAheadOf(ctx, &t.node.shown, append(slices.Clip(t.definitions), st))
+	if err := t.beginAgain(ctx); err != nil {
+		t.end(err)
+		return result, err
+	}
+	if refusal != nil {
+		return result, refusal
+	}
+	return t.run(ctx, st)
+}
+
+// beginAgain takes the write lock, and repeats the transaction's definitions on the latest snapshot.
+func (t *Tx) beginAgain(ctx context.Context) error {
+	if err := t.lock(ctx); err != nil {
+		return err
+	}
+	for _, st := range t.definitions {
+		if _, err := t.draft.Run(ctx, st); err != nil {
+			return fmt.Errorf("%w: the transaction was rolled back, because another write came while its change of the schema was checked against the rows (%v); try again", ErrOverloaded, err)
+		}
+	}
+	return nil
 }
 
 func (t *Tx) run(ctx context.Context, st sandbox.Statement) (_ sandbox.Result, err error) {

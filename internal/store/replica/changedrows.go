@@ -5,7 +5,9 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/tables"
 )
@@ -17,6 +19,22 @@ func (s *Snapshot) ListChanges() (stop func()) { return s.state.ListChanges() }
 func (s *Snapshot) ChangedSince(earlier *Snapshot) (rows []merge.RowKey, isKnown bool) {
 	return s.state.ChangedSince(earlier.state)
 }
+
+func (d *sqlDevice) Mark() any { return d.snapshot.state }
+
+func (d *sqlDevice) ChangedSince(mark any, table schema.TableID) (keys [][]op.Value, isKnown bool) {
+	rows, isKnown := d.snapshot.state.ChangedSince(mark.(*tables.State))
+	isListed := map[string]bool{}
+	for _, row := range rows {
+		if row.Table == table && !isListed[row.Key] {
+			isListed[row.Key], keys = true, append(keys, op.ReadValues(nil, []byte(row.Key)))
+		}
+	}
+	return keys, isKnown
+}
+
+// IsLarge reports whether reading every row may take long enough for other writes to notice.
+func (s *Snapshot) IsLarge() bool { return s.state.Snapshot.Bytes() >= limit.StandInBytes }
 
 // RowsHash covers the schema and every row that shows.
 func (s *Snapshot) RowsHash() [32]byte { return s.state.RowsHash() }

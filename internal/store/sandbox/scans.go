@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ncruces/go-sqlite3"
@@ -19,7 +20,7 @@ type passedScans map[scanName]any
 
 // A scanName identifies a check of a table's rows.
 type scanName struct {
-	catalog [32]byte // from before the transaction
+	catalog [32]byte // from just before the change
 	table   schema.TableID
 	check   string
 }
@@ -29,6 +30,16 @@ type passedScansKey struct{}
 // RememberingScans returns a context under which each change of the schema builds on the scans that earlier ones have made under it.
 func RememberingScans(ctx context.Context) context.Context {
 	return context.WithValue(ctx, passedScansKey{}, passedScans{})
+}
+
+// ErrScanDue fails a change of the schema that would begin a scan under a context from RefusingScans.
+var ErrScanDue = errors.New("the change must first be put to every row")
+
+type refusesScansKey struct{}
+
+// RefusingScans returns a context under which a change fails with ErrScanDue if a scan without the lock could spare it one.
+func RefusingScans(ctx context.Context) context.Context {
+	return context.WithValue(RememberingScans(ctx), refusesScansKey{}, true)
 }
 
 // scanRows reports whether a query finds a row at fault. Query makes it from an expression for the table's rows. Check names what isAtFault looks for.
@@ -41,15 +52,13 @@ func (s *Scratch) scanRows(t *schema.Table, check string, query func(rows string
 	if len(s.changes.history) > 0 || s.version.Catalog.TableByID(t.ID) == nil { // The rows are the transaction's own.
 		passed = nil
 	}
-	name := scanName{s.version.Catalog.Hash(), t.ID, check + query(rows)}
+	name := scanName{s.catalog.Hash(), t.ID, check + query(rows)}
 	if mark, hasPassed := passed[name]; hasPassed {
-		changed, isKnown, err := s.version.Device.ChangedSince(ctx, mark, t)
-		if err != nil {
-			return false, err
-		}
-		if isKnown {
+		if changed, isKnown := s.version.Device.ChangedSince(mark, t.ID); isKnown {
 			keys, rows = changed, rows+" WHERE "+joinColumns(t, t.Key, " = ?", " AND ")
 		}
+	} else if passed != nil && ctx.Value(refusesScansKey{}) != nil {
+		return false, ErrScanDue
 	}
 	stmt, _, err := s.conn.db.Prepare(query(rows))
 	if err != nil {

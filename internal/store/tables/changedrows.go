@@ -7,12 +7,12 @@ import (
 	"tidewatch.example/tidewatch/internal/core/merge"
 )
 
-// A changedRows lists the latest rows that the fold has shown, changed or hidden, for streams of rows.
+// A changedRows lists the latest rows that the fold has shown, changed or hidden, for streams of rows and for the scans that precede a change of the schema.
 // Whatever changes the rows' hash must also note the row here, or forget the list.
 //
 // The entries are numbered, and the list is only appended to, so a State's copy keeps its value.
 type changedRows struct {
-	// readers counts the open streams. While it is zero, nothing is listed. A fold shares it with its forks.
+	// readers counts the open streams and scans. While it is zero, nothing is listed. A fold shares it with its forks.
 	readers *atomic.Int32
 	first   int // the number of rows[0]
 	rows    []merge.RowKey
@@ -89,7 +89,7 @@ func (s *State) ListChanges() (stop func()) {
 }
 
 // ChangedSince lists the rows that may differ between s and an earlier state of the same tables, or a past view of
-// one. It may repeat rows, and says nothing of the tables' shapes. It reports false if the rows are not known.
+// one, which may have been released. It may repeat rows, and says nothing of the tables' shapes. It reports false if the rows are not known.
 func (s *State) ChangedSince(earlier *State) (rows []merge.RowKey, isKnown bool) {
 	if s.changed.readers != earlier.changed.readers {
 		return nil, false

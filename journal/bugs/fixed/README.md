@@ -1165,6 +1165,7 @@ A † marks a fix that has had no independent check yet.
 - [rolled-back-disk-ignores-dropper](rolled-back-disk-ignores-dropper.md): a rolled-back disk ignores its own signature on a write that its peer has dropped
 - [root-not-after-group](root-not-after-group.md): a write to the root can show before its author's earlier write to a group
 - [same-recount](same-recount.md): somebody counted 40, and every device showed 44 †
+- [scan-misses-nulled-row](scan-misses-nulled-row.md): a change of the schema was taken though a row that had just been set to NULL failed it
 - [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [below-zero-made-up-twice](below-zero-made-up-twice.md): two offline phones each made up one count below zero †
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
