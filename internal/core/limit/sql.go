@@ -11,6 +11,7 @@ const (
 	PagePatchBytes    = 1 << 10   // a page that differs more from its last whole copy is written whole
 	PageEditBytes     = 3 << 10   // the edits that may wait in memory for one page
 	CooledPageBytes   = 12 << 20  // the most beyond those that a step writes out; a larger burst waits too
+	BranchSyncBytes   = 16 << 20  // what work beside the writer, such as a rebuild, writes before it waits for the disk
 	WriterCacheBytes  = 1 << 20   // SQLite's cache in the writer
 	WriterGuideBytes  = 4 << 20   // what the writer remembers of the interior pages of B-trees
 	WriterHeapBytes   = 256 << 20 // all of SQLite's memory in the writer

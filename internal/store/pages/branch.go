@@ -3,6 +3,8 @@ package pages
 import (
 	"fmt"
 	"slices"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // Branch opens a connection with the writer's room, attached to a published
@@ -34,6 +36,23 @@ func (s *Store) WriteOut(branch *Conn) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	return s.slots.sync()
+}
+
+// paceBranch precedes a spill. It has a branch wait for the disk now and then, since the fsync of a saved write
+// would queue behind all that the branch had left for one sync. See journal/migrations-that-do-not-stall.md.
+func (f *file) paceBranch(bytes int) {
+	if f.temporary {
+		f = f.main
+	}
+	if !f.writer || f.publishes || f.base == nil {
+		return
+	}
+	s := f.base.store
+	if f.unsynced += bytes; f.unsynced >= limit.BranchSyncBytes && s.checkpointing.TryLock() {
+		defer s.checkpointing.Unlock()
+		f.unsynced = 0
+		_ = s.slots.sync() // The next sync writes again what this one may have lost.
+	}
 }
 
 // Adopt makes a branch the writer, and publishes what it has committed. That undoes

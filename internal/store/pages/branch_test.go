@@ -2,8 +2,10 @@ package pages
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
@@ -38,5 +40,30 @@ func TestAnAdoptedBranchUndoesTheWriter(t *testing.T) {
 	again := open(t, fs.Crash(rand.New(rand.NewPCG(1, 2))))
 	if got := ask(t, connect(t, again), again.Publish(), digest); got != want {
 		t.Errorf("after a crash it has %q, want %q", got, want)
+	}
+}
+
+func TestABranchLeavesLittleForAnyOneSync(t *testing.T) {
+	fs := disktest.New()
+	s := open(t, fs)
+	origin := commit(t, s, "%s", fill(1))
+	defer origin.Release()
+	branch, err := s.Branch(origin)
+	must(t, err)
+	defer branch.Close()
+	var unsynced, most atomic.Int64
+	fs.SetHook(func(c disktest.Call) error {
+		switch c.Kind {
+		case disktest.Write:
+			unsynced.Add(Size)
+		case disktest.Sync:
+			most.Store(max(most.Load(), unsynced.Swap(0)))
+		}
+		return nil
+	})
+	must(t, branch.Exec(`CREATE TABLE large AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 640) SELECT randomblob(100000) FROM n`))
+	must(t, s.WriteOut(branch))
+	if most.Load() > 2*limit.BranchSyncBytes {
+		t.Errorf("one sync had %d MB to write", most.Load()>>20)
 	}
 }

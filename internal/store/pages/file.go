@@ -82,6 +82,7 @@ type file struct {
 	fault     *error  // the connection's last, as the driver loses it
 	halter    *halter // the connection's
 	unspilled int     // pages that the writer failed to spill, and keeps in memory
+	unsynced  int     // bytes that a branch has spilled since it last waited for the disk
 
 	// main is the connection's database, if this is a temporary file. That has isConfidential set from Conn.KeepOffDisk until Detach.
 	main           *file

@@ -97,6 +97,7 @@ func (f *file) makeRoom() error {
 		f.unspilled = f.pending.buffered + f.committed.buffered
 		return nil
 	}
+	f.paceBranch(buffered * Size)
 	err := startSpill(f.slots, &f.committed).land(f.slots, &f.committed)
 	f.leaving = startSpill(f.slots, &f.pending)
 	if f.writer {
