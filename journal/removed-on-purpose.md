@@ -21,3 +21,26 @@ Its judge failed 141 of 200 stories before. Both searches pass on hundreds of se
 
 **What it costs.** More is listed, also of old histories, and builds list differently until all are upgraded. A delete in the root always signs its witnesses. The first removal that a list meets reads every revocation.
 A removed row takes 30 µs to examine, and took 13. A removed chain of 9,000 rows takes 0.4 s, and took 39. A parent that was replaced 2,000 times, each time with a child, takes 1.8 s, and took 0.3; that grows with the square.
+
+## Rows with one life
+
+**The problem.** The first list after 300,000 removals took 3.3 s on eight cores, against a bar of 1 s. Each row had its operations decoded twice, and 255 allocations made for its trail and two views.
+
+| option | what happens |
+| --- | --- |
+| Examine suspects in the background, and save the result with the tables | Every phone would pay for a list that few ask for, and each revocation would void the result. Not built |
+| Examine one row, and take its word for those with the same history | Helps only rows that were written in bulk. Not built |
+| **Apply the rule to the merge state** | Chosen. If a row has had one life, and its remover held all its writes, the remover's tables had the row as the merge state has it now. Only its parents need views, once for all their children |
+
+The short way may only say that a row has no conflict. Any doubt sends the row the long way: a second claim to its `UNIQUE` value, a cancelled write among live ones, an anchor, or other constraints at the time of the removal.
+For the check, every row that it cleared was also examined the long way, through the long searches of testing/scenario and the acceptance tests of rows. The two never differed.
+
+Processor time for each removed row, in µs, on a busy machine:
+
+| | before | from the merge state | and with an index of chains |
+| --- | --- | --- | --- |
+| `BenchmarkFirstListOfConflicts`: bulk inserts, and 30 cascades | 55 | 9 | not timed |
+| `…AfterSmallWrites` with 60,000 rows: an operation for each write, a `UNIQUE`, and three ways of removing | not timed | 62 | 18 |
+
+**Wrong guess: that the first benchmark was the hard case.** Once each row has operations of its own, most of the time went in asking whether the remover had seen each, by some twenty random reads of the log's index.
+A list with many suspects now reads that index once, in order. In a chain with no fork, what a remover has seen is a prefix, so one answer serves for all earlier writes.

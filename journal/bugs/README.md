@@ -29,7 +29,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 
 ### Other promises
 
-- [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): Once some 300,000 rows have been removed or replaced, `tidewatch_conflicts` can time out. For removed rows each try gets further, until a restart or a revocation.
 - [planted-grant-carries-thiefs-work](planted-grant-carries-thiefs-work.md): If a thief gives an honest member a grant, and that member is later revoked, every replica stores the thief's cancelled work from before the grant.
 - [liars-quota-grows](liars-quota-grows.md): A lying member can make a peer store [its quota](../../SECURITY.md#what-it-can-cost) of a revoked key's cancelled branches again and again, after ever longer waits. If the revoked key could grant, there is no quota.
 - [heads-drain-allowance](heads-drain-allowance.md): A thief who keeps thousands of concurrent operations in being can spend an honest writer's allowance. The writer gets `allowance_spent`, and needs a top-up.

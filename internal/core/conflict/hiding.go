@@ -82,20 +82,28 @@ func (l *life) isBroken(fk *schema.ForeignKey) bool {
 		return false
 	}
 	l.key.restsOn(func() Support { return RowSupport(fk.Parent, encode(key)) })
-	parent := l.key.view.at(fk.Parent, key)
-	admitsAny := func(named op.Seen) bool {
-		return parent.hasLife(func(p *life) bool { return p.hasStanding(named, fk) && p.shows() })
-	}
 	named, _ := l.lastUpdate(func(w *Write) bool {
 		_, isSet := w.namedFor(fk)
 		return isSet && l.takes(w, true)
 	}).namedFor(fk)
+	return l.key.view.lacksParent(fk, key, named, func() op.Seen {
+		if slices.ContainsFunc(fk.Columns, func(column int) bool { return l.key.table.Columns[column].Cell >= 0 }) {
+			return named
+		}
+		return l.namedByAllInserts(fk)
+	})
+}
+
+// lacksParent reports whether a reference to a key is broken. Named is what its last write names, and allNamed gives what all its writes that count do.
+func (v *view) lacksParent(fk *schema.ForeignKey, key []op.Value, named op.Seen, allNamed func() op.Seen) bool {
+	parent := v.at(fk.Parent, key)
+	admitsAny := func(named op.Seen) bool {
+		return parent.hasLife(func(p *life) bool { return p.hasStanding(named, fk) && p.shows() })
+	}
 	if exists := parent.hasLife(func(*life) bool { return true }); !exists || admitsAny(named) {
 		return !exists
 	}
-	if !slices.ContainsFunc(fk.Columns, func(column int) bool { return l.key.table.Columns[column].Cell >= 0 }) {
-		named = l.namedByAllInserts(fk)
-	}
+	named = allNamed()
 	isNamed := func(insert *Write) bool { return insert.isCoveredBy(named) && parent.view.has(insert) }
 	lastResort := named.LastResort()
 	adopts := func(p *life) bool {

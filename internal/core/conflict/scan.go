@@ -30,6 +30,11 @@ type Scan struct {
 	// listed is the same, but leaves out the conflicts that have been settled.
 	listed *view
 	size   int
+
+	// These are for sole.go.
+	links    map[string]*parentLink
+	linkName []byte
+	alike    map[*schema.Table]bool
 }
 
 type trailName struct {
@@ -42,6 +47,7 @@ func NewScan(source Source, catalog *schema.Catalog) *Scan {
 	return &Scan{
 		source: source, catalog: catalog, trails: map[trailName]*trail{}, claims: map[string]*timeline{},
 		removers: map[bitmap.Pos]*remover{}, hindsights: map[bitmap.Pos]*view{},
+		links: map[string]*parentLink{}, alike: map[*schema.Table]bool{},
 	}
 }
 

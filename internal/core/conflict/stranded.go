@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -68,17 +69,23 @@ type remover struct {
 	reached       map[*trail]bool // see reaches
 }
 
-func (s *Scan) remover(removal *Write) *remover {
-	if s.removers[removal.Pos] == nil {
-		held := s.source.KnownTo(removal.Pos)
-		s.removers[removal.Pos] = &remover{
-			before:  view{scan: s, catalog: s.source.CatalogBefore(removal.Pos), held: held},
-			after:   view{scan: s, catalog: removal.Catalog, held: held, own: removal.Pos},
+func (s *Scan) remover(removal *Write) *remover { return s.removerAt(removal.Pos) }
+
+func (s *Scan) removerAt(p bitmap.Pos) *remover {
+	if s.removers[p] == nil {
+		held := s.source.KnownTo(p)
+		s.removers[p] = &remover{
+			before:  view{scan: s, catalog: s.source.CatalogBefore(p), held: held},
+			after:   view{scan: s, catalog: s.source.CatalogOf(p), held: held, own: p},
 			reached: map[*trail]bool{},
 		}
 		s.size++
 	}
-	return s.removers[removal.Pos]
+	return s.removers[p]
+}
+
+func (r *remover) replaces(t *trail) bool {
+	return slices.ContainsFunc(r.changesTo(t), func(w *Write) bool { return w.Entry == op.Replace })
 }
 
 func (r *remover) hasRemoved(w *Write) bool {
@@ -100,7 +107,7 @@ func (r *remover) reaches(start *trail) bool {
 		})
 		for i := 0; i < len(t.table.ForeignKeys) && !isReached; i++ {
 			for _, parent := range r.parentsOf(t, &t.table.ForeignKeys[i]) {
-				isReached = isReached || slices.ContainsFunc(r.changesTo(parent), func(w *Write) bool { return w.Entry == op.Replace })
+				isReached = isReached || r.replaces(parent)
 				if _, isMet := below[parent]; !isMet {
 					below[parent], todo = t, append(todo, parent)
 				}

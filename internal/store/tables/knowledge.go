@@ -13,6 +13,7 @@ import (
 type knowledge struct {
 	source    *conflictSource
 	pos       Pos
+	own       [1]Pos // pos, as a list
 	partition string
 	verdicts  *ledger.FormerVerdicts
 	witnesses map[string][]Pos // by group, as they are needed
@@ -28,12 +29,14 @@ func (s *conflictSource) inHindsight() *ledger.Hindsight {
 func (s *conflictSource) IsUndisputed(p Pos) bool { return s.inHindsight().IsUndisputed(p) }
 
 func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge {
-	k := &knowledge{source: s, pos: p, partition: s.partitionAt(p), witnesses: map[string][]Pos{}}
+	k := &knowledge{source: s, pos: p, own: [1]Pos{p}, partition: s.partitionAt(p), witnesses: map[string][]Pos{}}
 	k.verdicts = s.inHindsight().Under(k.holds)
 	return k
 }
 
-func (k *knowledge) Has(p Pos) bool { return k.holds(p) && k.verdicts.IsLive(p) }
+func (k *knowledge) Has(p Pos) bool {
+	return k.holds(p) && (k.source.inHindsight().IsUndisputed(p) || k.verdicts.IsLive(p))
+}
 
 func (k *knowledge) holds(p Pos) bool {
 	hasSeen := func(head Pos) bool { return head > p && k.source.HasSeen(head, p) }
@@ -51,7 +54,7 @@ func (k *knowledge) Horizon(partition string) (horizon Pos) {
 // in a group. So there it is the writer's witnesses: the merges that it signed with the operation, which have that operation's time.
 func (k *knowledge) headsIn(partition string) []Pos {
 	if partition == k.partition || partition == schema.Root {
-		return []Pos{k.pos}
+		return k.own[:]
 	}
 	witnesses, isKnown := k.witnesses[partition]
 	if s, log := k.source, k.source.fold.log; !isKnown && k.partition == schema.Root {
@@ -110,6 +113,9 @@ func (s *conflictSource) timeOf(p Pos) (timeMs int64) {
 func (s *conflictSource) partitionAt(p Pos) string {
 	if !s.fold.catalog.Partitioned() {
 		return schema.Root
+	}
+	if s.chains.has(p) {
+		return s.fold.log.PartitionOf(s.chains.chains[p])
 	}
 	return s.fold.log.PartitionOf(s.fold.log.Entry(p).Author)
 }

@@ -73,6 +73,14 @@ func (c *rowCache) peek(key string) []byte {
 	return bytes.Clone(state)
 }
 
+// copyOf is peek for a caller that keeps the state.
+func (c *rowCache) copyOf(key string) []byte {
+	if c.young.find(key) != nil || c.old.find(key) != nil {
+		return bytes.Clone(c.peek(key))
+	}
+	return c.peek(key)
+}
+
 // load reads a row's state from d, which index must describe. The state is good until the next load from d, and is
 // empty if the row was never written. Load is safe on several goroutines.
 func (c *rowCache) load(d *db, index lsm.Index, key string) (lsm.Hash, []byte) {

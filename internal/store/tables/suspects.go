@@ -83,15 +83,21 @@ func (f *fold) barredKeys() map[schema.TableID]map[string]bool {
 // Many suspects are shared out among further forks.
 func (s *conflictSource) conflictingKeys(ctx context.Context, state *State, t *table, barred map[string]bool) []string {
 	const share, mostForks = 8192, 8
+	const entriesPerSuspect = 128 // that can be read in order while one suspect's are looked up
 	f := s.fold
 	suspects := slices.DeleteFunc(f.suspectsIn(t), func(key string) bool { return barred[key] || state.cleared.has(key, f.position) })
+	if s.chains == nil && len(suspects) > int(f.position)/entriesPerSuspect {
+		s.chains = newChainIndex(f.log, f.position)
+	}
 	found := make([][]string, max(1, min(len(suspects)/share, runtime.NumCPU(), mostForks)))
 	partOf := func(n int) []string { return suspects[len(suspects)*n/len(found) : len(suspects)*(n+1)/len(found)] }
 	var forks errgroup.Group
 	for n := 1; n < len(found); n++ {
 		forks.Go(func() error {
 			return onFork(ctx, state, f.log, func(fork *fold, _ *pages.Conn) {
-				found[n] = newConflictSource(fork).conflictingAmong(ctx, fork.tableOf(t.Table), partOf(n), state.cleared)
+				source := newConflictSource(fork)
+				source.chains = s.chains
+				found[n] = source.conflictingAmong(ctx, fork.tableOf(t.Table), partOf(n), state.cleared)
 			})
 		})
 	}
@@ -106,7 +112,7 @@ func (s *conflictSource) conflictingKeys(ctx context.Context, state *State, t *t
 // conflictingAmong lists those of some suspects that have conflicts, and clears those that have been removed on purpose.
 func (s *conflictSource) conflictingAmong(ctx context.Context, t *table, suspects []string, cleared *clearedKeys) (keys []string) {
 	const batch = 1 << 15 // so that some keys are cleared, however many there are to sort
-	f := s.fold
+	f, sole := s.fold, soleRemovals{source: s, table: t}
 	for some := range slices.Chunk(suspects, batch) {
 		for _, suspect := range s.byFirstInsert(t, some) {
 			if !f.db.ok(ctx.Err()) {
@@ -114,6 +120,11 @@ func (s *conflictSource) conflictingAmong(ctx context.Context, t *table, suspect
 			}
 			if suspect.state != nil {
 				s.lastKey, s.lastState = suspect.key, suspect.state
+			}
+			if grounds := sole.groundsOf(suspect.key); grounds != nil {
+				cleared.add(grounds, f.position)
+				s.trim()
+				continue
 			}
 			row := s.rowWith(t, suspect.key)
 			var restsOn []string
@@ -132,7 +143,7 @@ func (s *conflictSource) conflictingAmong(ctx context.Context, t *table, suspect
 	return keys
 }
 
-// A readSuspect is a key with its merge state, unless that is large, and the position of its first insert.
+// A readSuspect is a key with its merge state, unless that is large, and the position of an early write, which is usually its insert.
 type readSuspect struct {
 	key   string
 	state []byte
@@ -140,25 +151,25 @@ type readSuspect struct {
 }
 
 // byFirstInsert sorts those of some keys that may have conflicts, so that a large operation is decoded once for all its rows.
-func (s *conflictSource) byFirstInsert(t *table, keys []string) (suspects []readSuspect) {
+// The latest come first, since a remover who has seen a write has seen all that come before it in its chain.
+func (s *conflictSource) byFirstInsert(t *table, keys []string) []readSuspect {
 	const keptBytes = 256
-	f := s.fold
+	f, suspects := s.fold, make([]readSuspect, 0, len(keys))
 	for _, key := range keys {
-		row := s.rowAt(key)
-		if f.following.Limited && f.hides(t, decodeKey(nil, []byte(key))) || !s.isSuspect(key, row) {
+		if f.following.Limited && f.hides(t, decodeKey(nil, []byte(key))) {
 			continue
 		}
-		inserts, err := row.Inserts(&f.own.archive, f.own)
-		f.db.ok(asDamage(err))
-		suspect := readSuspect{key: key, first: f.position}
+		s.lastKey, s.lastState = key, f.rows.copyOf(key)
+		shows, first := merge.Glance(s.lastState)
+		if shows && !s.isSuspect(key, s.rowAt(key)) {
+			continue
+		}
+		suspect := readSuspect{key: key, first: first}
 		if len(s.lastState) <= keptBytes {
 			suspect.state = s.lastState
 		}
-		for _, insert := range inserts {
-			suspect.first = min(suspect.first, insert.Pos)
-		}
 		suspects = append(suspects, suspect)
 	}
-	slices.SortStableFunc(suspects, func(a, b readSuspect) int { return cmp.Compare(a.first, b.first) })
+	slices.SortStableFunc(suspects, func(a, b readSuspect) int { return cmp.Compare(b.first, a.first) })
 	return suspects
 }

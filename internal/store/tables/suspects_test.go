@@ -7,7 +7,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/conflict"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // withReadings is a replica with so many readings on each of some days, and a function that lists the readings' conflicts.
@@ -114,8 +113,7 @@ func TestListingConflictsTakesWorkInProportionToTheUsesOfAKey(t *testing.T) {
 	}
 }
 
-func TestBugTheFirstListOfConflictsExaminesNoRemovedRow(t *testing.T) {
-	knownbug.Expect(t, "large-database-cannot-list-conflicts")
+func TestTheFirstListOfConflictsReadsNoWriteOfARemovedRow(t *testing.T) {
 	const rows = 5000
 	lists := []func(){func() {}, withReadings(t, 1, rows, true)} // The first run is not counted.
 	first := testing.AllocsPerRun(1, func() {
