@@ -145,3 +145,8 @@ This is `field --nodes 100 --seconds 30`, on a quiet machine of 32 cores, with r
 | bytes an operation | 845, 883 and 823 | 926, 988 and 952 |
 
 So the calm has gained nothing at this size, and takes an eighth more bytes. Commits may be slower. What has been removed is the costs that grew with the delay, and those show only in a large or slow network.
+
+## 4,000 phones at the large run's density
+
+**The question.** The run of 40,000 must put 167 phones on a machine, and four hubs behind one tunnel. Is there idle time left at that density, and where does the tail go?
+One machine has no tunnels, so this takes 26.
