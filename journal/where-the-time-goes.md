@@ -150,3 +150,8 @@ So the calm has gained nothing at this size, and takes an eighth more bytes. Com
 
 **The question.** The run of 40,000 must put 167 phones on a machine, and four hubs behind one tunnel. Is there idle time left at that density, and where does the tail go?
 One machine has no tunnels, so this takes 26.
+
+## 300 replicas, with variants in turn
+
+**The question.** A model of the design gives a median of 300 ms at 1,000 replicas, and the real one is 644. Which rule of feedback makes the difference?
+Variants take turns of 10 s within one run of 300 on 24 machines, so that all meet the same hosts.
