@@ -79,6 +79,11 @@ func TestScenarios(t *testing.T) {
 	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Hold: 400 * time.Millisecond, Scenarios: local.ScenarioNames(), Size: local.Short})
 }
 
+// A replica with an empty disk waits for a liar that has claimed to keep a log, until its owner ends that.
+func TestFalseKeeper(t *testing.T) {
+	run(t, local.Config{Seed: 1, Replicas: 3, Rate: 20, Scenarios: []string{local.FalseKeeper}, Size: local.Short})
+}
+
 // Each story once.
 func TestStories(t *testing.T) {
 	t.Parallel()

@@ -51,6 +51,9 @@ type Liar struct {
 	Rand   *rand.Rand
 	// Other, if set, gives some other replica, to be told another story.
 	Other func() (Target, bool)
+	// OnKeeping, if set, is told of each member's key under which the liar says that it keeps a log.
+	// A replica that is restored later waits for that key, which never comes back.
+	OnKeeping func(key wire.ID)
 
 	keys int
 }

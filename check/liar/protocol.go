@@ -201,10 +201,28 @@ func (s *attempt) sendRandomMessages() {
 	for _, m := range []*member{s.coordinator, s.volunteer, s.accomplice} {
 		s.connectAs(m.key)
 		for i := 0; i < 10 && s.err == nil && !s.link.hungUp(); i++ {
-			s.link.send(s.randomMessage())
+			s.sendAs(m, s.randomMessage())
 			time.Sleep(2 * time.Millisecond)
 		}
 	}
+}
+
+// FalseKeeper is a member that says that it keeps a log, and leaves for good.
+var FalseKeeper = Attack{"a member claims to keep a log", func(s *attempt) {
+	s.by = Pushed
+	s.sendValid(s.report(s.accomplice))
+	if s.connectAs(s.volunteer.key); s.err == nil {
+		s.sendAs(s.volunteer, wire.Buffer{tagKeepers, 0}.Count(0).ID(wire.ID{}).ID(wire.ID{}))
+	}
+	s.sendValid(s.report(s.volunteer))
+}}
+
+// sendAs sends a message on a member's link.
+func (s *attempt) sendAs(m *member, message wire.Buffer) {
+	if bytes.HasPrefix(message, []byte{tagKeepers, 0}) && s.OnKeeping != nil {
+		s.OnKeeping(m.id)
+	}
+	s.link.send(message)
 }
 
 func (s *attempt) randomMessage() wire.Buffer {

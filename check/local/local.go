@@ -141,6 +141,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	for i, a := range r.agents {
 		a.Liar.Other = r.agents[(i+r.Replicas/2)%r.Replicas].Target
+		a.Liar.OnKeeping = r.noteDestroyed
 		if r.Discovery {
 			continue
 		}

@@ -82,7 +82,7 @@ func (r *run) hasHeardAll(i int, statuses []replica.Status) bool {
 
 var shortKey = regexp.MustCompile(`\b[0-9a-f]{12}\b`)
 
-// noteDestroyed takes in that the check has destroyed the folder of a guest or a former key, and has not revoked the key.
+// noteDestroyed takes in that a key which has kept a log is gone for good, and is not revoked: a guest's, a former key, or a liar's.
 func (r *run) noteDestroyed(key wire.ID) { r.destroyed.Store(record.Short(key.String()), true) }
 
 // awaitsDestroyedDevices reports whether a reason names some peers, and only such ones.

@@ -15,6 +15,7 @@ import (
 
 	"tidewatch.example/tidewatch/check/agent"
 	"tidewatch.example/tidewatch/check/app"
+	"tidewatch.example/tidewatch/check/liar"
 	"tidewatch.example/tidewatch/check/record"
 	"tidewatch.example/tidewatch/check/replica"
 	"tidewatch.example/tidewatch/check/wire"
@@ -32,6 +33,32 @@ func (t *scenario) restore(a *agent.Agent, fromBackup bool) error {
 	}
 	a.Record.Add(record.Event{Kind: record.Fault, Name: record.EmptyDisk})
 	return a.WriteKey()
+}
+
+// falseKeeper empties the disk of a replica to which a liar has said that it keeps a log.
+// The replica must wait for the liar and name it, and then go on at its owner's word.
+func (t *scenario) falseKeeper() error {
+	victim := t.anyone()
+	if err := t.synced(victim); err != nil {
+		return err
+	}
+	target, _ := victim.Target()
+	victim.Liar.Attack(t.ctx, target, liar.FalseKeeper, liar.Pushed, true)
+	// The replica's longer list of keepers reaches its peer before a later write does.
+	if _, err := t.newWriteReaches(victim, t.other(victim)); err != nil {
+		return err
+	}
+	if err := errors.Join(t.restore(victim, false), victim.Start(t.ctx)); err != nil {
+		return err
+	}
+	namesLiar := func() bool {
+		status, _ := victim.Look(t.ctx)
+		return t.awaitsDestroyedDevices(status.Reason)
+	}
+	if !wait(t.ctx, agent.Convergence, namesLiar) {
+		return errors.New("a restored replica did not say that it waits for a member that has left")
+	}
+	return t.synced(victim)
 }
 
 // keyBranches is how many branches a key may have. One more suspends it.

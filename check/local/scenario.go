@@ -79,15 +79,21 @@ var scenarios = []struct {
 	{"nested-forks", (*scenario).nestedForks},
 	{"stolen-coordinator", (*scenario).stolenCoordinator},
 	{"bulk-load", (*scenario).bulkLoad},
+	{FalseKeeper, (*scenario).falseKeeper},
 }
 
-// Eclipse is the scenario that is played only when it is named, as it needs a short history.
-const Eclipse = "eclipse"
+// These scenarios are played only when they are named, as they need a short history.
+const (
+	Eclipse     = "eclipse"
+	FalseKeeper = "false-keeper"
+)
+
+func isPlayedAlone(name string) bool { return name == Eclipse || name == FalseKeeper }
 
 // ScenarioNames lists the other scenarios.
 func ScenarioNames() (names []string) {
 	for _, t := range scenarios {
-		if t.name != Eclipse {
+		if !isPlayedAlone(t.name) {
 			names = append(names, t.name)
 		}
 	}
@@ -96,7 +102,7 @@ func ScenarioNames() (names []string) {
 
 func (r *run) playScenarios(ctx context.Context, faults []fault) error {
 	for _, name := range r.Scenarios {
-		if name != Eclipse && !slices.Contains(ScenarioNames(), name) {
+		if !isPlayedAlone(name) && !slices.Contains(ScenarioNames(), name) {
 			return fmt.Errorf("no scenario is called %q; there are %q", name, ScenarioNames())
 		}
 	}
