@@ -36,3 +36,14 @@ has a code that works once. A cookie was ruled out because cookies go to every p
 The demo's picture first coloured each device by its state hash. In the very first screenshot, two different hashes had the same
 green. Colours now go by the groups that agree. The links' buttons said "Cut", which read as the state of a healthy link. A long
 right-to-left value showed its end and hid its beginning. No test had caught any of these.
+
+## One client
+
+The console had a client of its own, `api.js`, with a second JSON codec and a second list of the failures after which a write may be saved. Its pages were untyped, so a renamed field showed only as an empty cell.
+They are now TypeScript, on the TypeScript client and its generated types.
+
+The obstacle was that the editor must tell the REAL 2.0 from the INTEGER 2. The client's option `reals` wraps only those REALs that are whole numbers, since any other comes back as a REAL by itself.
+Wrapping every REAL, as `api.js` did, would have made objects of the status's fractions too.
+The console turns the client's retries off, since a person is watching and should see a failure at once.
+
+A ninth page pushed the last link out of the bar at 1,180 pixels, which only a screenshot showed. The tests now check the bar's width.

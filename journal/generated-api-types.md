@@ -12,4 +12,6 @@ So the client's types come from the same schemas that `e2e/openapi` checks again
 Moving them all into `apitype` would have made public some types that only HTTP has, such as a prefix of a key. The library reads the comments of exported types alone, so the generator has a reader of 30 lines.
 The first run found a field that the server took and the file lacked: a grant's `replaces`.
 
+The console [uses the client](console.md#one-client) too.
+
 **What is left.** Types with a JSON of their own, the lines of streams and jobs, and the unions of a dry run's answer and a write's are still described by hand.

@@ -368,8 +368,8 @@ func TestCatchingUp(t *testing.T) {
 	page.SeeNo("Not ready")
 
 	// A real catch-up is over too soon to be sure of seeing, so the status is doctored.
-	page.Eval(`((real) => window.fetch = async (path, init) => path !== "/v1/status" ? real(path, init) :
-		Response.json({...await (await real(path, init)).json(), position: 100000, behind: 200000, seconds_left: 8.5, limited_by: "disk", lag_ms: 4000}))(fetch)`)
+	page.Eval(`((real) => window.fetch = async (url, init) => url.pathname !== "/v1/status" ? real(url, init) :
+		Response.json({...await (await real(url, init)).json(), position: 100000, behind: 200000, seconds_left: 8.5, limited_by: "disk", lag_ms: 4000}))(fetch)`)
 	page.See("its disk is the limit", "about 4 s late")
 	page.See("about 200,000 operations to go, 9 s left")
 	page.Look("catching-up")

@@ -9,9 +9,9 @@ import (
 
 // loseAnAnswer makes the page's next write succeed, and seem to have had no answer.
 func loseAnAnswer(page *browser.Tab) {
-	page.Eval(`((real, lost) => window.fetch = async (path, init) => {
-		const response = await real(path, init);
-		if (path !== "/v1/execute" || lost) return response;
+	page.Eval(`((real, lost) => window.fetch = async (url, init) => {
+		const response = await real(url, init);
+		if (url.pathname !== "/v1/execute" || lost) return response;
 		lost = true;
 		throw new TypeError("Failed to fetch");
 	})(fetch, false)`)
@@ -83,6 +83,19 @@ func TestTheEditorKeepsNumbersInUntypedColumns(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheEditorTellsAWholeRealFromAnInteger(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE readings (id INTEGER PRIMARY KEY, level, mark, flow)`)
+	r.exec(`INSERT INTO readings VALUES (1, 2.0, 2, 2)`)
+	page.Open(r.link()).See("1 2.0 2 2")
+	page.Press("Edit")
+	page.Enter("level", "3")
+	page.Enter("mark", "3.0")
+	page.Enter("flow", "9007199254740993")
+	page.Press("Save")
+	page.See("1 3 3.0 9007199254740993")
 }
 
 // runSQL runs a statement in the SQL box, and waits for the page to say something.

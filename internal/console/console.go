@@ -1,11 +1,11 @@
-// Package console holds the web pages that every replica serves: plain
-// JavaScript modules, some built from web/, and nothing from outside the binary.
+// Package console holds the web pages that every replica serves: built
+// from web/, on the TypeScript client, with nothing from outside the binary.
 //
 // The pages are public and hold no data. They call the HTTP API with its token,
 // which they keep in the tab's sessionStorage.
 //
 // What they show comes from liars, so there are two defences. Every string
-// reaches the page through dom.js, as text, with its invisible characters
+// reaches the page through dom.ts, as text, with its invisible characters
 // spelt out. And the content security policy has the browser refuse any string
 // as HTML or script, and any request to another origin.
 package console

@@ -20,7 +20,8 @@ export interface SignInOptions extends Omit<Connection, "url" | "token"> {
 
 const storageKey = "tidewatch.connection";
 
-async function redeem(url: string, code: string): Promise<string> {
+/** Trades a one-time login code for a token. `signIn` does this for an app. */
+export async function redeem(url: string, code: string): Promise<string> {
   const response = await fetch(new URL("/login", url), { method: "POST", body: JSON.stringify({ code }) })
     .catch((cause) => Promise.reject(classify(cause)));
   const answer = await response.json().catch(() => undefined);

@@ -1,5 +1,5 @@
 import { TidewatchError } from "./errors.js";
-import { decode, decodeColumns, encode, type Params, type Value } from "./json.js";
+import { decode, decodeValues, encode, type Params, type Value } from "./json.js";
 import { FateQueue, LiveAnswer, shaped } from "./live.js";
 import { followRows, type RowEvent, type RowOptions } from "./rows.js";
 import { read, SharedStream } from "./shared.js";
@@ -7,6 +7,9 @@ import { asBlob, backOff, type Connection, failure, type Reader, type Request, T
 import type * as T from "./types.js";
 
 const maxValueBytes = 32 << 20;
+
+/** So many keys fit in one request. */
+const keysInURL = 200;
 
 const segment = encodeURIComponent;
 
@@ -169,11 +172,13 @@ export class Tidewatch {
   }
 
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
-  async conflicts(options?: Omit<T.QueryOptions, "arrays">): Promise<T.Conflict[]> {
-    const { rows } = await this.query<Record<keyof T.Conflict, Value>>("SELECT * FROM tidewatch_conflicts", [], options);
-    const decoders: Record<string, (json: string) => unknown> = { key: decode, written: decodeColumns, amounts: decodeColumns, recounts: decodeColumns, others: decode };
+  async conflicts({ table, id, limit = -1, ...options }: T.ConflictFilter & Omit<T.QueryOptions, "arrays"> = {}): Promise<T.Conflict[]> {
+    const wanted = Object.entries({ table_name: table, id }).filter((pair): pair is [string, string] => pair[1] !== undefined);
+    const sql = `SELECT * FROM tidewatch_conflicts WHERE ${[...wanted.map(([column]) => `${column} = ?`), "TRUE"].join(" AND ")} LIMIT ?`;
+    const { rows } = await this.query<Record<keyof T.Conflict, Value>>(sql, [...wanted.map(([, value]) => value), limit], options);
+    const decoders: Record<string, typeof decodeValues> = { key: decodeValues, written: decodeValues, amounts: decodeValues, recounts: decodeValues, others: decode };
     return rows.map((row) => {
-      const fields = Object.entries(row).map(([column, value]) => [column, decoders[column]?.(value as string) ?? value]);
+      const fields = Object.entries(row).map(([column, value]) => [column, decoders[column]?.(value as string, this.#transport.decoding) ?? value]);
       return Object.fromEntries(fields) as T.Conflict;
     });
   }
@@ -230,6 +235,16 @@ export class Tidewatch {
     return (await this.#get<{ devices: T.Namesake[] }>("/v1/names", options, { name })).devices;
   }
 
+  /** Gives the names of those among some devices that have one, by their keys. */
+  async names(keys: T.Key[], options?: T.CallOptions): Promise<Map<T.Key, string>> {
+    const names = new Map<T.Key, string>();
+    for (let i = 0; i < keys.length; i += keysInURL) {
+      const { devices } = await this.#get<{ devices: T.Namesake[] }>("/v1/names", options, { keys: keys.slice(i, i + keysInURL).join() });
+      for (const { key, name } of devices) names.set(key, name);
+    }
+    return names;
+  }
+
   /** Ends a device's grants, and cancels what it did beyond the cut. */
   revoke(revocation: T.Revocation, options?: T.WriteOptions): Promise<T.Written> {
     return this.#act({ revoke: revocation }, options);
@@ -252,10 +267,10 @@ export class Tidewatch {
 
   /**
    * Changes the schema to this whole new text, if that is safe. A text from `schema` begins with a line that names its versions,
-   * so the call fails with `constraint` if the schema has changed since. It could undo that change.
+   * so the call fails with `constraint` if the schema has changed since. It could undo that change. If a person may have removed that line, give the first text as `basedOn`.
    */
-  migrate(schema: string, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
-    return this.#write<T.Written>(options, (request_id) => actionRequest({ schema }, { request_id }, after));
+  migrate(schema: string, { after, basedOn, ...options }: T.WriteOptions & { basedOn?: string } = {}): Promise<T.Written> {
+    return this.#write<T.Written>(options, (request_id) => actionRequest({ schema, based_on: basedOn }, { request_id }, after));
   }
 
   /** Says what an action would do now, and writes nothing. */
@@ -361,12 +376,17 @@ export class Tidewatch {
   }
 
   /** Yields the operations that match, newest first. */
-  async *log({ row, ...filter }: T.LogFilter = {}, options?: T.CallOptions): AsyncGenerator<T.Entry, void> {
+  async *log(filter: T.LogFilter = {}, options?: T.CallOptions): AsyncGenerator<T.Entry, void> {
     for (let before: number | undefined; before !== 0;) {
-      const page: { ops: T.Entry[]; next: number } = await this.#get("/v1/log", options, { ...filter, row: row && encode(row), before });
+      const page = await this.logPage({ ...filter, before }, options);
       yield* page.ops;
       before = page.next;
     }
+  }
+
+  /** Gives one page of `log`, which may be empty though there are more. For the next, pass its `next` as `before`, unless that is 0. */
+  logPage({ row, ...filter }: T.LogFilter & { before?: number } = {}, options?: T.CallOptions): Promise<T.LogPage> {
+    return this.#get("/v1/log", options, { ...filter, row: row && encode(row) });
   }
 
   /** Lists the writes to the row with that primary key, those that lost or were cancelled too. */

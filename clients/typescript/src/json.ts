@@ -5,8 +5,17 @@ import { TidewatchError } from "./errors.js";
 /** A SQL value. An INTEGER is a bigint only if a number could not hold it exactly. */
 export type Value = null | number | bigint | string | Uint8Array;
 
-class Real {
+/** A REAL that JavaScript would take for an INTEGER. */
+export class Real {
   constructor(readonly real: number) {}
+
+  valueOf(): number {
+    return this.real;
+  }
+
+  toString(): string {
+    return String(this.real).replace(/^-?\d+$/, "$&.0");
+  }
 }
 
 /** Sends a whole number as a REAL, where the difference matters, as in a division. */
@@ -61,7 +70,7 @@ export function encode(v: unknown): string {
     if (/\p{Cs}/u.test(v)) throw bad("a string holds half of a surrogate pair");
     return JSON.stringify(v);
   }
-  if (v instanceof Real) return encodeReal(v.real);
+  if (v instanceof Real) return Number.isFinite(v.real) ? String(v) : encodeReal(v.real);
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
   if (v instanceof Date) {
     if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
@@ -83,22 +92,37 @@ function encodeEach(v: object, encodeOne: (field: unknown, name: string | number
 const token = /\\.|"|-?\d[\d.e+-]*/gi;
 
 /** No column can have this name. */
-const integerMark = "\0";
+const numberMark = "\0";
 
-/** Wraps each unsafe integer in an object, as Node 20's JSON.parse does not show a reviver the digits. */
-function markIntegers(json: string): string {
+/** How to read numbers. */
+export interface Decoding {
+  /**
+   * Gives each REAL that is a whole number as a `Real`, which the types of answers do not show.
+   * Such a value then keeps its type when it is sent back. It is off because a `Real` is no `number`. Set it in a tool that edits
+   * any table. The gain was not measured. See journal/console.md.
+   */
+  reals?: boolean;
+}
+
+const integer = /^-?\d+$/;
+
+/** Wraps in an object each number that would be changed, as Node 20's JSON.parse does not show a reviver the digits. */
+function markNumbers(json: string, { reals }: Decoding): string {
+  const isChanged = (t: string) => integer.test(t) ? t.length >= 16 && !Number.isSafeInteger(Number(t)) : reals && Number.isInteger(Number(t));
   let quoted = false;
   return json.replace(token, (t) => {
     if (t === '"') quoted = !quoted;
-    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? JSON.stringify({ [integerMark]: t }) : t;
+    return !quoted && isChanged(t) ? JSON.stringify({ [numberMark]: t }) : t;
   });
 }
 
-/** Turns the marked integers and the blobs in a parsed value into what they stand for. */
+const reviveNumber = (digits: string) => integer.test(digits) ? BigInt(digits) : new Real(Number(digits));
+
+/** Turns the marked numbers and the blobs in a parsed value into what they stand for. */
 function revive(v: unknown): unknown {
   if (typeof v !== "object" || v === null) return v;
   if (Array.isArray(v)) return v.map(revive);
-  if (integerMark in v) return BigInt(v[integerMark] as string);
+  if (numberMark in v) return reviveNumber(v[numberMark] as string);
   if ("blob" in v) return Uint8Array.from(atob(v.blob as string), (c) => c.charCodeAt(0));
   return Object.fromEntries(Object.entries(v).map(([name, field]) => [name, name === "amounts" ? reviveColumns(field) : revive(field)]));
 }
@@ -109,11 +133,13 @@ function reviveColumns(columns: object): object {
 }
 
 /** Parses an answer. Of its objects, only a conflict's `amounts` has keys that come from the data. */
-export function decode<T>(json: string): T {
-  return /\d{16}|"blob"/.test(json) ? revive(JSON.parse(markIntegers(json))) as T : JSON.parse(json);
+export function decode<T>(json: string, decoding: Decoding = {}): T {
+  return decoding.reals || /\d{16}|"blob"/.test(json) ? revive(JSON.parse(markNumbers(json, decoding))) as T : JSON.parse(json);
 }
 
-/** Parses an object of values by column. */
-export function decodeColumns(json: string): object {
-  return reviveColumns(JSON.parse(markIntegers(json)));
+/** Parses a list of values, or an object of values by column. */
+export function decodeValues<T extends Value[] | Record<string, Value>>(json: string, decoding: Decoding = {}): T {
+  const parsed = JSON.parse(markNumbers(json, decoding));
+  if (typeof parsed !== "object" || parsed === null || numberMark in parsed) throw bad(`${json} is neither a list nor an object`);
+  return (Array.isArray(parsed) ? revive(parsed) : reviveColumns(parsed)) as T;
 }

@@ -51,7 +51,7 @@ export function followRows(transport: Transport, { tables, after, signal }: RowO
   const next = (): Request => ({ method: "GET", path: "/v1/rows", query: { table: tables, after }, signal });
   return transport.follow(next, async function* (lines) {
     for await (const text of lines) {
-      const line = decode<Line>(text);
+      const line = decode<Line>(text, transport.decoding);
       if (line.error) throw failure(line);
       after = line.mark?.resume ?? after;
       yield eventOf(line);

@@ -65,7 +65,7 @@ export class SharedStream {
     let error = new TidewatchError("unreachable", "the replica ended the stream");
     try {
       for await (const text of this.#transport.once({ method: "POST", path: "/v1/streams", signal: link.abort.signal })) {
-        const line = decode<Line>(text);
+        const line = decode<Line>(text, this.#transport.decoding);
         if ("event" in line) failures = 0;
         this.#dispatch(link, line);
       }

@@ -2,10 +2,10 @@
 
 import { type ErrorCode, isApiCode, TidewatchError } from "./errors.js";
 import { Exchange } from "./exchange.js";
-import { decode, encode } from "./json.js";
+import { decode, type Decoding, encode } from "./json.js";
 import { Session, sessionHeader } from "./session.js";
 
-export interface Connection {
+export interface Connection extends Decoding {
   /** Such as `http://127.0.0.1:7401`. A function is asked before each try. */
   url: string | (() => string | Promise<string>);
   /** The content of the replica's `api-token`. */
@@ -79,10 +79,10 @@ function refusal(body: unknown, status: number): TidewatchError {
 }
 
 /** Reads a successful answer to its end. */
-export type Reader<T> = (exchange: Exchange, response: Response) => Promise<T>;
+export type Reader<T> = (exchange: Exchange, response: Response, decoding: Decoding) => Promise<T>;
 
-async function asJSON<T>(exchange: Exchange, response: Response): Promise<T> {
-  const answer = decode<T & { error?: unknown }>(await exchange.text(response));
+async function asJSON<T>(exchange: Exchange, response: Response, decoding: Decoding): Promise<T> {
+  const answer = decode<T & { error?: unknown }>(await exchange.text(response), decoding);
   if (answer?.error) throw refusal(answer, response.status);
   return answer;
 }
@@ -119,11 +119,13 @@ export class Transport {
   // Private, so that logging a client does not print the token.
   readonly #connection: Connection;
   readonly session: Session;
+  readonly decoding: Decoding;
 
   constructor(connection: Connection) {
     if (typeof connection.url === "string") new URL("/", connection.url); // fail now, and not after every retry
     this.#connection = connection;
     this.session = new Session(connection.session);
+    this.decoding = { reals: connection.reals };
   }
 
   async #send(exchange: Exchange, { method, path, query = {} }: Request, body?: string | Blob, accept = "*/*"): Promise<Response> {
@@ -134,7 +136,7 @@ export class Transport {
     }
     const session = this.session.token;
     const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", Accept: accept, ...(session && { [sessionHeader]: session }) };
-    const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
+    const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual", cache: "no-store" }));
     this.session.hear(session, response.headers.get(sessionHeader));
     if (!response.ok) throw refusal(parsedIfJSON(await exchange.text(response)), response.status);
     return response;
@@ -156,7 +158,7 @@ export class Transport {
     const uploadMs = body instanceof Blob ? body.size / slowestBytesPerMs : 0;
     const exchange = new Exchange(callPatienceMs + uploadMs, request.signal);
     try {
-      return await read(exchange, await this.#send(exchange, request, body));
+      return await read(exchange, await this.#send(exchange, request, body), this.decoding);
     } finally {
       exchange.end();
     }

@@ -111,6 +111,12 @@ export interface Conflict {
   others: { op: Id; author: Key; verb: Verb; amounts: Record<string, Value> }[];
 }
 
+export interface ConflictFilter {
+  table?: string;
+  id?: string;
+  limit?: number;
+}
+
 export type Settlement = Body<"SettleRequest">;
 
 /** A position with a digest of the log up to there, by which a replica can tell that its log is no longer the same. */

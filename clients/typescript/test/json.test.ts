@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { decode, encode } from "../src/json.js";
+import { decode, decodeValues, encode, real } from "../src/json.js";
 
 test("digits and escapes inside strings are left alone", () => {
   const values = ['9007199254740993', '"9007199254740993', "\\", 9007199254740993n, '\\"', '{"blob":"AA=="}', -9007199254740993n];
@@ -28,4 +28,17 @@ test("what would arrive changed is refused", () => {
 test("an invalid date is refused, and not sent as null", () => {
   assert.throws(() => encode({ since: new Date("14:00") }), { code: "bad_request" });
   assert.equal(encode(new Date(0)), '"1970-01-01T00:00:00.000Z"');
+});
+
+test("with reals, a whole REAL keeps its type on the way back", () => {
+  const json = '[2.0,2,-7.0,1.5,1e+21,9007199254740993,"2.0"]', values = decode<unknown[]>(json, { reals: true });
+  assert.deepEqual(values, [real(2), 2, real(-7), 1.5, real(1e21), 9007199254740993n, "2.0"]);
+  assert.equal(encode(values), '[2.0,2,-7.0,1.5e+0,1e+21,9007199254740993,"2.0"]');
+  assert.deepEqual(decode(json), [2, 2, -7, 1.5, 1e21, 9007199254740993n, "2.0"]);
+});
+
+test("a column that is called blob is no blob", () => {
+  assert.deepEqual(decodeValues('{"blob":"text","photo":{"blob":"AA=="}}'), { blob: "text", photo: Uint8Array.of(0) });
+  assert.deepEqual(decodeValues('["a",{"blob":"AA=="}]'), ["a", Uint8Array.of(0)]);
+  assert.throws(() => decodeValues("9007199254740993"), { code: "bad_request" });
 });

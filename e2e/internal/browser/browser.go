@@ -311,7 +311,7 @@ func (b *Tab) Phone(scheme string) *Tab {
 // Picture checks that the page fits its screen, and takes its picture if asked to.
 func (b *Tab) Picture(name string) {
 	b.t.Helper()
-	if b.Eval(`[document.documentElement, ...document.querySelectorAll("dialog")].some((e) => e.scrollWidth > e.clientWidth)`) == "true" {
+	if b.Eval(`[document.documentElement, ...document.querySelectorAll("dialog, #nav")].some((e) => e.scrollWidth > e.clientWidth)`) == "true" {
 		b.t.Errorf("%s is too wide for its screen", name)
 	}
 	if *screenshots != "" {

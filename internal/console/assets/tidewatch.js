@@ -45,6 +45,12 @@ var Real = class {
     this.real = real2;
   }
   real;
+  valueOf() {
+    return this.real;
+  }
+  toString() {
+    return String(this.real).replace(/^-?\d+$/, "$&.0");
+  }
 };
 var real = (n) => new Real(n);
 var bad = (message) => new TidewatchError("bad_request", message);
@@ -81,7 +87,7 @@ function encode(v) {
     if (/\p{Cs}/u.test(v)) throw bad("a string holds half of a surrogate pair");
     return JSON.stringify(v);
   }
-  if (v instanceof Real) return encodeReal(v.real);
+  if (v instanceof Real) return Number.isFinite(v.real) ? String(v) : encodeReal(v.real);
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
   if (v instanceof Date) {
     if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
@@ -97,29 +103,34 @@ function encodeEach(v, encodeOne) {
   return `{${given.map(([name, field]) => `${encode(name)}:${encodeOne(field, name)}`)}}`;
 }
 var token = /\\.|"|-?\d[\d.e+-]*/gi;
-var integerMark = "\0";
-function markIntegers(json) {
+var numberMark = "\0";
+var integer = /^-?\d+$/;
+function markNumbers(json, { reals }) {
+  const isChanged = (t) => integer.test(t) ? t.length >= 16 && !Number.isSafeInteger(Number(t)) : reals && Number.isInteger(Number(t));
   let quoted = false;
   return json.replace(token, (t) => {
     if (t === '"') quoted = !quoted;
-    return !quoted && /^-?\d{16,}$/.test(t) && !Number.isSafeInteger(Number(t)) ? JSON.stringify({ [integerMark]: t }) : t;
+    return !quoted && isChanged(t) ? JSON.stringify({ [numberMark]: t }) : t;
   });
 }
+var reviveNumber = (digits) => integer.test(digits) ? BigInt(digits) : new Real(Number(digits));
 function revive(v) {
   if (typeof v !== "object" || v === null) return v;
   if (Array.isArray(v)) return v.map(revive);
-  if (integerMark in v) return BigInt(v[integerMark]);
+  if (numberMark in v) return reviveNumber(v[numberMark]);
   if ("blob" in v) return Uint8Array.from(atob(v.blob), (c) => c.charCodeAt(0));
   return Object.fromEntries(Object.entries(v).map(([name, field]) => [name, name === "amounts" ? reviveColumns(field) : revive(field)]));
 }
 function reviveColumns(columns) {
   return Object.fromEntries(Object.entries(columns).map(([name, value]) => [name, revive(value)]));
 }
-function decode(json) {
-  return /\d{16}|"blob"/.test(json) ? revive(JSON.parse(markIntegers(json))) : JSON.parse(json);
+function decode(json, decoding = {}) {
+  return decoding.reals || /\d{16}|"blob"/.test(json) ? revive(JSON.parse(markNumbers(json, decoding))) : JSON.parse(json);
 }
-function decodeColumns(json) {
-  return reviveColumns(JSON.parse(markIntegers(json)));
+function decodeValues(json, decoding = {}) {
+  const parsed = JSON.parse(markNumbers(json, decoding));
+  if (typeof parsed !== "object" || parsed === null || numberMark in parsed) throw bad(`${json} is neither a list nor an object`);
+  return Array.isArray(parsed) ? revive(parsed) : reviveColumns(parsed);
 }
 
 // src/live.ts
@@ -338,8 +349,8 @@ function refusal(body, status) {
   const isOwn = inDoubt.includes(error.code) || status === 503 || status >= 400 && status < 500 && !unavailable.includes(error.code);
   return isOwn ? error : failure(void 0, source);
 }
-async function asJSON(exchange, response) {
-  const answer = decode(await exchange.text(response));
+async function asJSON(exchange, response, decoding) {
+  const answer = decode(await exchange.text(response), decoding);
   if (answer?.error) throw refusal(answer, response.status);
   return answer;
 }
@@ -368,10 +379,12 @@ var Transport = class {
   // Private, so that logging a client does not print the token.
   #connection;
   session;
+  decoding;
   constructor(connection) {
     if (typeof connection.url === "string") new URL("/", connection.url);
     this.#connection = connection;
     this.session = new Session(connection.session);
+    this.decoding = { reals: connection.reals };
   }
   async #send(exchange, { method, path, query = {} }, body, accept = "*/*") {
     const { url: base, token: token2, fetch: send = fetch } = this.#connection;
@@ -381,7 +394,7 @@ var Transport = class {
     }
     const session = this.session.token;
     const headers = { Authorization: `Bearer ${token2}`, "Content-Type": "application/json", Accept: accept, ...session && { [sessionHeader]: session } };
-    const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual" }));
+    const response = await exchange.wait(() => send(url, { method, headers, body, signal: exchange.signal, redirect: "manual", cache: "no-store" }));
     this.session.hear(session, response.headers.get(sessionHeader));
     if (!response.ok) throw refusal(parsedIfJSON(await exchange.text(response)), response.status);
     return response;
@@ -401,7 +414,7 @@ var Transport = class {
     const uploadMs = body instanceof Blob ? body.size / slowestBytesPerMs : 0;
     const exchange = new Exchange(callPatienceMs + uploadMs, request.signal);
     try {
-      return await read2(exchange, await this.#send(exchange, request, body));
+      return await read2(exchange, await this.#send(exchange, request, body), this.decoding);
     } finally {
       exchange.end();
     }
@@ -465,7 +478,7 @@ function followRows(transport, { tables, after, signal }) {
   const next = () => ({ method: "GET", path: "/v1/rows", query: { table: tables, after }, signal });
   return transport.follow(next, async function* (lines) {
     for await (const text of lines) {
-      const line = decode(text);
+      const line = decode(text, transport.decoding);
       if (line.error) throw failure(line);
       after = line.mark?.resume ?? after;
       yield eventOf(line);
@@ -516,7 +529,7 @@ var SharedStream = class {
     let error = new TidewatchError("unreachable", "the replica ended the stream");
     try {
       for await (const text of this.#transport.once({ method: "POST", path: "/v1/streams", signal: link.abort.signal })) {
-        const line = decode(text);
+        const line = decode(text, this.#transport.decoding);
         if ("event" in line) failures = 0;
         this.#dispatch(link, line);
       }
@@ -630,6 +643,7 @@ async function* read(stream, inbox, signal) {
 
 // src/client.ts
 var maxValueBytes = 32 << 20;
+var keysInURL = 200;
 var segment = encodeURIComponent;
 var newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 async function* acrossLogs(from, follow) {
@@ -761,11 +775,13 @@ var Tidewatch = class {
     return (await this.#transport.call({ method: "POST", path: "/v1/contacts/gather", signal })).hubs;
   }
   /** Lists the writes that wait for a person's decision. Every device lists the same ones. */
-  async conflicts(options) {
-    const { rows } = await this.query("SELECT * FROM tidewatch_conflicts", [], options);
-    const decoders = { key: decode, written: decodeColumns, amounts: decodeColumns, recounts: decodeColumns, others: decode };
+  async conflicts({ table, id, limit = -1, ...options } = {}) {
+    const wanted = Object.entries({ table_name: table, id }).filter((pair) => pair[1] !== void 0);
+    const sql = `SELECT * FROM tidewatch_conflicts WHERE ${[...wanted.map(([column]) => `${column} = ?`), "TRUE"].join(" AND ")} LIMIT ?`;
+    const { rows } = await this.query(sql, [...wanted.map(([, value]) => value), limit], options);
+    const decoders = { key: decodeValues, written: decodeValues, amounts: decodeValues, recounts: decodeValues, others: decode };
     return rows.map((row) => {
-      const fields = Object.entries(row).map(([column, value]) => [column, decoders[column]?.(value) ?? value]);
+      const fields = Object.entries(row).map(([column, value]) => [column, decoders[column]?.(value, this.#transport.decoding) ?? value]);
       return Object.fromEntries(fields);
     });
   }
@@ -811,6 +827,15 @@ var Tidewatch = class {
   async named(name, options) {
     return (await this.#get("/v1/names", options, { name })).devices;
   }
+  /** Gives the names of those among some devices that have one, by their keys. */
+  async names(keys, options) {
+    const names = /* @__PURE__ */ new Map();
+    for (let i = 0; i < keys.length; i += keysInURL) {
+      const { devices } = await this.#get("/v1/names", options, { keys: keys.slice(i, i + keysInURL).join() });
+      for (const { key, name } of devices) names.set(key, name);
+    }
+    return names;
+  }
   /** Ends a device's grants, and cancels what it did beyond the cut. */
   revoke(revocation, options) {
     return this.#act({ revoke: revocation }, options);
@@ -829,10 +854,10 @@ var Tidewatch = class {
   }
   /**
    * Changes the schema to this whole new text, if that is safe. A text from `schema` begins with a line that names its versions,
-   * so the call fails with `constraint` if the schema has changed since. It could undo that change.
+   * so the call fails with `constraint` if the schema has changed since. It could undo that change. If a person may have removed that line, give the first text as `basedOn`.
    */
-  migrate(schema, { after, ...options } = {}) {
-    return this.#write(options, (request_id) => actionRequest({ schema }, { request_id }, after));
+  migrate(schema, { after, basedOn, ...options } = {}) {
+    return this.#write(options, (request_id) => actionRequest({ schema, based_on: basedOn }, { request_id }, after));
   }
   /** Says what an action would do now, and writes nothing. */
   dryRun(action, { signal } = {}) {
@@ -921,12 +946,16 @@ var Tidewatch = class {
     return this.#get(`/v1/ops/${segment(op)}/explain`, options);
   }
   /** Yields the operations that match, newest first. */
-  async *log({ row, ...filter } = {}, options) {
+  async *log(filter = {}, options) {
     for (let before; before !== 0; ) {
-      const page = await this.#get("/v1/log", options, { ...filter, row: row && encode(row), before });
+      const page = await this.logPage({ ...filter, before }, options);
       yield* page.ops;
       before = page.next;
     }
+  }
+  /** Gives one page of `log`, which may be empty though there are more. For the next, pass its `next` as `before`, unless that is 0. */
+  logPage({ row, ...filter } = {}, options) {
+    return this.#get("/v1/log", options, { ...filter, row: row && encode(row) });
   }
   /** Lists the writes to the row with that primary key, those that lost or were cancelled too. */
   async history(table, key, options) {
@@ -1037,10 +1066,14 @@ async function signIn({ remember, apis, ...options } = {}) {
   return new Tidewatch({ ...options, url, token: token2, fetch: await staySignedIn(storage, url, token2, send) });
 }
 export {
+  Real,
   Tidewatch,
   TidewatchError,
+  decodeValues,
+  encode,
   fromSQLTime,
   real,
+  redeem,
   signIn,
   toSQLTime
 };

@@ -1,6 +1,6 @@
 // Asking before what cannot be undone.
 
-import { get, query, quote, records } from "./api.js";
+import { type Cell, cells, db, quote, records } from "./client.js";
 import { type Child, dialog, form, h } from "./dom.js";
 import { plural } from "./format.js";
 
@@ -10,16 +10,14 @@ export function ask(title: string, warning: Child, verb: string, act: () => Prom
   const sheet: { close(): void } = dialog(title, form("form.stack", submit, h("div", warning), h("button.primary.danger", verb)));
 }
 
-type Table = { name: string; key: string[] };
-
 /** A foreign key. Its columns are spelt as in SQL. */
 type Reference = { child: string; from: string; parent: string; to: string; onDelete: string };
 
 async function listReferences(): Promise<Reference[]> {
-  const { tables } = (await get("/v1/catalog")) as { tables: Table[] };
+  const { tables } = await db.catalog();
   const references = [];
   for (const { name: child } of tables) {
-    const columns = await records("SELECT * FROM pragma_foreign_key_list(?) ORDER BY id, seq", [child]);
+    const columns = await records<Record<string, Cell>>("SELECT * FROM pragma_foreign_key_list(?) ORDER BY id, seq", [child]);
     for (const { id, table, on_delete } of columns.filter(({ seq }) => seq === 0)) {
       const pairs = columns.filter((column) => column.id === id);
       const parent = tables.find(({ name }) => name.toLowerCase() === String(table).toLowerCase());
@@ -35,7 +33,7 @@ async function listReferences(): Promise<Reference[]> {
 const fates: Record<string, string> = { CASCADE: "will be deleted too", "SET NULL": "will lose the reference", "SET DEFAULT": "will lose the reference" };
 
 /** Says which rows a deletion takes with it. It goes round a cycle of references only once. */
-async function listEffects(table: string, where: string, key: unknown[]): Promise<string[]> {
+async function listEffects(table: string, where: string, key: Cell[]): Promise<string[]> {
   const references = await listReferences();
   const reached = new Map<string, { child: string; fate: string; conditions: string[] }>();
   let hasCycle = false;
@@ -53,8 +51,8 @@ async function listEffects(table: string, where: string, key: unknown[]): Promis
   follow(table, where, []);
   const effects = [];
   for (const { child, fate, conditions } of reached.values()) {
-    const [counted] = await records(`SELECT count(*) AS n FROM ${quote(child)} WHERE ${conditions.join(" OR ")}`, key);
-    if (counted?.n) effects.push(`${hasCycle ? "At least " : ""}${plural(Number(counted.n), "row")} of ${child} ${fate}.`);
+    const [counted] = await records<{ n: number }>(`SELECT count(*) AS n FROM ${quote(child)} WHERE ${conditions.join(" OR ")}`, key);
+    if (counted?.n) effects.push(`${hasCycle ? "At least " : ""}${plural(counted.n, "row")} of ${child} ${fate}.`);
   }
   const children = [...reached.values()].map(({ child }) => child);
   return [...effects, ...await listUnknowns(table, children)];
@@ -63,7 +61,7 @@ async function listEffects(table: string, where: string, key: unknown[]): Promis
 /** Says what a deletion may take that cannot be counted. */
 async function listUnknowns(table: string, children: string[]): Promise<string[]> {
   const sql = "SELECT name FROM sqlite_master WHERE type = 'trigger' AND tbl_name COLLATE NOCASE IN (SELECT value FROM json_each(?)) ORDER BY name";
-  const { rows: triggers, groups, unsynced_groups: unsynced } = await query(sql, [JSON.stringify([table, ...children])]);
+  const { rows: triggers, groups, unsynced_groups: unsynced } = await cells(sql, [JSON.stringify([table, ...children])]);
   const lacksGroups = groups && (!groups.includes("*") || Boolean(unsynced?.length));
   return [
     ...children.length > 0 && lacksGroups ? ["Rows of groups that this device lacks, or has not synced, may be deleted too."] : [],
@@ -72,7 +70,7 @@ async function listUnknowns(table: string, children: string[]): Promise<string[]
 }
 
 /** Asks before a row is deleted. `where` finds the row, by numbered parameters for its key. */
-export function askToDelete(table: string, where: string, key: unknown[], remove: () => Promise<unknown>) {
+export function askToDelete(table: string, where: string, key: Cell[], remove: () => Promise<unknown>) {
   const warning = h("div", { "aria-live": "polite" }, "Rows that refer to it may be deleted too.");
   let said: string | undefined;
 

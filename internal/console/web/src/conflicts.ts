@@ -1,51 +1,31 @@
 // The writes that wait for a person's decision, and the dialog that applies one.
 
-import { parse, records, stringify, writer } from "./api.js";
 import { ask } from "./asking.js";
+import { db } from "./client.js";
 import { dialog, empty, facts, field, fill, form, h } from "./dom.js";
 import { badge, joined, time, value } from "./format.js";
 import { keyLink, opLink, rowName } from "./history.js";
 import { type LiveElement, live } from "./live.js";
+import { type Conflict, decodeValues, encode, type Settlement, type Value } from "./tidewatch.js";
+import { writer } from "./writer.js";
 
-type Values = Record<string, unknown>;
-
-/** A row of tidewatch_conflicts, with its JSON parsed. */
-type Conflict = {
-  id: string;
-  kind: keyof typeof applying;
-  table_name: string;
-  key: unknown[];
-  op: string;
-  author: string;
-  time: number;
-  reason: string;
-  written: Values;
-  amounts: Values;
-  recounts: Values;
-  others: { op: string; author: string; verb: string; amounts: Values }[];
-};
+type Values = Record<string, Value>;
 
 const shownConflicts = 200;
-const settle = writer("/v1/settlements");
+const settle = writer((settlement: Settlement, options) => db.settle(settlement, options));
 
 const applying = { stranded: "Apply to a row", barred: "Make it after all", hidden: "Restore", entered_again: "It was a total", saved_back: "It was a recount", copied: "Undo the cancelled writes" };
 
-async function select(clause: string, ...params: unknown[]): Promise<Conflict[]> {
-  const rows = await records(`SELECT * FROM tidewatch_conflicts ${clause}`, params);
-  for (const row of rows) {
-    for (const column of ["key", "written", "amounts", "recounts", "others"]) row[column] = parse(row[column] as string);
-  }
-  return rows as Conflict[];
-}
+const parse = <T extends Value[] | Values>(json: string) => decodeValues<T>(json, { reals: true });
 
 const spell = (values: Values) => Object.keys(values).length > 0 && joined(Object.entries(values).map(([column, v]) => [h("bdi", column), " = ", value(v)]));
 
 function askAndApply(conflict: Conflict, onSettled: () => void) {
   const takesRow = conflict.kind !== "hidden";
-  const row = h("input", { value: stringify(conflict.key), spellcheck: "false" });
+  const row = h("input", { value: encode(conflict.key), spellcheck: "false" });
   const set = h("input", { placeholder: '{"column": "value"}', spellcheck: "false" });
   async function submit() {
-    await settle({ conflict: conflict.id, decision: "apply", row: takesRow ? parse(row.value) : undefined, set: parse(set.value || "{}") });
+    await settle({ conflict: conflict.id, decision: "apply", row: takesRow ? parse<Value[]>(row.value) : undefined, set: parse<Values>(set.value || "{}") });
     sheet.close();
     onSettled();
   }
@@ -65,8 +45,8 @@ function askAndRecount(conflict: Conflict, onSettled: () => void) {
   }
   show(conflict.recounts);
   ask(applying[conflict.kind], warning, "Settle it", async () => {
-    const [now] = await select("WHERE table_name = ? AND id = ?", conflict.table_name, conflict.id);
-    if (now && stringify(now.recounts) !== stringify(shown)) {
+    const [now] = await db.conflicts({ table: conflict.table_name, id: conflict.id });
+    if (now && encode(now.recounts) !== encode(shown)) {
       show(now.recounts);
       throw new Error("The count has just changed, so nothing was done. Look again, and confirm.");
     }
@@ -95,7 +75,7 @@ function drawConflict(conflict: Conflict, onSettled: () => void) {
 }
 
 export function conflicts(signal: AbortSignal) {
-  const page: LiveElement = live(signal, () => select("LIMIT ?", shownConflicts + 1), (all) => all.length === 0 ? empty("There are no conflicts.") : [
+  const page: LiveElement = live(signal, () => db.conflicts({ limit: shownConflicts + 1 }), (all) => all.length === 0 ? empty("There are no conflicts.") : [
     h("ol.stack", all.slice(0, shownConflicts).map((conflict) => drawConflict(conflict, () => page.reload()))),
     all.length > shownConflicts && h("p.muted", `These are the first ${shownConflicts}.`),
   ]);

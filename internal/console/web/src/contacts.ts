@@ -1,9 +1,10 @@
 // Who is out of touch: each group, and each group's members, the worst first.
 
-import { post, records } from "./api.js";
+import { db, records } from "./client.js";
 import { type Child, empty, field, fill, grid, h, painter, problem } from "./dom.js";
 import { badge, count, joined, plural, time } from "./format.js";
 import { keyLink } from "./history.js";
+import type { AskedHub } from "./tidewatch.js";
 
 type Group = { scope: string; members: number; out: number; never: number; unsent: number; behind: number };
 
@@ -16,8 +17,6 @@ type Member = {
   unsent: number | null;
   last_write: number | null;
 };
-
-type AskedHub = { key: string; failure?: string };
 
 const minute = 60_000;
 const silences: [name: string, ms: number][] = [["5 minutes", 5 * minute], ["an hour", 60 * minute], ["a day", 1440 * minute], ["3 days", 4320 * minute]];
@@ -88,7 +87,7 @@ export function contacts(signal: AbortSignal, scope: string) {
   }
 
   async function gather() {
-    fill(hubs, drawHubs((await post("/v1/contacts/gather", {}) as { hubs: AskedHub[] }).hubs));
+    fill(hubs, drawHubs(await db.gatherContacts()));
     await load();
   }
 

@@ -1,20 +1,21 @@
 // Keeping an edit from replacing a value that its writer has not seen.
 
-import { query, quote, stringify } from "./api.js";
+import { type Cell, cells, quote } from "./client.js";
+import { encode } from "./tidewatch.js";
 
-type Condition = { sql: string; params: unknown[] };
+export type Condition = { sql: string; params: Cell[] };
 
-const spell = (value: unknown) => typeof value === "string" ? `“${value}”` : value === null ? "NULL" : stringify(value);
+const spell = (value: Cell) => typeof value === "string" ? `“${value}”` : value === null ? "NULL" : value instanceof Uint8Array ? "another blob" : String(value);
 
 /** The values of one row, as a person has last been shown them. */
 export class SeenRow {
-  constructor(private table: string, private key: Condition, private seen: Map<string, unknown>) {}
+  constructor(private table: string, private key: Condition, private seen: Map<string, Cell>) {}
 
   /** Finds the row only while some of its columns are as they were seen. */
   unchanged(columns: string[]): Condition {
     return {
       sql: [this.key.sql, ...columns.map((column) => `${quote(column)} IS ? COLLATE BINARY`)].join(" AND "),
-      params: [...this.key.params, ...columns.map((column) => this.seen.get(column))],
+      params: [...this.key.params, ...columns.map((column) => this.seen.get(column) ?? null)],
     };
   }
 
@@ -25,12 +26,13 @@ export class SeenRow {
 
   /** Says how the row has changed in some columns, if it has. The values that the answer names then count as seen. */
   async describeChange(columns: string[], advice: string): Promise<string | undefined> {
-    const { rows: [row] } = await query(`SELECT ${[...columns.map(quote), 1]} FROM ${quote(this.table)} WHERE ${this.key.sql}`, this.key.params);
+    const { rows: [row] } = await cells(`SELECT ${[...columns.map(quote), 1]} FROM ${quote(this.table)} WHERE ${this.key.sql}`, this.key.params);
     if (!row) return "That row is gone: another device has deleted it, or changed its key.";
     const news = [];
     for (const [i, column] of columns.entries()) {
-      if (stringify(row[i]) !== stringify(this.seen.get(column))) news.push(`${column} is now ${spell(row[i])}`);
-      this.seen.set(column, row[i]);
+      const now = row[i] ?? null;
+      if (encode(now) !== encode(this.seen.get(column))) news.push(`${column} is now ${spell(now)}`);
+      this.seen.set(column, now);
     }
     if (news.length === 0) return undefined;
     return `Someone has just changed this row: ${news.join(", and ")}. ${advice}`;

@@ -1,34 +1,35 @@
 // The log of operations, newest first.
 
-import { get } from "./api.js";
+import { db } from "./client.js";
 import { empty, h } from "./dom.js";
 import { badge, time } from "./format.js";
 import { keyLink, opLink } from "./history.js";
-import { live } from "./live.js";
+import { type LiveElement, live } from "./live.js";
+import type { Entry, OpStatus } from "./tidewatch.js";
 
-function drawEntry(e) {
+function drawEntry(e: Entry) {
   return h("li.entry",
     opLink(e.op, h(e.status === "cancelled" ? "del" : "span", h("bdi", e.summary))),
     e.status !== "live" && badge(e.status),
     h("span.line.push.muted", keyLink(e.author), time(e.received_ms)));
 }
 
-export function activity(signal, author) {
-  let status = "";
-  const cursors = []; // where each page after the first begins
+export function activity(signal: AbortSignal, author: string) {
+  let status: OpStatus | undefined;
+  const cursors: number[] = []; // where each page after the first begins
 
-  const onchange = (e) => {
-    status = e.target.value;
+  const onchange = (e: Event) => {
+    status = (e.target as HTMLSelectElement).value === "cancelled" ? "cancelled" : undefined;
     cursors.length = 0;
     page.reload();
   };
-  const step = (text, possible, move) =>
+  const step = (text: string, possible: number, move: () => unknown) =>
     h("button", { disabled: !possible, "data-key": text, onclick: () => { move(); page.reload(); } }, text);
   const load = async () => ({
     depth: cursors.length,
-    ...await get("/v1/log", { status, before: cursors.at(-1) ?? "", ...author && { author } }),
+    ...await db.logPage({ status, before: cursors.at(-1), author: author || undefined }),
   });
-  const page = live(signal, load, ({ ops, next, depth }) => [
+  const page: LiveElement = live(signal, load, ({ ops, next, depth }) => [
     ops.length ? h("ol.card.list", ops.map(drawEntry)) : empty(next ? "Nothing in this stretch. There may be older ones." : "No such operations."),
     h("div.pager", h("span"), (depth > 0 || next > 0) &&
       [step("Newer", depth, () => cursors.pop()), step("Older", next, () => cursors.at(-1) !== next && cursors.push(next))]),

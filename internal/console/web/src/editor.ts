@@ -1,9 +1,30 @@
 // Adding, changing and deleting one row.
 
-import { Exact, mayHaveSaved, quote, stringify, writer } from "./api.js";
 import { askToDelete } from "./asking.js";
-import { dialog, field, fill, form, h, warn } from "./dom.js";
-import { SeenRow } from "./unseen.js";
+import { type Cell, db, quote } from "./client.js";
+import { dialog, field, form, h, warn } from "./dom.js";
+import { type Catalog, encode, real, type Statement, TidewatchError } from "./tidewatch.js";
+import { type Condition, SeenRow } from "./unseen.js";
+import { writer } from "./writer.js";
+
+export type Table = Catalog["tables"][number];
+type Column = Table["columns"][number];
+
+/** The primary key among a row's values. */
+export const keyOf = (table: Table, values: Cell[]) => table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)] ?? null);
+
+/** The SQL for a column's new value, and its parameter. */
+type Change = [sql: string, value: Cell];
+
+interface Control {
+  element: HTMLElement;
+  /** It is undefined if the control was left alone. */
+  edit(): Change | undefined;
+  adds?(): boolean;
+  recounts?(): boolean;
+}
+
+type Edit = { name: string; sql: string; value: Cell; isRecount?: boolean };
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
 
@@ -11,30 +32,32 @@ const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
  * typed is the value that was typed in place of old. The replica converts text to the column's type, but
  * a column of any type may convert nothing. There, what spells a number is one, unless it replaces text.
  */
-function typed(column, old, text) {
+function typed(column: Column, old: Cell | undefined, text: string): Cell {
   const isNumber = column.type === "ANY" && typeof old !== "string" && number.test(text.trim());
-  return isNumber ? new Exact(text.trim()) : text;
+  if (!isNumber) return text;
+  const whole = /[.e]/i.test(text) ? undefined : BigInt(text);
+  return whole !== undefined && BigInt.asIntN(64, whole) === whole ? whole : real(Number(text));
 }
 
 /**
  * keepBreaks follows the edits of a text area, which has turned all of the old text's line breaks into line feeds.
  * It returns a function that gives the edited text, in which each break that was left alone is as it was.
  */
-function keepBreaks(input, old) {
-  const breaks = typeof old === "string" && old.match(/\r\n?|\n/g);
-  if (!breaks) return () => input.value;
-  const breaksIn = (text) => text.split("\n").length - 1;
+function keepBreaks(input: HTMLInputElement | HTMLTextAreaElement, old?: Cell): () => string {
+  const breaks: string[] = typeof old === "string" && old.match(/\r\n?|\n/g) || [], [usual] = breaks;
+  if (!usual) return () => input.value;
+  const breaksIn = (text: string) => text.split("\n").length - 1;
   let before = input.value;
 
   // One edit replaces one stretch of the text, and leaves the caret at the end of what it has put there.
   function follow() {
     const now = input.value, shorter = Math.min(before.length, now.length);
     let head = 0, tail = 0;
-    while (tail < Math.min(shorter, now.length - input.selectionEnd) && before.at(-1 - tail) === now.at(-1 - tail)) tail++;
+    while (tail < Math.min(shorter, now.length - (input.selectionEnd ?? 0)) && before.at(-1 - tail) === now.at(-1 - tail)) tail++;
     while (head + tail < shorter && before[head] === now[head]) head++;
     while (head + tail < shorter && before.at(-1 - tail) === now.at(-1 - tail)) tail++;
     const first = breaksIn(now.slice(0, head));
-    const nearest = breaks[first] ?? breaks.at(-1) ?? old.match(/\r\n?|\n/)[0];
+    const nearest = breaks[first] ?? breaks.at(-1) ?? usual;
     const added = Array(breaksIn(now.slice(head, now.length - tail))).fill(nearest);
     breaks.splice(first, breaksIn(before.slice(head, before.length - tail)), ...added);
     before = now;
@@ -44,13 +67,12 @@ function keepBreaks(input, old) {
   return () => {
     follow();
     let line = 0;
-    return input.value.replace(/\n/g, () => breaks[line++]);
+    return input.value.replace(/\n/g, () => breaks[line++]!);
   };
 }
 
-/** A control's edit() is undefined if it was left alone, or else the SQL for the new value and its parameter. */
-function plainControl(column, old, adding) {
-  const isBlob = old?.blob !== undefined || column.type === "BLOB";
+function plainControl(column: Column, old: Cell | undefined, adding: boolean): Control {
+  const isBlob = old instanceof Uint8Array || column.type === "BLOB";
   const mayHaveLines = column.type === "TEXT" || typeof old === "string" && /[\r\n]/.test(old); // An input would strip their breaks.
   const input = h(mayHaveLines && !adding ? "textarea" : "input", {
     rows: 1, "aria-label": column.name, disabled: isBlob, spellcheck: "false",
@@ -70,7 +92,7 @@ function plainControl(column, old, adding) {
   };
 }
 
-function counterControl(column, old) {
+function counterControl(column: Column, old?: Cell): Control {
   const how = h("select", { "aria-label": `How to change ${column.name}` }, h("option", { value: "add" }, `${old}, and add`), h("option", { value: "set" }, "recount to"));
   const amount = h("input", { type: "number", step: 1, "aria-label": column.name });
   return {
@@ -82,34 +104,34 @@ function counterControl(column, old) {
   };
 }
 
-function insertion(table, edits) {
+function insertion(table: Table, edits: Edit[]): Statement {
   const values = edits.length ? `(${edits.map((e) => e.name)}) VALUES (${edits.map((e) => e.sql)})` : "DEFAULT VALUES";
   return { sql: `INSERT INTO ${quote(table.name)} ${values}`, params: edits.map((e) => e.value) };
 }
 
-function update(table, edits, condition) {
+function update(table: Table, edits: Edit[], condition: Condition): Statement {
   const sets = edits.map((e) => `${e.name} = ${e.sql}`);
   return { sql: `UPDATE ${quote(table.name)} SET ${sets} WHERE ${condition.sql}`, params: [...edits.map((e) => e.value), ...condition.params] };
 }
 
 /** editRow opens a row's values, or with none, a new row. It writes only the columns that were changed, and only over values that it has shown. */
-export function editRow(table, values) {
+export function editRow(table: Table, values?: Cell[]) {
   const controls = table.columns.map((column, i) =>
     values && column.type === "COUNTER" ? counterControl(column, values[i]) : plainControl(column, values?.[i], !values));
   const where = table.key.map((name) => `${quote(name)} = ?`).join(" AND ");
-  const key = values && table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)]);
-  const seen = new SeenRow(table.name, { sql: where, params: key }, new Map(table.columns.map(({ name }, i) => [name, values?.[i]])));
-  const execute = writer("/v1/execute");
-  let doubtful; // the edit whose answer was lost, as text
+  const key = keyOf(table, values ?? []);
+  const seen = new SeenRow(table.name, { sql: where, params: key }, new Map(table.columns.map(({ name }, i) => [name, values?.[i] ?? null])));
+  const execute = writer((statements: Statement[], options) => db.transaction(statements, options));
+  let doubtful: string | undefined; // the edit whose answer was lost, as text
 
-  async function write(statements, replaced = []) {
+  async function write(statements: Statement[], replaced: string[] = []) {
     // Other values would go under another request id, and repeat an addition or an insert that was saved after all.
-    const text = stringify(statements);
+    const text = encode(statements);
     if (doubtful && doubtful !== text) {
       throw new Error("Your last try may have been saved. Repeat it unchanged, or close this and look at the row first.");
     }
-    const { rows_affected: affected, warning } = await execute({ statements }).catch((error) => {
-      if (mayHaveSaved.includes(error.code)) doubtful = text;
+    const { rows_affected: affected, warning } = await execute(statements).catch((error) => {
+      if (error instanceof TidewatchError && error.maybeSaved) doubtful = text;
       throw error;
     });
     doubtful = undefined;
@@ -119,17 +141,17 @@ export function editRow(table, values) {
   }
 
   async function save() {
-    const edits = controls.flatMap((control, i) => {
-      const [sql, value] = control.edit() ?? [];
-      return sql ? { name: quote(table.columns[i].name), sql, value, isRecount: control.recounts?.() } : [];
+    const edits = controls.flatMap((control, i): Edit | [] => {
+      const [sql, value = null] = control.edit() ?? [];
+      return sql ? { name: quote(table.columns[i]!.name), sql, value, isRecount: control.recounts?.() } : [];
     });
     if (!values) return write([insertion(table, edits)]);
     if (edits.length === 0) return close();
-    const replaced = table.columns.filter((_, i) => controls[i].edit() && !controls[i].adds?.()).map(({ name }) => name);
+    const replaced = table.columns.filter((_, i) => controls[i]!.edit() && !controls[i]!.adds?.()).map(({ name }) => name);
     // A recount needs a statement of its own. A second statement writes only if the first has found the row unchanged.
     const parts = [edits.filter((e) => e.isRecount), edits.filter((e) => !e.isRecount)].filter((part) => part.length > 0);
     const conditions = [seen.unchanged(replaced), { sql: `${where} AND changes() > 0`, params: key }];
-    return write(parts.map((part, i) => update(table, part, conditions[i])), replaced);
+    return write(parts.map((part, i) => update(table, part, conditions[i]!)), replaced);
   }
 
   async function remove() {
@@ -140,6 +162,6 @@ export function editRow(table, values) {
 
   const askFirst = () => askToDelete(table.name, table.key.map((name, i) => `${quote(name)} = ?${i + 1}`).join(" AND "), key, remove);
   const { close } = dialog(values ? "Edit a row" : "Add a row", form("form.stack", save,
-    controls.map((control, i) => field(table.columns[i].name, control.element)),
+    controls.map((control, i) => field(table.columns[i]!.name, control.element)),
     h("div.actions", h("button.primary", "Save"), values && h("button.link.danger.push", { type: "button", onclick: askFirst }, "Delete"))));
 }

@@ -1,33 +1,38 @@
 // This replica, and its links.
 
-import { call, post } from "./api.js";
 import { history } from "./charts.js";
+import { db } from "./client.js";
 import { empty, facts, field, fill, form, h, painter, problem } from "./dom.js";
 import { badge, bytes, count, joined, plural, tag } from "./format.js";
 import { keyLink } from "./history.js";
 import { onPoll, replica } from "./live.js";
+import type { Peer, Status } from "./tidewatch.js";
 
 const rateWindowMs = 4000;
 // A write takes a moment to be saved and acknowledged.
 const stuckMs = 3000;
 
+type MeteredPeer = Peer & { is_stuck: boolean; rate_in: number; rate_out: number };
+
+type Partition = NonNullable<Status["partitions"]>[number];
+
 /** meter returns a function that adds to a status's peers their recent bytes a second. */
 function meter() {
-  let samples = [];
-  return (peers) => {
+  let samples: { time: number; peers: Peer[] }[] = [];
+  return (peers: Peer[]): MeteredPeer[] => {
     const now = performance.now();
     samples = [...samples.filter((s) => now - s.time < rateWindowMs), { time: now, peers }];
-    const [first] = samples;
+    const first = samples[0]!;
     return peers.map((peer) => {
       const before = first.peers.find((p) => p.key === peer.key) ?? peer;
-      const rate = (name) => Math.max(0, peer[name] - before[name]) * 1000 / Math.max(1, now - first.time);
-      const isStuck = now - first.time > stuckMs && samples.every((s) => s.peers.find((p) => p.key === peer.key)?.lacks > 0);
+      const rate = (name: "bytes_in" | "bytes_out") => Math.max(0, peer[name] - before[name]) * 1000 / Math.max(1, now - first.time);
+      const isStuck = now - first.time > stuckMs && samples.every((s) => s.peers.find((p) => p.key === peer.key)?.lacks);
       return { ...peer, is_stuck: isStuck, rate_in: rate("bytes_in"), rate_out: rate("bytes_out") };
     }).sort((a, b) => a.key.localeCompare(b.key));
   };
 }
 
-function standing(peer) {
+function standing(peer: MeteredPeer) {
   if (peer.refusal) return badge("refuses this device", "bad");
   if (!peer.member) return badge("not a member", "bad");
   if (peer.behind) return badge(`${plural(peer.behind, "operation")} ahead`, "warn");
@@ -35,8 +40,8 @@ function standing(peer) {
   return peer.caught_up ? badge("caught up", "good") : badge("comparing", "warn");
 }
 
-function drawPeer(peer, drop) {
-  const traffic = (total, rate) => [bytes(total), h("span.muted", ` · ${bytes(rate)}/s`)];
+function drawPeer(peer: MeteredPeer, drop: (key: string) => unknown) {
+  const traffic = (total: number, rate: number) => [bytes(total), h("span.muted", ` · ${bytes(rate)}/s`)];
   return h("li.card",
     h("div.line", keyLink(peer.key), standing(peer),
       h("button.link.push", { "data-key": `drop ${peer.key}`, onclick: () => drop(peer.key) }, "Drop")),
@@ -46,43 +51,43 @@ function drawPeer(peer, drop) {
       ["It says", peer.refusal && h("bdi", peer.refusal)]));
 }
 
-const drawPartition = (p) => h("li.entry", h("span.line.grow",
+const drawPartition = (p: Partition) => h("li.entry", h("span.line.grow",
   p.group === null ? h("em", "the root") : h("bdi", p.group), tag(p.state_hash, 8), h("span.muted", plural(p.position, "operation")),
   p.synced ? badge("synced", "good") : badge("not synced", "warn")));
 
-const drawPartitions = (all) => all && [h("h2", "Groups that it follows"), h("ul.card.list.groups", all.map(drawPartition))];
+const drawPartitions = (all?: Partition[]) => all && [h("h2", "Groups that it follows"), h("ul.card.list.groups", all.map(drawPartition))];
 
-function drawSelf(s) {
-  const figure = (n, name) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));
+function drawSelf(s: Status) {
+  const figure = (n: number, name: string) => h("div.card.figure", h("strong", count(n)), h("span.muted", name));
   return [
     h("div.figures", figure(s.position, "operations"), figure(s.cancelled, "cancelled"),
       figure(s.behind, "still to fetch"), figure(s.unacknowledged, "saved only here")),
     h("div.card.padded", facts(
       ["Key", keyLink(s.key, 64)], ["Database", tag(s.db, 64)], ["State hash", tag(s.state_hash, 64)],
-      ["Rules", s.rules], ["Allowance", s.allowance && `${bytes(s.allowance.left)} left`],
+      ["Rules", s.rules], ["Allowance", s.allowance && `${bytes(Number(s.allowance.left))} left`],
       ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
       ["Forked keys", s.forked.length && h("span.line", s.forked.slice(0, 100).map((key) => keyLink(key)))])),
   ];
 }
 
-export function peers(signal) {
+export function peers(signal: AbortSignal) {
   const self = h("div"), groups = h("div"), list = h("div"), failure = h("div");
-  const drop = (key) => call("DELETE", `/v1/peers/${key}`).then(() => fill(failure), (e) => fill(failure, problem(e)));
+  const drop = (key: string) => db.dropPeer(key).then(() => fill(failure), (e) => fill(failure, problem(e)));
   const measure = meter();
   const paintSelf = painter(self, drawSelf);
   const paintGroups = painter(groups, drawPartitions);
-  const paintList = painter(list, (peers) =>
+  const paintList = painter(list, (peers: MeteredPeer[]) =>
     peers.length ? h("ul.cards", peers.map((p) => drawPeer(p, drop))) : empty("No peer is connected."));
   onPoll(signal, () => {
     if (!replica.status) return;
-    paintSelf({ ...replica.status, peers: null, partitions: null });
-    paintGroups(replica.status.partitions ?? null);
+    paintSelf({ ...replica.status, peers: [], partitions: undefined });
+    paintGroups(replica.status.partitions);
     paintList(measure(replica.status.peers));
   });
 
   const addr = h("input", { required: true, placeholder: "HOST:PORT", autocapitalize: "off", spellcheck: "false" });
   const add = async () => {
-    await post("/v1/peers", { addr: addr.value.trim() });
+    await db.addPeer(addr.value.trim());
     addr.value = "";
   };
   return [

@@ -1,0 +1,3 @@
+// The pages load the bundle of the TypeScript client, which the replica serves beside them.
+
+export * from "../../../../clients/typescript/src/browser.js";
