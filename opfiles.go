@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"sync"
+
+	"tidewatch.example/tidewatch/internal/node"
 )
 
 // withProgress runs a job on a goroutine, and passes its reports to progress, which may be nil.
@@ -43,6 +45,13 @@ func (db *DB) Holdings() (Holdings, error) {
 // An export of all fails with [ErrCatchingUp] while a damaged log lacks some that it had.
 func (db *DB) Export(ctx context.Context, w io.Writer, except Holdings) error {
 	return db.wrap(db.node.Load().Export(ctx, w, except))
+}
+
+// ExportConfidential is [DB.Export] for a file that may have confidential values, which Export refuses with [ErrForbidden].
+// Whoever gets the file can read them, so encrypt it. A backup has all that this device holds, and a file for
+// other holdings only those that their key may read.
+func (db *DB) ExportConfidential(ctx context.Context, w io.Writer, except Holdings) error {
+	return db.wrap(node.Export(ctx, db.node.Load(), w, except, true))
 }
 
 // Import saves the operations in an exported file, checking each like anything

@@ -88,7 +88,7 @@ type Allowance struct {
 
 // An Alert is something that a person should look at.
 type Alert struct {
-	Kind string `json:"kind" jsonschema:"enum=cannot_save,enum=incomplete,enum=upgrade_needed,enum=disowned,enum=still_member,enum=suspended,enum=forked,enum=cancelled_work,enum=expelled_work,enum=disputed_cut,enum=halted_group,enum=unaccepted_grant,enum=low_allowance,enum=heavy_writer,enum=carrier,enum=older_peer,enum=newer_peer,enum=no_room,enum=overdue_erasure,enum=unerasable_values,enum=disarmed_policy,enum=failing_text,enum=dropped_unique"`
+	Kind string `json:"kind" jsonschema:"enum=cannot_save,enum=incomplete,enum=upgrade_needed,enum=disowned,enum=still_member,enum=suspended,enum=forked,enum=cancelled_work,enum=expelled_work,enum=disputed_cut,enum=halted_group,enum=unaccepted_grant,enum=low_allowance,enum=heavy_writer,enum=carrier,enum=older_peer,enum=newer_peer,enum=no_room,enum=overdue_erasure,enum=unerasable_values,enum=confidential_values,enum=disarmed_policy,enum=failing_text,enum=dropped_unique"`
 	// Key is the device that it is about, which may be this one.
 	Key            op.Key `json:"key"`
 	Name           string `json:"name,omitempty"`

@@ -700,6 +700,10 @@ paths:
 
         `missing_values` has the [tags](protocol/links.md#erasable-values) of the values that the device lacks, and the file brings those too.
         A whole export fails with `catching_up` if the device has lost one of its own values, and any export breaks off at a damaged value. With `"without_lost_values": true` it succeeds, and the file lists them.
+
+        A file that may have [confidential values](values.md#values-that-only-a-role-may-read) is refused with `forbidden`, unless the query has `confidential=true`. With holdings it has only those that their `key` may read.
+      parameters:
+        - {name: confidential, in: query, description: Lets the file have values that are for a role., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}
       responses:
@@ -922,6 +926,7 @@ paths:
         A retry stores a second value, and whichever value no row names is erased in time. A device that is over its quota gets `allowance_spent`, and a schema with no `ERASABLE TEXT` column gives `bad_request`.
       parameters:
         - {name: group, in: query, description: The group of the row that will name the value., schema: {type: string}}
+        - {name: role, in: query, description: "The role whose holders alone may read the value, for a column of the type `ERASABLE TEXT FOR role`.", schema: {type: string}}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
@@ -937,7 +942,7 @@ paths:
       summary: Get an erasable value, from a peer if need be.
       description: |
         Gives the bytes, as a download that a browser will neither run nor cache. It fetches them if need be. If no peer in reach gives them it fails with `timeout`, and a later call goes on from there.
-        A value that is not here, and that no row names, is `not_found`.
+        A value that is not here, and that no row names, is `not_found`. One for a role that the device lacks is `forbidden`.
       parameters:
         - {name: handle, in: path, required: true, schema: {type: string}}
       responses:
@@ -1335,7 +1340,7 @@ components:
       required: [op]
     Alert:
       properties:
-        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, halted_group, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, disarmed_policy, failing_text, dropped_unique]}
+        kind: {type: string, enum: [cannot_save, incomplete, upgrade_needed, disowned, still_member, suspended, forked, cancelled_work, expelled_work, disputed_cut, halted_group, unaccepted_grant, low_allowance, heavy_writer, carrier, older_peer, newer_peer, no_room, overdue_erasure, unerasable_values, confidential_values, disarmed_policy, failing_text, dropped_unique]}
         key: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`key` is the device that it is about, which may be this one.'}
         name: {type: string}
         enrolled_by: {$ref: '#/components/schemas/Hex'}

@@ -81,6 +81,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [encrypted-folder.md](encrypted-folder.md): XTS with no header, and what a bad bit then costs
 - [checking-values.md](checking-values.md): a check from outside lost values that a sync had called safe
 - [the-holder-decides.md](the-holder-decides.md): the two ways in which a copy of a value may go, and why a revoker checks nothing
+- [confidential-values.md](confidential-values.md): values that only a role may read, and every route by which bytes leave a device
 - [custody-of-values.md](custody-of-values.md): an earlier rule for that, what an import takes, and how an author knows who keeps its values
 - [last-copies-of-values.md](last-copies-of-values.md): why no peer's word erases an author's value; wrong clocks; whether values delay writes
 - [index-of-handles.md](index-of-handles.md): values are found by the changes that mention them, and not by scans

@@ -9,7 +9,7 @@ import (
 // tourValues stores a value, and reads it back.
 func (c *contract) tourValues() {
 	a := apitest.NewDevice(c.t)
-	must(tidewatch.Init(a.Dir, examples.Flood+"CREATE TABLE photos (id INTEGER PRIMARY KEY, photo ERASABLE TEXT);"))
+	must(tidewatch.Init(a.Dir, examples.Flood+"CREATE TABLE photos (id INTEGER PRIMARY KEY, photo ERASABLE TEXT, note ERASABLE TEXT FOR founder);"))
 	a.Start(tidewatch.Options{})
 	c.call(a, 200, "POST /v1/values?group=", "a photo")
 	c.call(a, 400, "POST /v1/values?group=north", "a photo")
@@ -21,6 +21,9 @@ func (c *contract) tourValues() {
 	c.call(a, 200, "POST /v1/values/"+handle+"0/evict", "")
 	c.call(a, 404, "GET /v1/values/"+handle+"0", "")
 	c.call(a, 200, "POST /v1/export", `{"missing_values": ["0123456789abcdef"], "without_lost_values": true}`)
+	c.call(a, 200, "POST /v1/values?role=founder", "a note")
+	c.call(a, 403, "POST /v1/export", `{}`)
+	c.call(a, 200, "POST /v1/export?confidential=true", `{}`)
 
 	heir := apitest.NewDevice(c.t)
 	keeper := must(tidewatch.DeviceKey(heir.Dir))

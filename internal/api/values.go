@@ -34,7 +34,8 @@ func (s *server) putValue(w http.ResponseWriter, r *http.Request) error {
 			return badRequest("reading the value: %v", err)
 		}
 	}
-	handle, err := s.db.PutValue(r.Context(), r.URL.Query().Get("group"), contents.Bytes())
+	query := r.URL.Query()
+	handle, err := s.db.PutValueFor(r.Context(), query.Get("group"), query.Get("role"), contents.Bytes())
 	return answer(w, StoredValue{handle}, err)
 }
 

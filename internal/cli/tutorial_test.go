@@ -20,15 +20,30 @@ var (
 // TestTutorial pastes all of the README's commands into a shell at once, and wants its answers.
 func TestTutorial(t *testing.T) {
 	t.Parallel()
-	readme, err := os.ReadFile("../../README.md")
+	paste(t, readPage(t, "README.md"), "list.sql", "wait")
+}
+
+func TestTheRecipeForAConfidentialNote(t *testing.T) {
+	t.Parallel()
+	_, section, _ := strings.Cut(readPage(t, "docs/values.md"), "## Values that only a role may read")
+	paste(t, section, "clinic.sql", "kill %1; wait")
+}
+
+func readPage(t *testing.T, name string) string {
+	page, err := os.ReadFile("../../" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return string(page)
+}
+
+// paste saves a page's SQL in a file, and runs the page's commands and then a last one.
+func paste(t *testing.T, page, sqlFile, last string) {
 	dir, transcript := t.TempDir(), ""
-	for _, block := range fenced.FindAllStringSubmatch(string(readme), -1) {
+	for _, block := range fenced.FindAllStringSubmatch(page, -1) {
 		if block[1] == "console" {
 			transcript += block[2]
-		} else if err := os.WriteFile(filepath.Join(dir, "list.sql"), []byte(block[2]), 0o600); err != nil {
+		} else if err := os.WriteFile(filepath.Join(dir, sqlFile), []byte(block[2]), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -40,14 +55,14 @@ func TestTutorial(t *testing.T) {
 			want.WriteString(line)
 		}
 	}
-	if n := strings.Count(script.String(), "\n"); n < 10 {
+	if n := strings.Count(script.String(), "\n"); n < 9 {
 		t.Fatalf("found only %d commands", n)
 	}
 	bash := exec.CommandContext(t.Context(), "bash")
 	bash.Dir = dir
-	bash.Stdin = strings.NewReader(script.String() + "wait\n")
+	bash.Stdin = strings.NewReader(script.String() + last + "\n")
 	got, err := bash.CombinedOutput()
 	if err != nil || varying.ReplaceAllString(string(got), "") != varying.ReplaceAllString(want.String(), "") {
-		t.Fatalf("pasting gives (%v)\n%s\nbut the README has\n%s", err, got, &want)
+		t.Fatalf("pasting gives (%v)\n%s\nbut the page has\n%s", err, got, &want)
 	}
 }

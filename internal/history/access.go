@@ -8,6 +8,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 )
 
 // This file answers the sync protocol's questions about what to take, and who may read.
@@ -168,6 +169,9 @@ func (h *History) Access(peer op.Key, rules uint64, credentials []op.Verified) A
 	}
 	return access
 }
+
+// Clearance says which confidential values a key may read.
+func (h *History) Clearance(key op.Key) value.Clearance { return h.readers.Clearance(key) }
 
 // Credentials has, for each of a few of this device's grants, the full forms of the operations that show it, in causal order.
 func (h *History) Credentials() (credentials [][][]byte) {

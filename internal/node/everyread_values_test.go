@@ -55,7 +55,7 @@ func newValuedPast(t *testing.T) *valuedPast {
 	must(0, carryAll(a, b))
 	must(a.noteOnce("", `INSERT INTO sites VALUES ('hidden', 'C')`))
 	for i, site := range []string{"shown", "shown", "deleted", "hidden"} {
-		w.named = append(w.named, must(PutValue(a.ctx(), a.Node, "north", []byte("a photo"))))
+		w.named = append(w.named, must(PutValue(a.ctx(), a.Node, "north", "", []byte("a photo"))))
 		must(a.noteOnce("", fmt.Sprintf(`INSERT INTO notes VALUES ('north', '%d', '%s', '%s', 1)`, i, site, w.named[i])))
 	}
 	must(b.noteOnce("", `DELETE FROM sites WHERE id = 'deleted'`))
@@ -86,7 +86,7 @@ func (w *valuedPast) sweep(ctx context.Context, n *Node) (any, error) {
 	peer := must(Start(c))
 	defer peer.Close()
 	must(0, peer.Resume())
-	stray, err := PutValue(ctx, n, "north", nil)
+	stray, err := PutValue(ctx, n, "north", "", nil)
 	err = cmp.Or(err, n.Resume(), n.AddPeer(must(peer.Status()).Addrs[0]))
 	for end := time.Now().Add(time.Minute); err == nil && has(stray); {
 		if !sleep(n.life, 5*time.Millisecond) || time.Now().After(end) {

@@ -44,6 +44,11 @@ var errNoBackupOfPart = fmt.Errorf("%w: this would be no whole backup, so keep t
 // that is a backup, which it refuses while operations that were cut from the log are missing,
 // and while a restored or half-filled folder waits for its peers.
 func (n *Node) Export(ctx context.Context, w io.Writer, except apitype.Holdings) error {
+	return Export(ctx, n, w, except, false)
+}
+
+// Export is Node.Export for an owner who may have asked for confidential values.
+func Export(ctx context.Context, n *Node, w io.Writer, except apitype.Holdings, isConfidential bool) error {
 	// A write to w may never return, and so must not be made while the node's files are held.
 	from, to := io.Pipe()
 	var exporter sync.WaitGroup
@@ -53,14 +58,14 @@ func (n *Node) Export(ctx context.Context, w io.Writer, except apitype.Holdings)
 		to.CloseWithError(n.do(ctx, func(ctx context.Context) error {
 			interrupt := func() { to.CloseWithError(cmp.Or(context.Cause(n.life), ctx.Err())) }
 			defer context.AfterFunc(ctx, interrupt)()
-			return n.export(ctx, to, except)
+			return n.export(ctx, to, except, isConfidential)
 		}))
 	})
 	_, err := io.Copy(w, from)
 	return err
 }
 
-func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings) error {
+func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings, isConfidential bool) error {
 	if err := n.prepare(ctx, nil, true); err != nil {
 		return err
 	}
@@ -80,7 +85,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings)
 	if err != nil {
 		return err
 	}
-	return n.values.export(ctx, w, export, except)
+	return n.values.export(ctx, w, export, except, isConfidential)
 }
 
 // Import saves the operations in an export file, whose size may be 0 if unknown.

@@ -36,14 +36,14 @@ func (v *valueHost) addMissing(ctx context.Context, holdings *apitype.Holdings) 
 }
 
 // export writes a planned file, with its values if the node keeps any.
-func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Export, except apitype.Holdings) error {
+func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Export, except apitype.Holdings, isConfidential bool) error {
 	keeper, err := v.open()
 	if errors.Is(err, ErrNoValues) {
 		return file.Write(ctx, w)
 	} else if err != nil {
 		return err
 	}
-	chosen := values.Export{WithoutLost: except.WithoutLostValues, Seal: file.Seal()}
+	chosen := values.Export{WithoutLost: except.WithoutLostValues, Seal: file.Seal(), IsConfidential: isConfidential}
 	if !except.IsZero() {
 		isMissing := map[string]bool{}
 		for _, tag := range except.MissingValues {
@@ -52,7 +52,11 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 		chosen.Gives = func(h value.Handle, n values.Naming) bool {
 			return file.GivesValues(n.Group) && (file.HasWritten(replica.Pos(n.Written)) || isMissing[h.Tag()])
 		}
-	} else if err := keeper.CheckExport(ctx, chosen); err != nil {
+		if except.Key != nil {
+			chosen.Clearance = v.Clearance(*except.Key)
+		}
+	}
+	if err := keeper.CheckExport(ctx, chosen); err != nil {
 		return err
 	}
 	file.HasValues = true

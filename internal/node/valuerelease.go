@@ -121,7 +121,7 @@ func (v *valueHost) warnAgainstWiping(a replica.Action, warning *string) {
 	}
 }
 
-// alerts lists what the device cannot erase on time.
+// alerts lists what the device cannot erase on time, and what it holds without the role.
 func (v *valueHost) alerts() (alerts []apitype.Alert) {
 	keeper := v.keeper.Load()
 	if keeper == nil {
@@ -133,6 +133,9 @@ func (v *valueHost) alerts() (alerts []apitype.Alert) {
 	}
 	if len(unerased.Unread) > 0 {
 		alerts = append(alerts, alert.Unerasable(v.node.key, unerased.Unread, v.IsRevoked(v.node.key)))
+	}
+	if uncleared := keeper.Uncleared(); len(uncleared) > 0 {
+		alerts = append(alerts, alert.Uncleared(v.node.key, uncleared, v.IsRevoked(v.node.key)))
 	}
 	return alerts
 }

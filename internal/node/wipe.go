@@ -91,7 +91,7 @@ func (v *valueHost) leave(ctx context.Context, terms values.Terms) (stay func(),
 	}
 	if left > 0 {
 		err = fmt.Errorf("%w: nothing was wiped, since this device may have the last copies of %d photos or other values. "+
-			"Link it to a member that follows their groups, has no --value-cache and has room in its --value-quota, and name that member with to (--to KEY) "+
+			"Link it to a member that follows their groups, has the role of any that is confidential, has no --value-cache and has room in its --value-quota, and name that member with to (--to KEY) "+
 			"unless it is a founder who can act alone. To give the values up, add abandon_values (--abandon-values)", schema.ErrConstraint, left)
 	}
 	return stay, err

@@ -15,8 +15,8 @@ import (
 // and about the values in left groups that it has not yet said that it keeps.
 
 const (
-	// auditedAtOnce is how many handles fit one message, with a group's name.
-	auditedAtOnce = 160
+	// auditedAtOnce is how many confidential handles fit one message, with a group's name.
+	auditedAtOnce = 128
 	auditPatience = answerTime / 2
 	// auditGap is how long a peer's word stands on one link.
 	auditGap = 24 * time.Hour

@@ -119,6 +119,7 @@ func (k *Keeper) takeCensus(ctx context.Context, asked ...value.Handle) (Census,
 	if err != nil {
 		return census, err
 	}
+	k.reviewClearance()
 	for _, s := range *k.sessions.Load() {
 		s.currentPeer() // A request gives away its handle, so it must go by rights that are as new as the census.
 	}

@@ -95,7 +95,7 @@ func TestAQueryWaitsForANewValueThatItsHubHasYetToFetch(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		h := author.name(must(author.Put("north", photo[:300])), "north")
 		n.connect(author, hub, nil)
-		if phone.AwaitSmall(t.Context()); phone.Contents(h) == nil {
+		if phone.AwaitSmall(t.Context()); phone.contentsOf(h) == nil {
 			t.Error("the wait has ended without the value")
 		}
 	})
@@ -109,7 +109,7 @@ func TestAValueIsMendedOrUnsharedOnceItsKeepersCopyIsDamaged(t *testing.T) {
 		n.connect(author, hub, nil)
 		time.Sleep(2 * verifiedFor)
 		isShared := author.Status(t.Context()).Unshared == 0 // This comes first, since reading the copy finds the damage.
-		if isShared && !bytes.Equal(hub.Contents(h), photo) {
+		if isShared && !bytes.Equal(hub.contentsOf(h), photo) {
 			t.Error("the value counts as shared, and its only keeper cannot read it")
 		}
 	})

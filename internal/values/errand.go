@@ -43,7 +43,7 @@ func (k *Keeper) sendErrands(w *want) bool {
 	go func() {
 		defer k.endDemand(w)
 		for _, s := range sessions {
-			if s.currentPeer().reads(w.label.Group) && s.sendErrand(w) {
+			if peer := s.currentPeer(); peer.reads(w.label.Group) && peer.Clearance.Admits(w.handle) && s.sendErrand(w) {
 				break
 			}
 		}
@@ -85,7 +85,9 @@ func (s *session) endErrand(h value.Handle) {
 func (s *session) runErrand(h value.Handle) {
 	k, done := s.keeper, message{kind: kindFetched, handle: h}
 	n, isNamed := k.naming(h)
-	isWilling := isNamed && s.currentPeer().reads(n.Group) && !k.host.IsThrifty() && s.errands.Load() < mostErrands
+	peer := s.currentPeer()
+	areReaders := peer.reads(n.Group) && peer.Clearance.Admits(h) && k.isCleared(h)
+	isWilling := isNamed && areReaders && !k.host.IsThrifty() && s.errands.Load() < mostErrands
 	if !isWilling || !k.reserveErrand(h) {
 		s.send(done)
 		return

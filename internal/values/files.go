@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
@@ -20,6 +21,10 @@ var ErrLost = errors.New("this would be no whole backup")
 type Export struct {
 	// Gives chooses among the values, by the write that names each, or else by the first. It is nil for a backup, which has them all.
 	Gives func(value.Handle, Naming) bool
+	// Clearance is that of the device for which the file is made. It does not bear on a backup.
+	Clearance value.Clearance
+	// IsConfidential is the owner's word that the file may have confidential values.
+	IsConfidential bool
 	// WithoutLost lets the export succeed though the device has lost values.
 	WithoutLost bool
 	// Seal signs a backup's settings and its list of erased values.
@@ -33,7 +38,8 @@ func (k *Keeper) Missing(ctx context.Context) (map[value.Handle]Naming, error) {
 	defer k.mu.Unlock()
 	missing := map[value.Handle]Naming{}
 	for h, n := range k.named {
-		if !k.vault.Has(h) && !k.isCached(h, k.labelOf(h, n)) {
+		// A device that may not read its own value answers for its copy until a reader keeps one.
+		if e, _ := k.vault.Entry(h); !e.IsWhole && (k.shouldHave(h, n) || e.Author == k.self && !e.IsShared) {
 			missing[h] = n
 		}
 	}
@@ -42,9 +48,15 @@ func (k *Keeper) Missing(ctx context.Context) (map[value.Handle]Naming, error) {
 
 // CheckExport says why Export is sure to fail, so that the caller can refuse before it has written anything.
 func (k *Keeper) CheckExport(ctx context.Context, x Export) error {
+	if err := k.refuseConfidential(x); err != nil || x.Gives != nil {
+		return err
+	}
 	absent, err := k.listAbsent(ctx, x)
 	return cmp.Or(err, x.refuseLost(absent))
 }
+
+// gives is for a file that is no backup.
+func (x Export) gives(h value.Handle, n Naming) bool { return x.Clearance.Admits(h) && x.Gives(h, n) }
 
 func (x Export) refuseLost(absent map[value.Handle]opfile.Absence) error {
 	for h, absence := range absent {
@@ -71,7 +83,7 @@ func (k *Keeper) listAbsent(ctx context.Context, x Export) (map[value.Handle]opf
 	for h, n := range missing {
 		if isBackup && k.isLost(ctx, h, n) {
 			absent[h] = opfile.Lost
-		} else if isBackup || x.Gives(h, n) {
+		} else if isBackup || x.gives(h, n) {
 			absent[h] = opfile.Lacking
 		}
 	}
@@ -98,6 +110,9 @@ func (k *Keeper) Export(ctx context.Context, to io.Writer, x Export) error {
 	given, err := k.listGiven(ctx, x)
 	if err != nil {
 		return err
+	}
+	if !x.IsConfidential && slices.ContainsFunc(given, value.Handle.IsConfidential) { // One has come since CheckExport.
+		return ErrConfidential
 	}
 	out := opfile.NewValueWriter(to)
 	if x.Gives == nil {
@@ -144,7 +159,7 @@ func (k *Keeper) listGiven(ctx context.Context, x Export) ([]value.Handle, error
 		switch {
 		case !e.IsWhole:
 		case isNamed:
-			if x.Gives == nil || x.Gives(h, n) {
+			if x.Gives == nil || x.gives(h, n) {
 				named = append(named, h)
 			}
 		case x.Gives == nil:
@@ -154,7 +169,7 @@ func (k *Keeper) listGiven(ctx context.Context, x Export) ([]value.Handle, error
 			if err != nil {
 				return nil, err
 			}
-			if h.IsOf(origin.Group) && x.Gives(h, origin) {
+			if h.IsOf(origin.Group) && x.gives(h, origin) {
 				unnamed = append(unnamed, h)
 			}
 		}

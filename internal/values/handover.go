@@ -59,18 +59,19 @@ type Terms struct {
 	Abandons bool
 }
 
-// Release deletes the copies, in some groups, for which the device is no lasting home: those in groups that it has left, and those that
-// it would now fetch only on demand. It keeps a lasting copy unless a trusted keeper confirms it.
+// Release deletes the copies, in some groups, for which the device is no lasting home: those in groups that it has left, those for a role
+// that it lacks, and those that it would now fetch only on demand. It keeps a lasting copy unless a trusted keeper confirms it.
 func (k *Keeper) Release(ctx context.Context, isChosen func(group string) bool, t Terms) (done apitype.Released, err error) {
 	if err := k.releasing.Acquire(ctx, 1); err != nil {
 		return done, err
 	}
 	defer k.releasing.Release(1)
+	k.reviewClearance()
 	chosen := k.vault.Entries()
 	maps.DeleteFunc(chosen, func(h value.Handle, e vault.Entry) bool {
 		hasLeft := !k.host.Follows(e.Group)
 		isBeyondCache := k.isCached(h, e.Label) && isLasting(e)
-		return !isSound(h, e.Label) || !isChosen(e.Group) || !hasLeft && !isBeyondCache
+		return !isSound(h, e.Label) || !isChosen(e.Group) || !hasLeft && !isBeyondCache && k.isCleared(h)
 	})
 	k.released.Store(&selection{entries: chosen})
 	defer k.released.Store(nil)
@@ -242,7 +243,7 @@ func (s *session) offerAll(ctx context.Context, peer *Peer, handles map[value.Ha
 		if hasLostGroup(h, e) {
 			e.Group, _ = s.keeper.host.GroupOf(h)
 		}
-		if peer.mayRead(e.Group) {
+		if peer.mayRead(e.Group) && peer.Clearance.Admits(h) {
 			byGroup[e.Group] = append(byGroup[e.Group], h)
 		}
 	}

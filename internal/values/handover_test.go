@@ -134,7 +134,7 @@ func TestAMisreadLastCopyHoldsUpAWipe(t *testing.T) {
 		author := n.add()
 		h := author.addPhoto()
 		author.disk.Flip(nameOf(h), 5000, 0)
-		if author.Contents(h) != nil {
+		if author.contentsOf(h) != nil {
 			t.Fatal("wrong bytes are given out")
 		}
 		author.disk.Flip(nameOf(h)+".part", 5000, 0)

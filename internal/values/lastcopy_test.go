@@ -55,7 +55,7 @@ func TestAValueThatWasMisreadStaysItsAuthorsAndUnshared(t *testing.T) {
 		file, last := must(author.disk.Open(strings.TrimPrefix(h.String(), value.Prefix))), photo[len(photo)-1:]
 		defer file.Close()
 		must(file.WriteAt([]byte{0}, must(file.Size())-1))
-		if author.Contents(h) != nil {
+		if author.contentsOf(h) != nil {
 			t.Fatal("wrong bytes are given out")
 		}
 		must(file.WriteAt(last, must(file.Size())-1))

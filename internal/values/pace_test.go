@@ -45,7 +45,7 @@ func TestAQueryWaitsForTheSmallValuesThatAreOnTheirWay(t *testing.T) {
 			t.Error("a value has come with no link")
 		}
 		n.connect(author, phone, nil)
-		if !phone.AwaitSmall(t.Context()) || phone.Contents(h) == nil {
+		if !phone.AwaitSmall(t.Context()) || phone.contentsOf(h) == nil {
 			t.Error("the wait has ended without the value")
 		}
 	})

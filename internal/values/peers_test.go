@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -38,6 +39,7 @@ type network struct {
 	deleted []value.Handle
 	keys    byte
 	revoked sync.Map // by key
+	medics  sync.Map // by key
 	origins sync.Map // the first Naming of each handle
 	// These hold for the devices that start from now on.
 	eraseAfter                       time.Duration
@@ -68,6 +70,10 @@ type device struct {
 	isCutOff atomic.Bool
 	// knowsOfOwnRevocation says that the device alone has heard of that.
 	knowsOfOwnRevocation atomic.Bool
+	// posesAsMedic has the device ask for confidential values, and vouch for them, as if it had their role.
+	posesAsMedic atomic.Bool
+	// knowsOfLostRole says that the device alone has heard that it is no medic.
+	knowsOfLostRole atomic.Bool
 	// claimants say that the device lacks operations. The network's lock guards them.
 	claimants []op.Key
 }
@@ -124,6 +130,20 @@ func (d *device) IsRevoked(key op.Key) bool {
 	return isRevoked || key == d.self && d.knowsOfOwnRevocation.Load()
 }
 
+var medic = schema.RoleID{'m'}
+
+func (d *device) Clearance(key op.Key) value.Clearance {
+	_, isMedic := d.net.medics.Load(key)
+	isMedic = isMedic && !d.IsRevoked(key)
+	if key == d.self {
+		isMedic = isMedic && !d.knowsOfLostRole.Load() || d.posesAsMedic.Load()
+	}
+	if isMedic {
+		return value.Clearance{Held: []schema.Held{{Role: medic, Scope: "north"}}}
+	}
+	return value.Clearance{}
+}
+
 func (d *device) GroupOf(value.Handle) (string, bool) { return "north", true }
 
 func (d *device) Origin(_ context.Context, h value.Handle) (Naming, error) {
@@ -136,6 +156,7 @@ func (d *device) Peers() []Peer {
 	defer d.net.mu.Unlock()
 	peers := slices.Clone(d.peers)
 	for i, p := range peers {
+		peers[i].Clearance = d.Clearance(p.Key)
 		if d.IsRevoked(p.Key) {
 			peers[i] = Peer{Link: p.Link, Key: p.Key, IsFormer: true}
 		}
@@ -266,12 +287,17 @@ func (n *network) connect(from, to *device, alter func(*message) bool) *link {
 	return links[0]
 }
 
+func (d *device) contentsOf(h value.Handle) []byte {
+	contents, _ := d.Contents(h)
+	return contents
+}
+
 func (d *device) expectWithin(patience time.Duration, h value.Handle, contents []byte) {
 	d.net.t.Helper()
 	began := time.Now()
 	for ; !d.vault.Has(h) && time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
 	}
-	if !bytes.Equal(d.Contents(h), contents) {
+	if !bytes.Equal(d.contentsOf(h), contents) {
 		d.net.t.Fatalf("the value has not come in %v", patience)
 	}
 	d.net.t.Log("it came in", time.Since(began))

@@ -80,6 +80,11 @@ func (s *story) tell(more ...step) {
 }
 
 func (s *story) tellFrom(steps []step) {
+	s.takeSteps(steps)
+	s.end()
+}
+
+func (s *story) takeSteps(steps []step) {
 	for range 40 {
 		step, i := steps[s.rng.IntN(len(steps))], s.rng.IntN(len(s.devices))
 		s.t.Log(time.Now().Format(time.TimeOnly), "device", i, step.name)
@@ -87,7 +92,6 @@ func (s *story) tellFrom(steps []step) {
 		time.Sleep(3 * time.Second)
 		s.judge()
 	}
-	s.end()
 }
 
 func (s *story) write(i int) {
@@ -167,7 +171,7 @@ func (s *story) restore(i int) {
 	var backup bytes.Buffer
 	seal := opfile.Seal{Signer: op.NewSigner(d.self)}
 	must(0, opfile.NewValuedWriter(&backup, seal.DB, seal.Signer, coverage.Statement{}).Close())
-	must(0, d.Export(s.t.Context(), &backup, Export{WithoutLost: true, Seal: seal}))
+	must(0, d.Export(s.t.Context(), &backup, Export{WithoutLost: true, IsConfidential: true, Seal: seal}))
 	had := d.vault.Entries()
 
 	d = s.reboot(i, disktest.New(), d.CacheBytes, d.hasLeft.Load())

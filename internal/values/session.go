@@ -43,6 +43,8 @@ type Peer struct {
 	Reads wire.Scope
 	// MayRead is the groups in which the peer is known to have a live grant, whether or not this replica follows them.
 	MayRead wire.Scope
+	// Clearance says which of those groups' confidential values the peer may read.
+	Clearance value.Clearance
 	// IsFormer says that the peer has lost its last grant. It may still hand over values, but reads none, and its word counts for nothing.
 	IsFormer bool
 	// Generation is the host's, from before it worked out those rights.
@@ -54,6 +56,11 @@ func (p *Peer) reads(group string) bool { return p.isMember() && p.Reads.Has(gro
 
 func (p *Peer) mayRead(group string) bool {
 	return p.reads(group) || p.isMember() && p.MayRead.Has(group)
+}
+
+// mayHave is true of those who may be given a value's bytes. The group is that of the value's label, which may be damaged.
+func (p *Peer) mayHave(h value.Handle, group string) bool {
+	return h.IsOf(group) && p.mayRead(group) && p.Clearance.Admits(h)
 }
 
 func (p *Peer) isMember() bool { return p.Link != nil && !p.IsFormer }
@@ -106,6 +113,7 @@ type session struct {
 
 // reviewPeers starts and ends sessions, and tells each peer whose rights have changed.
 func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
+	k.reviewClearance()
 	before, now := *k.sessions.Load(), map[Link]*session{}
 	var changed []*session
 	for _, p := range k.host.Peers() {
@@ -127,7 +135,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 			running.Go(func() { s.inspect(s.life) })
 			running.Go(func() { (&puller{session: s}).run(s.life) })
 		}
-		if isNew || !s.told.Reads.Equal(p.Reads) || !s.told.MayRead.Equal(p.MayRead) {
+		if isNew || !s.told.Reads.Equal(p.Reads) || !s.told.MayRead.Equal(p.MayRead) || !s.told.Clearance.Equal(p.Clearance) {
 			changed = append(changed, s)
 		}
 		now[p.Link], s.told = s, p
@@ -141,6 +149,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 	for _, s := range changed {
 		s.askForAll()
 		if before[s.link] != nil { // The peer may now be asked about other groups.
+			s.forgetUncleared()
 			s.restartAudit()
 		}
 		s.send(message{kind: kindOpen})
@@ -155,9 +164,12 @@ func (s *session) currentPeer() *Peer {
 	if last := s.peer.Load(); last.Generation == current.Generation {
 		return last
 	}
+	sessions := *s.keeper.sessions.Load()
 	for _, p := range s.keeper.host.Peers() {
 		if p.Link == s.link {
 			current = p
+		} else if other := sessions[p.Link]; other != nil { // Or each session of a hub would have every link described again.
+			other.peer.Store(&p)
 		}
 	}
 	s.peer.Store(&current)
@@ -199,7 +211,7 @@ func (s *session) announce(h value.Handle, label vault.Label) {
 func (s *session) announceRefused() {
 	for h := range s.refused {
 		e, _ := s.keeper.vault.Entry(h)
-		isReadable := e.IsWhole && h.IsOf(e.Group) && s.currentPeer().mayRead(e.Group)
+		isReadable := e.IsWhole && s.currentPeer().mayHave(h, e.Group)
 		if isReadable {
 			s.announce(h, e.Label)
 		}
@@ -270,7 +282,7 @@ func (s *session) handle(m message) {
 	k, h := s.keeper, m.handle
 	e, _ := k.vault.Entry(h)
 	peer := s.currentPeer()
-	isReadable := e.IsWhole && h.IsOf(e.Group) && peer.mayRead(e.Group)
+	isReadable := e.IsWhole && peer.mayHave(h, e.Group)
 	switch m.kind {
 	case kindOpen:
 		s.hearOpen(m.number)

@@ -11,7 +11,7 @@ import (
 
 // This file keeps track of which of the device's own values a peer keeps. Nothing here lets a copy go.
 //
-// A value is shared from when a peer says that it keeps the value, until that keeper says otherwise or is revoked.
+// A value is shared from when a peer says that it keeps the value, until that keeper says otherwise, is revoked or loses the value's role.
 // While a linked peer awaits a value that no linked peer keeps, the value counts as unshared too, since its keeper may be gone for good.
 
 // isSaid reports whether a linked member has given a word. The caller holds k.mu.
@@ -38,6 +38,9 @@ func (s *session) hear(h value.Handle, w word) {
 	isOwn := e.Author == k.self
 	if !e.IsWhole || !isOwn && !k.offered[h] || !peer.isMember() {
 		return
+	}
+	if !peer.Clearance.Admits(h) {
+		w = declines
 	}
 	delete(s.words, h)
 	if isOwn && w != keeps && e.Keeper == peer.Key {
@@ -85,20 +88,24 @@ func (k *Keeper) setKeeper(h value.Handle, keeper op.Key) {
 	k.remindPeers(false)
 }
 
-// checkKeepers takes back the words of the keepers that have been revoked.
+// checkKeepers takes back the words of the keepers that have been revoked, or have lost a value's role.
 func (k *Keeper) checkKeepers() {
 	generation := k.host.Generation() + 1
 	if k.keepersCheckedAt.Load() == generation {
 		return
 	}
 	for keeper, kept := range k.listByKeeper() {
-		if keeper != (op.Key{}) && k.host.IsRevoked(keeper) {
-			k.mu.Lock()
-			for _, h := range kept {
-				k.setKeeper(h, op.Key{})
-			}
-			k.mu.Unlock()
+		if keeper == (op.Key{}) {
+			continue
 		}
+		if !k.host.IsRevoked(keeper) {
+			kept = slices.DeleteFunc(kept, k.host.Clearance(keeper).Admits)
+		}
+		k.mu.Lock()
+		for _, h := range kept {
+			k.setKeeper(h, op.Key{})
+		}
+		k.mu.Unlock()
 	}
 	k.keepersCheckedAt.Store(generation)
 }

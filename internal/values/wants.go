@@ -84,7 +84,7 @@ func (k *Keeper) seekMissing(handles []value.Handle) {
 	var missing []value.Handle
 	for _, h := range handles {
 		delete(k.overQuota, h)
-		if n, isNamed := k.named[h]; isNamed && !k.vault.Has(h) && !k.isCached(h, k.labelOf(h, n)) {
+		if n, isNamed := k.named[h]; isNamed && !k.vault.Has(h) && k.shouldHave(h, n) {
 			missing = append(missing, h)
 		}
 	}
@@ -98,6 +98,11 @@ func (k *Keeper) seekMissing(handles []value.Handle) {
 			k.overQuota[h] = true
 		}
 	}
+}
+
+// shouldHave reports whether the device fetches a named value without being asked for it.
+func (k *Keeper) shouldHave(h value.Handle, n Naming) bool {
+	return k.isCleared(h) && !k.isCached(h, k.labelOf(h, n))
 }
 
 // admit reports whether a value that is not wanted yet may be fetched, and charges it if need be.
@@ -215,7 +220,8 @@ func (k *Keeper) endDemand(w *want) {
 
 func (k *Keeper) isStillWanted(w *want) bool {
 	_, isNamed := k.named[w.handle]
-	return (isNamed || w.isTaken()) && !k.vault.Has(w.handle) && (w.getters > 0 || !k.isCached(w.handle, w.label))
+	isDue := (isNamed || w.isTaken()) && k.isCleared(w.handle)
+	return isDue && !k.vault.Has(w.handle) && (w.getters > 0 || !k.isCached(w.handle, w.label))
 }
 
 // release ends a claim. If the value is whole by now, the peers that may read it are told.

@@ -111,7 +111,7 @@ export interface components {
         /** An Alert is something that a person should look at. */
         Alert: {
             /** @enum {string} */
-            kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "halted_group" | "unaccepted_grant" | "low_allowance" | "heavy_writer" | "carrier" | "older_peer" | "newer_peer" | "no_room" | "overdue_erasure" | "unerasable_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
+            kind: "cannot_save" | "incomplete" | "upgrade_needed" | "disowned" | "still_member" | "suspended" | "forked" | "cancelled_work" | "expelled_work" | "disputed_cut" | "halted_group" | "unaccepted_grant" | "low_allowance" | "heavy_writer" | "carrier" | "older_peer" | "newer_peer" | "no_room" | "overdue_erasure" | "unerasable_values" | "confidential_values" | "disarmed_policy" | "failing_text" | "dropped_unique";
             /** `key` is the device that it is about, which may be this one. */
             key: components["schemas"]["Hex"];
             name?: string;

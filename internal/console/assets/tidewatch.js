@@ -882,14 +882,15 @@ var Tidewatch = class {
   /**
    * Stores a photo or personal data outside the log, for a row of a group. It resolves with the
    * handle to write into a column of the type `ERASABLE TEXT`, once the bytes are on the replica's disk.
+   * For a column of the type `ERASABLE TEXT FOR medic`, give that `role`: only its holders can then read the value.
    */
-  async putValue(contents, { group, signal } = {}) {
+  async putValue(contents, { group, role, signal } = {}) {
     if (!(typeof contents === "string" || contents instanceof Blob || ArrayBuffer.isView(contents))) {
       throw new TidewatchError("bad_request", "a value must be a Blob, a string or a Uint8Array; use JSON.stringify for an object");
     }
     const file = new Blob([contents]);
     if (file.size > maxValueBytes) throw new TidewatchError("too_large", "a value may have 32 MiB");
-    return (await this.#transport.call({ method: "POST", path: "/v1/values", query: { group }, signal, saves: true }, file)).handle;
+    return (await this.#transport.call({ method: "POST", path: "/v1/values", query: { group, role }, signal, saves: true }, file)).handle;
   }
   /**
    * Gives the bytes that a handle names, and fetches them from a peer if need be. If no peer in reach has them, it
@@ -922,9 +923,9 @@ var Tidewatch = class {
   askToHandOver(key, { signal, to } = {}) {
     return this.#transport.call({ method: "POST", path: "/v1/hand-overs", body: { key, to }, signal });
   }
-  /** Gives every operation here as a file, the cancelled ones too. */
-  exportOps({ signal } = {}) {
-    return this.#transport.call({ method: "POST", path: "/v1/export", signal }, void 0, asBlob);
+  /** Gives every operation here as a file, the cancelled ones too. With values for a role here, that takes `confidential`, since whoever gets the file can read them. */
+  exportOps({ confidential, signal } = {}) {
+    return this.#transport.call({ method: "POST", path: "/v1/export", query: { confidential }, signal }, void 0, asBlob);
   }
   /** Takes in a file from `exportOps`. If it fails with `maybeSaved`, some of the file may be in. It may be repeated. */
   importOps(file, { signal } = {}) {

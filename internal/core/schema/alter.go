@@ -104,7 +104,7 @@ func (c *compiler) alterColumn(t *Table, table token) {
 	name := c.name("column")
 	old := declaredColumn(t, name)
 	isWhole := c.sees("TO")
-	wanted := columnOf(c.alteredColumn(old, table, name), t.options.strict)
+	wanted := columnOf(c.alteredColumn(old, table, name), t.options.strict, c.catalog.rules)
 	was, now := old.declared, wanted.declared
 	isKey := t.inKey(t.ColumnByID(old.ID))
 	sameType := wanted.Type == old.Type && wanted.affinity == old.affinity && wanted.Counter == old.Counter

@@ -266,7 +266,7 @@ func isSerial(typeName string) bool {
 func canBeGenerated(typeName string) bool { return sameName(typeName, "INTEGER") || isSerial(typeName) }
 
 // columnOf gives a declaration its meaning.
-func columnOf(d columnDecl, strict bool) Column {
+func columnOf(d columnDecl, strict bool, rules uint32) Column {
 	col := Column{Name: d.name.text, Cell: -1, collation: d.collation, generated: d.generated, declared: d.declaration}
 	col.Counter = sameName(d.typeName, "COUNTER")
 	col.NotNull = d.notNull || col.Counter
@@ -276,6 +276,8 @@ func columnOf(d columnDecl, strict bool) Column {
 		col.affinity, col.Type = integerAffinity, op.TypeInt
 	case isSerial(d.typeName):
 		col.affinity, col.Type = integerAffinity, op.TypeInt
+	case rules >= confidentialRules && readerOfType(d.typeName) != "":
+		col.affinity, col.Type = textAffinity, op.TypeText
 	case strict && sameName(d.typeName, "ANY"):
 		col.affinity = blobAffinity
 	case d.typeName != "" && col.affinity != numericAffinity:
@@ -297,7 +299,7 @@ func columnOf(d columnDecl, strict bool) Column {
 
 func (c *compiler) column(d columnDecl) {
 	t := lookUpTable(c.catalog, d.table)
-	col := columnOf(d, t.options.strict)
+	col := columnOf(d, t.options.strict, c.catalog.rules)
 	col.ID = c.declare(d.name, "column", t.HasColumn(col.Name), len(t.all), limit.TableColumns)
 	requireRoom(d.name.at, "column in the table's history", t.columnRoom.ever, limit.Columns)
 	refuseReserved(t, col.ID, d.name)

@@ -91,6 +91,7 @@ func compileUnder(rules uint32, past *Catalog, id op.ID, depth uint32, text stri
 	c.read(text)
 	c.requireWholeCells()
 	c.version.hasErasable = slices.ContainsFunc(c.columns, func(d columnDecl) bool { return IsErasableType(d.typeName) })
+	c.version.hasConfidential = slices.ContainsFunc(c.columns, func(d columnDecl) bool { return readerOfType(d.typeName) != "" })
 	return c
 }
 

@@ -32,7 +32,9 @@ type Version struct {
 	changesColumns bool
 	// hasErasable says that it declares an erasable column.
 	hasErasable bool
-	overShare   error // see CheckShare
+	// hasConfidential says that such a column is for a role.
+	hasConfidential bool
+	overShare       error // see CheckShare
 	// pastTrials gives the trials that were open in the catalog of past. It is nil if there were none.
 	pastTrials func() []Trial
 }

@@ -22,20 +22,25 @@ func CheckDraft(current *Catalog, text string) (err error) {
 
 // refuseNearTypes refuses a type that almost says COUNTER or ERASABLE. That would make an ordinary column.
 // It also refuses to take the word from an erasable column.
-func (p *parser) refuseNearTypes(current *Catalog) {
-	for _, d := range p.columns {
+func (c *compiler) refuseNearTypes(current *Catalog) {
+	for _, d := range c.columns {
 		words := strings.FieldsFunc(fold(d.typeName), func(r rune) bool { return r < utf8.RuneSelf && (r < 'a' || r > 'z') })
-		isErasable := d.generated == nil && (slices.Equal(words, []string{"erasable"}) || slices.Equal(words, []string{"erasable", "text"}))
+		isConfidential := readerOfType(d.typeName) != ""
+		isErasable := d.generated == nil && (isConfidential || slices.Equal(words, []string{"erasable"}) || slices.Equal(words, []string{"erasable", "text"}))
+		_, afterFor, _ := strings.Cut(fold(d.typeName), " for ")
+		isForRole := c.catalog.hasRole(afterFor)
 		switch {
 		case current.declares(d):
 		case current.hasErasable(d) && !IsErasableType(d.typeName):
 			refuse(d.name.at, "keep the type ERASABLE TEXT, or drop the column to have its values erased",
 				"%s is ERASABLE, and cannot become %.80q: its rows name values by it", d.name.text, d.typeName)
+		case isErasable:
+			c.refuseWrongReader(current, d)
 		case slices.ContainsFunc(words, resemblesCounter) && !sameName(d.typeName, "COUNTER"):
 			refuse(d.name.at, "write COUNTER by itself, or INTEGER for an ordinary number, and check that no comma is missing",
 				"the type of %s is %.80q, which is not COUNTER, so concurrent additions to it would be lost", d.name.text, d.typeName)
-		case slices.ContainsFunc(words, resemblesErasable) && !isErasable:
-			refuse(d.name.at, "write ERASABLE TEXT, for a column that is not generated",
+		case slices.ContainsFunc(words, resemblesErasable) || isForRole:
+			refuse(d.name.at, "write ERASABLE TEXT or ERASABLE TEXT FOR a role, for a column that is not generated",
 				"%s is declared %.80q, and is not ERASABLE: it would keep no value, and what it held could not be erased", d.name.text, d.typeName)
 		}
 	}

@@ -3,6 +3,8 @@
 // A value is stored and sent as its body, which is a manifest and then the contents. The manifest is a random salt
 // and the SHA-256 of each chunk of the contents. The handle has the manifest's hash. So each segment of a body, be it the
 // manifest or a chunk, can be verified as it arrives, and once the body is erased its handle confirms no guess at the contents.
+//
+// The handle of a confidential value also names the role that may read the value (clearance.go).
 package value
 
 import (
@@ -31,6 +33,8 @@ const (
 
 	chunkBytes = 32 << 10
 	saltBytes  = 16
+	// hasReader is set in the size of a short form that goes on with a role.
+	hasReader = 1 << 31
 )
 
 var (
@@ -47,25 +51,43 @@ type Handle struct {
 	tag [8]byte
 	// Size is the length of the contents.
 	Size int
+	// Reader is the role whose holders alone may read the value. It is zero if the whole group may. The hash covers it.
+	Reader schema.RoleID
 }
 
 // New makes a value of a group. It returns the handle, and the manifest that precedes the contents in the body.
 func New(group string, contents []byte) (h Handle, manifest []byte) {
+	return NewFor(group, schema.RoleID{}, contents)
+}
+
+// NewFor is New for a value with a Reader.
+func NewFor(group string, reader schema.RoleID, contents []byte) (h Handle, manifest []byte) {
 	manifest = make([]byte, saltBytes)
 	rand.Read(manifest)
 	for chunk := range slices.Chunk(contents, chunkBytes) {
 		sum := sha256.Sum256(chunk)
 		manifest = append(manifest, sum[:]...)
 	}
-	h.Size = len(contents)
+	h.Size, h.Reader = len(contents), reader
 	h.hash = h.hashOf(manifest)
 	h.tag = h.tagOf(group)
 	return h, manifest
 }
 
 func (h Handle) hashOf(manifest []byte) [sha256.Size]byte {
-	return sha256.Sum256(fmt.Appendf(nil, "tidewatch value 1\n%d\n%s", h.Size, manifest))
+	return sha256.Sum256(fmt.Appendf(nil, "tidewatch value 1\n%d%s\n%s", h.Size, h.readerText(), manifest))
 }
+
+// readerText follows the size, in the handle's text and in what is hashed.
+func (h Handle) readerText() string {
+	if !h.IsConfidential() {
+		return ""
+	}
+	return "." + hex.EncodeToString(h.Reader[:])
+}
+
+// IsConfidential reports whether the value has a Reader.
+func (h Handle) IsConfidential() bool { return h.Reader != schema.RoleID{} }
 
 func (h Handle) tagOf(group string) [8]byte {
 	sum := sha256.Sum256(append(h.hash[:], group...))
@@ -82,13 +104,19 @@ func (h Handle) Tag() string { return hex.EncodeToString(h.tag[:]) }
 func (h Handle) IsSmall() bool { return h.Size <= SmallBytes }
 
 // String is the text that a row holds.
-func (h Handle) String() string { return fmt.Sprintf("%s%x.%x.%d", Prefix, h.hash, h.tag, h.Size) }
+func (h Handle) String() string {
+	return fmt.Sprintf("%s%x.%x.%d%s", Prefix, h.hash, h.tag, h.Size, h.readerText())
+}
 
 // Parse reads what String gives, and nothing else.
 func Parse(text string) (h Handle, ok bool) {
-	parts := strings.SplitN(text, ".", 4)
-	if len(parts) != 4 {
+	parts := strings.SplitN(text, ".", 5)
+	if len(parts) < 4 {
 		return h, false
+	}
+	if len(parts) == 5 {
+		reader, _ := hex.DecodeString(parts[4])
+		copy(h.Reader[:], reader)
 	}
 	hash, _ := hex.DecodeString(parts[1])
 	tag, _ := hex.DecodeString(parts[2])
@@ -98,18 +126,30 @@ func Parse(text string) (h Handle, ok bool) {
 	return h, 0 <= h.Size && h.Size <= MaxBytes && h.String() == text
 }
 
-// Append adds the handle's short form to b: the hash, the tag, and the size in four bytes.
+// Append adds the handle's short form to b: the hash, the tag, the size in four bytes, and any Reader.
 func (h Handle) Append(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(append(append(b, h.hash[:]...), h.tag[:]...), uint32(h.Size))
+	b = append(append(b, h.hash[:]...), h.tag[:]...)
+	if !h.IsConfidential() {
+		return binary.BigEndian.AppendUint32(b, uint32(h.Size))
+	}
+	return append(binary.BigEndian.AppendUint32(b, uint32(h.Size)|hasReader), h.Reader[:]...)
 }
 
 // Cut reads what Append has added from the start of b, and returns the rest.
 func Cut(b []byte) (h Handle, rest []byte, ok bool) {
 	const sizeAt = len(h.hash) + len(h.tag)
-	if len(b) < sizeAt+4 || binary.BigEndian.Uint32(b[sizeAt:]) > MaxBytes {
-		return h, nil, false
+	if len(b) < sizeAt+4 {
+		return Handle{}, nil, false
 	}
-	return Handle{[sha256.Size]byte(b), [8]byte(b[sha256.Size:]), int(binary.BigEndian.Uint32(b[sizeAt:]))}, b[sizeAt+4:], true
+	size, rest := binary.BigEndian.Uint32(b[sizeAt:]), b[sizeAt+4:]
+	h = Handle{hash: [sha256.Size]byte(b), tag: [8]byte(b[sha256.Size:]), Size: int(size &^ hasReader)}
+	if size&hasReader != 0 && len(rest) >= len(h.Reader) {
+		h.Reader, rest = schema.RoleID(rest), rest[len(h.Reader):]
+	}
+	if h.Size > MaxBytes || h.IsConfidential() != (size&hasReader != 0) {
+		return Handle{}, nil, false
+	}
+	return h, rest, true
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -157,9 +197,9 @@ func (h Handle) Verify(from int, segment, manifest []byte) error {
 // IsErasable reports whether a column holds handles, which it does if its type begins with ERASABLE.
 func IsErasable(c *schema.Column) bool { return schema.IsErasableType(c.TypeName()) }
 
-// CheckWrite refuses a local change that would put personal data itself into an erasable column, or a handle that names nothing
-// there. It is no rule of validity: in a peer's operation, such a cell is merely ignored.
-func CheckWrite(t *schema.Table, change *op.Change) error {
+// CheckWrite refuses a local change that would put personal data itself into an erasable column, a handle that names nothing
+// there, or a value for other readers than the column's. It is no rule of validity: in a peer's operation, such a cell is merely ignored.
+func CheckWrite(c *schema.Catalog, t *schema.Table, change *op.Change) error {
 	for _, set := range change.Sets {
 		column := t.Columns[set.Column]
 		if !IsErasable(column) || set.Value.Type() == op.TypeNull {
@@ -171,6 +211,11 @@ func CheckWrite(t *schema.Table, change *op.Change) error {
 		}
 		if group, _ := t.PartitionOf(change.Key); !h.IsOf(group) {
 			return fmt.Errorf("%w: the value in %s.%s must be stored for its row's group, which is %q", schema.ErrConstraint, t.Name, column.Name, group)
+		}
+		if name := column.Reader(); name != "" {
+			if role, _ := c.Role(name); !h.IsConfidential() || h.Reader != role {
+				return fmt.Errorf("%w: the value in %s.%s must be stored for the role %s", schema.ErrConstraint, t.Name, column.Name, name)
+			}
 		}
 	}
 	return nil

@@ -44,12 +44,13 @@ const (
 	HaltedGroup     = "halted_group"
 	DisarmedPolicy  = "disarmed_policy"
 
-	OverdueErasure   = "overdue_erasure"
-	UnerasableValues = "unerasable_values"
+	OverdueErasure     = "overdue_erasure"
+	UnerasableValues   = "unerasable_values"
+	ConfidentialValues = "confidential_values"
 )
 
 // Kinds lists them: first those about devices, of which the gravest come first, and then those about the schema.
-var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, HaltedGroup, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NewerPeer, NoRoom, OverdueErasure, UnerasableValues, DisarmedPolicy, FailingText, DroppedUnique}
+var Kinds = []string{CannotSave, Incomplete, UpgradeNeeded, Disowned, StillMember, Suspended, Forked, CancelledWork, ExpelledWork, DisputedCut, HaltedGroup, UnacceptedGrant, LowAllowance, HeavyWriter, Carrier, OlderPeer, NewerPeer, NoRoom, OverdueErasure, UnerasableValues, ConfidentialValues, DisarmedPolicy, FailingText, DroppedUnique}
 
 // A Budget is what a device may still spend in the role and partition where it has least to spare.
 type Budget struct {

@@ -22,7 +22,7 @@ import (
 const valuesMagic = "tidewatch values 1\n"
 
 // entryLine matches the line before a value's body.
-var entryLine = regexp.MustCompile(regexp.QuoteMeta(value.Prefix) + `[0-9a-f]{64}\.[0-9a-f]{16}\.\d+ [0-9a-f]{64}\n`)
+var entryLine = regexp.MustCompile(regexp.QuoteMeta(value.Prefix) + `[0-9a-f]{64}\.[0-9a-f]{16}\.\d+(\.[0-9a-f]{32})? [0-9a-f]{64}\n`)
 
 // mayEndInValues reports whether a file has an entry of the section, or has lost its first sector and ends as the section does.
 func mayEndInValues(contents []byte) bool {

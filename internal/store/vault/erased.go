@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -13,8 +14,9 @@ import (
 
 const (
 	// erasedFile has a record for each erased value: its handle's short form and a CRC-32. A record that fails its checksum lists nothing.
-	erasedFile  = "erasure.list"
-	recordBytes = 48
+	erasedFile = "erasure.list"
+	// A record has leastRecordBytes, or one more stepBytes for a confidential value. So each begins at a multiple of stepBytes.
+	leastRecordBytes, stepBytes = 48, 16
 )
 
 // Erased lists the values that a device has erased on purpose. It is not safe for concurrent use.
@@ -37,13 +39,22 @@ func OpenErased(folder disk.FS, of op.Key) (*Erased, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
 	}
-	for ; len(b) >= recordBytes; b, l.end = b[recordBytes:], l.end+recordBytes {
-		h, sum, ok := value.Cut(b)
-		if ok && binary.BigEndian.Uint32(sum) == crc32.ChecksumIEEE(b[:recordBytes-crc32.Size]) {
-			l.offsets[h] = l.end
+	for at := 0; len(b)-at >= leastRecordBytes; {
+		h, _, ok := value.Cut(b[at:])
+		if record := recordOf(h); ok && bytes.HasPrefix(b[at:], record) {
+			l.offsets[h] = int64(at)
+			at += len(record)
+		} else {
+			at += stepBytes
 		}
 	}
+	l.end = int64(len(b) / stepBytes * stepBytes)
 	return l, err
+}
+
+func recordOf(h value.Handle) []byte {
+	short := h.Append(nil)
+	return binary.BigEndian.AppendUint32(short, crc32.ChecksumIEEE(short))
 }
 
 // Has reports whether a value is listed.
@@ -67,10 +78,9 @@ func (l *Erased) Add(handles []value.Handle) error {
 	from := l.end
 	for _, h := range handles {
 		if !l.Has(h) {
-			short := h.Append(nil)
-			records = binary.BigEndian.AppendUint32(append(records, short...), crc32.ChecksumIEEE(short))
 			l.offsets[h] = l.end
-			l.end += recordBytes
+			records = append(records, recordOf(h)...)
+			l.end = from + int64(len(records))
 		}
 	}
 	return l.write(records, from)
@@ -83,7 +93,7 @@ func (l *Erased) Strike(h value.Handle) error {
 		return nil
 	}
 	delete(l.offsets, h)
-	return l.write(make([]byte, recordBytes), at)
+	return l.write(make([]byte, len(recordOf(h))), at)
 }
 
 func (l *Erased) write(records []byte, at int64) error {

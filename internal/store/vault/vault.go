@@ -106,6 +106,8 @@ type Vault struct {
 	wholeCount int
 	wholeBytes int64
 	unshared   map[value.Handle]Entry
+	// confidential has the entries, whole or not, of the values that are for a role.
+	confidential map[value.Handle]Entry
 	// byGroup counts the files of each group that has any.
 	byGroup map[string]int
 }
@@ -113,6 +115,7 @@ type Vault struct {
 // Open reads the label of each value in a folder.
 func Open(folder disk.FS) (*Vault, error) {
 	v := &Vault{folder: folder, entries: map[value.Handle]Entry{}, unshared: map[value.Handle]Entry{}, byGroup: map[string]int{}}
+	v.confidential = map[value.Handle]Entry{}
 	names, err := folder.List()
 	for _, name := range names {
 		text, isPart := strings.CutSuffix(name, partSuffix)
@@ -185,6 +188,13 @@ func (v *Vault) Unshared() map[value.Handle]Entry {
 	return maps.Clone(v.unshared)
 }
 
+// Confidential is Entries for the values that are for a role.
+func (v *Vault) Confidential() map[value.Handle]Entry {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return maps.Clone(v.confidential)
+}
+
 // Totals counts the whole values, and their bytes.
 func (v *Vault) Totals() (count int, bytes int64) {
 	v.mu.Lock()
@@ -212,6 +222,9 @@ func (v *Vault) setEntry(h value.Handle, e Entry) {
 	if e.IsWhole && !e.IsShared {
 		v.unshared[h] = e
 	}
+	if h.IsConfidential() {
+		v.confidential[h] = e
+	}
 }
 
 // forget removes an entry. The caller holds v.mu.
@@ -229,6 +242,7 @@ func (v *Vault) forget(h value.Handle) {
 	}
 	delete(v.entries, h)
 	delete(v.unshared, h)
+	delete(v.confidential, h)
 }
 
 // Remove deletes some values, durably.
