@@ -23,6 +23,9 @@ func (n *Node) saveWhenDue(now time.Time) time.Time {
 			n.history.Press()
 		}
 	}
+	if n.pacer.IsSaturated() && n.history.Lag(now) == 0 {
+		n.projector.Hasten() // Its saves are as large as a backlog's, but their operations are live.
+	}
 	return n.saver.WakeIfDue(now)
 }
 

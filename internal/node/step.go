@@ -48,6 +48,7 @@ func (n *Node) step() *transport.Mesh {
 		n.fail(err)
 		return nil
 	}
+	n.pacer.NoteLoad(wasDue, time.Now())
 	if more {
 		n.pacer.Skip(start, now)
 	} else {
@@ -58,6 +59,7 @@ func (n *Node) step() *transport.Mesh {
 	n.load.noteStep(now, more || n.pacer.IsStarved())
 	strain := n.pacer.Strain(now, more && n.history.Lag(now) > 0)
 	n.engine.SetStrain(strain)
+	n.engine.SetSaturated(n.pacer.IsSaturated())
 	n.engine.SetStepDelay(gaps.Delay)
 	tuning.SetShort(strain != engine.Easy)
 

@@ -29,6 +29,7 @@ type Pacer struct {
 	givenWay time.Duration
 	// The replica counts as short, and as behind, until these times.
 	shortEnds, behindEnds time.Time
+	saturation            saturation
 }
 
 // Conditions are what bears on the pace, besides the replica's own steps.
@@ -121,7 +122,7 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 	if isBehind {
 		p.behindEnds = now.Add(strainMemory)
 	}
-	if p.share > shortShare {
+	if p.share > shortShare || p.IsSaturated() {
 		p.shortEnds = now.Add(strainMemory)
 	}
 	switch {

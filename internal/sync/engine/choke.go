@@ -25,6 +25,7 @@ func (e *Engine) chokeLists(now time.Time) {
 		l.list.WithoutRelay = l.isStranded(now)
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
 		l.list.Partial = l.partial || l.isProbing() || seeksMore
+		l.list.MayFeed = l.greeted() && l.permit.member && !l.partial && !seeksMore && !l.feed.IsStrained()
 		l.list.Interleaved = l.list.Behind() < worthReading
 	}
 	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})

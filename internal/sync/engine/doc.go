@@ -52,7 +52,8 @@
 // A device that nobody can call has one of its hubs push it everything (hubs.go). A hub looks at
 // each such link only in its turn (turns.go).
 //
-// One that has fallen behind for want of processor time leaves relaying to its peers too (strain.go).
+// One that is short of processor time has a peer with time to spare, its feeder, push it everything (package fetch).
+// It then leaves relaying to its peers, as does one that has fallen behind (strain.go).
 //
 // Three kinds of replica read only the few lists that deliver best, and choke the rest: one with
 // a long backlog to fetch, a busy leaf, and one that has fallen behind. Package fetch chooses the

@@ -196,7 +196,7 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 	l.earned = 0
 	l.engine.traffic.bytes += l.out.size()
 	for _, frame := range l.out.take(now) {
-		outputs = append(outputs, Output{Link: l.id, Frame: frame, IsBacklog: l.share.Wants, Earned: earned})
+		outputs = append(outputs, Output{Link: l.id, Frame: frame, IsBacklog: l.isWorthPacking(), Earned: earned})
 		earned = 0
 	}
 	if earned > 0 {

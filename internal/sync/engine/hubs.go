@@ -88,7 +88,7 @@ func (l *link) holdBackLazily(now time.Time, manner *feed.Manner) (due bool) {
 // restsOnStandby reports whether the peer has another hub push it everything, and has been sent a frame too lately to be told more.
 func (l *link) restsOnStandby(now time.Time) bool {
 	due := l.out.sentAt.Add(limit.StandbyListDelay)
-	if !l.feed.IsStandby() || !l.feed.Levelled() || l.out.size() > 0 || l.feed.Owes() || !due.After(now) {
+	if !l.feed.IsStandby() || !l.feed.Levelled() || l.out.size() > 0 || l.feed.Owes() || !due.After(now) || l.owesOwnWrite() {
 		return false
 	}
 	if l.feed.CanScan() {

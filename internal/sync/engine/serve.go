@@ -180,6 +180,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.crowdedOutAt = now
 	}
 	manner := feed.Manner{Leaf: l.isLeafTo(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	manner.Feeder = l.list.IsFeeder()
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.restsOnStandby(now) {
 		return
 	}

@@ -14,8 +14,8 @@ type Strain uint8
 const (
 	// Easy is the zero Strain.
 	Easy Strain = iota
-	// Short is for a replica that only just keeps up. It asks a few links for two copies. It goes on relaying: a reader that has
-	// quicker links lists most operations first, and is then pushed few. Where all are short, no other link would relay.
+	// Short is for a replica that only just keeps up. It follows a feeder, if any peer has time to be one. Otherwise it
+	// asks a few links for two copies, and goes on relaying, since no other link would.
 	Short
 	// Behind is Short, for one that also reads only its best lists (choke.go), pushes only its own writes, and lists seldom.
 	Behind
@@ -23,6 +23,9 @@ const (
 
 // SetStrain says how short the device's processor is.
 func (e *Engine) SetStrain(strain Strain) { e.strain = strain }
+
+// SetSaturated says whether the processor is scarcer than the line. A replica may be Behind because of either.
+func (e *Engine) SetSaturated(isSaturated bool) { e.reader.IsSaturated = isSaturated }
 
 // SetStepDelay says how much longer than usual an answer takes because of slow steps, at both ends of a link. On a crowded
 // machine every link would otherwise seem to have a queue, and be pushed less, so that half of the operations were pulled.
@@ -35,8 +38,20 @@ func (e *Engine) isShort() bool {
 	return (e.strain == Behind || e.strain == Short && !isHub) && e.traffic.rate > limit.LeafBusyRate
 }
 
-// isNeglected reports whether a replica that is behind leaves it to others to relay to the peer. It does
-// not if the peer depends on it, or follows only a few groups.
+// isNeglected reports whether a replica that is behind, or has a feeder, leaves it to others to relay to the peer. It does not if
+// the peer depends on it, or follows only a few groups. Nor does it neglect its feeder, which lacks only what has come another way.
 func (l *link) isNeglected() bool {
-	return l.engine.strain == Behind && l.engine.isShort() && !l.partial && !l.feed.InDemand()
+	e := l.engine
+	leavesRelaying := e.strain == Behind && e.isShort() || e.reader.HasFeeder()
+	return leavesRelaying && !l.partial && !l.feed.InDemand() && !l.list.IsFeeder()
+}
+
+// isWorthPacking reports whether the peer is waiting for backlog, and the line is scarcer than either end's processor.
+func (l *link) isWorthPacking() bool {
+	return l.share.Wants && !l.engine.reader.IsSaturated && !l.feed.WantsPlain()
+}
+
+// owesOwnWrite reports whether a strained reader has yet to be told of this device's last write. It may be the device's only peer.
+func (l *link) owesOwnWrite() bool {
+	return l.feed.IsStrained() && !l.feed.HasListed(l.engine.lastWritten)
 }

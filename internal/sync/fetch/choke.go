@@ -110,6 +110,9 @@ func (r *Reader) Choke(now time.Time, line Line) bool {
 	}
 
 	ration := rationFor(line, active)
+	if r.feeder != nil {
+		ration.least, ration.most = min(ration.least, limit.LeastSenders), min(ration.most, limit.LeastSenders)
+	}
 	due := !now.Before(r.reviewAt)
 	if !due {
 		active = slices.DeleteFunc(active, func(l *List) bool { return l.spared })

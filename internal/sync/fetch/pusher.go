@@ -85,5 +85,6 @@ func (l *List) noteFirstCopy(d Delivery, isPushed bool) {
 	}
 	if isPushed && l == l.reader.pusher && !d.Op.Owed.Empty() || !isPushed && l.pushes.Standby {
 		l.reader.lateOps++
+		l.reader.unfedOps++
 	}
 }

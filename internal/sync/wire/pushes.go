@@ -12,6 +12,10 @@ type Pushes struct {
 	Hints  bool // with each record, pushed or pulled, the hint for its signature
 	// Standby says that another link pushes everything. The sender then pushes only its own writes, and lists seldom.
 	Standby bool
+	// Strained says that the reader has no time or bytes to spare, so it should not be asked to push everything.
+	Strained bool
+	// Plain says that the reader's processor is scarcer than its line, so a backlog is not worth packing.
+	Plain bool
 }
 
 // Circle is the number of places on the circle of ids. An id's place is its last byte, modulo Circle.
@@ -29,8 +33,8 @@ func NthStripe(n, count, copies int) Stripe {
 // Has reports whether an id is in the stripe.
 func (s Stripe) Has(id *op.ID) bool { return (id[len(id)-1]-s.First)%Circle < s.Width }
 
-// Young is encoded between the stripe's First and its Width, and Hints and Standby above them.
-const youngBit, hintsBit, standbyBit = Circle, 1 << 16, 1 << 17
+// Young is encoded between the stripe's First and its Width, and the other flags above them.
+const youngBit, hintsBit, standbyBit, strainedBit, plainBit = Circle, 1 << 16, 1 << 17, 1 << 18, 1 << 19
 
 func (p Pushes) append(b []byte) []byte {
 	n := uint64(p.Stripe.Width)<<8 | uint64(p.Stripe.First)
@@ -43,11 +47,18 @@ func (p Pushes) append(b []byte) []byte {
 	if p.Standby {
 		n |= standbyBit
 	}
+	if p.Strained {
+		n |= strainedBit
+	}
+	if p.Plain {
+		n |= plainBit
+	}
 	return codec.AppendInt(b, n)
 }
 
 func (p *Pushes) read(r *codec.Reader) {
-	n := r.AtMost(2*standbyBit-1, "the pushes that are asked for")
+	n := r.AtMost(2*plainBit-1, "the pushes that are asked for")
 	p.Stripe = Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}
 	p.Young, p.Hints, p.Standby = n&youngBit != 0, n&hintsBit != 0, n&standbyBit != 0
+	p.Strained, p.Plain = n&strainedBit != 0, n&plainBit != 0
 }
