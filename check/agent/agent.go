@@ -48,6 +48,8 @@ type Config struct {
 	KeepRows bool
 	// Latest, if set, is where the agents of one process share an operation to name in "after".
 	Latest *atomic.Pointer[string]
+	// OnKeeping is for liar.Target.
+	OnKeeping func(key wire.ID)
 	// Tamper, if set, comes between the clients and the replica.
 	Tamper func(http.RoundTripper) http.RoundTripper
 }
@@ -237,7 +239,7 @@ func (a *Agent) Start(ctx context.Context) error {
 }
 
 func (a *Agent) attach() {
-	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.Key().ID()}}
+	s := &session{epoch: a.epoch, Target: liar.Target{API: a.process.API, Listen: a.process.Listen, Key: a.Key().ID(), OnKeeping: a.OnKeeping}}
 	s.Context, s.end = context.WithCancel(context.Background())
 	for _, watch := range []func(*session){a.followChanges, a.followQuery, a.followStatus, a.followAcks} {
 		s.watchers.Go(func() {

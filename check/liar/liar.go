@@ -41,6 +41,9 @@ type Target struct {
 	Key    wire.ID
 	// Summon is set for a replica that cannot listen. It has the replica call the liar, who has a key and a TCP address.
 	Summon func(key wire.ID, addr string)
+	// OnKeeping, if set, is told of each key under which a liar seems to keep a log.
+	// If that is a member's, the replica waits for it after a restore, and it never comes back.
+	OnKeeping func(key wire.ID)
 }
 
 // A Liar attacks one replica, one attack at a time.
@@ -51,9 +54,6 @@ type Liar struct {
 	Rand   *rand.Rand
 	// Other, if set, gives some other replica, to be told another story.
 	Other func() (Target, bool)
-	// OnKeeping, if set, is told of each member's key under which the liar says that it keeps a log.
-	// A replica that is restored later waits for that key, which never comes back.
-	OnKeeping func(key wire.ID)
 
 	keys int
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,7 @@ type link struct {
 	opened    time.Time
 	requested chan struct{} // closed once the replica has asked for the liar's list
 	ended     chan struct{} // closed once the replica has hung up
+	onKeeping func()        // nil, or see Target.OnKeeping
 
 	// mu guards the rest. It is held while the sender's messages are written, to keep them in order.
 	mu sync.Mutex
@@ -127,7 +129,11 @@ func connect(ctx context.Context, self wire.Key, world *app.World, to Target, b 
 		return nil, fmt.Errorf("linking to %s: %w", to.Listen, err)
 	}
 	stream.SetDeadline(time.Now().Add(linkTimeout))
-	return newLink(h, stream, world, b), nil
+	l := newLink(h, stream, world, b)
+	if to.OnKeeping != nil {
+		l.onKeeping = func() { to.OnKeeping(self.ID()) }
+	}
+	return l, nil
 }
 
 func newHost(self wire.Key) (host.Host, error) {
@@ -192,10 +198,22 @@ func (l *link) close() { l.host.Close() }
 func (l *link) send(messages ...wire.Buffer) {
 	var frames wire.Buffer
 	for _, m := range messages {
+		if len(m) > 0 && slices.Contains(signsOfALog, m[0]) {
+			l.noteKeeping()
+		}
 		frames = frames.Bytes(m)
 	}
 	if len(frames) > 0 {
 		l.stream.Write(frames)
+	}
+}
+
+// signsOfALog are the messages by which a replica takes a member to keep a log: a list of keepers, a statement and an acknowledgement.
+var signsOfALog = []byte{tagKeepers, tagStatement, tagCredit}
+
+func (l *link) noteKeeping() {
+	if l.onKeeping != nil {
+		l.onKeeping()
 	}
 }
 

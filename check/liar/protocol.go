@@ -201,7 +201,8 @@ func (s *attempt) sendRandomMessages() {
 	for _, m := range []*member{s.coordinator, s.volunteer, s.accomplice} {
 		s.connectAs(m.key)
 		for i := 0; i < 10 && s.err == nil && !s.link.hungUp(); i++ {
-			s.sendAs(m, s.randomMessage())
+			s.link.noteKeeping() // A frame may hold several messages, so random fields can make any.
+			s.link.send(s.randomMessage())
 			time.Sleep(2 * time.Millisecond)
 		}
 	}
@@ -212,18 +213,10 @@ var FalseKeeper = Attack{"a member claims to keep a log", func(s *attempt) {
 	s.by = Pushed
 	s.sendValid(s.report(s.accomplice))
 	if s.connectAs(s.volunteer.key); s.err == nil {
-		s.sendAs(s.volunteer, wire.Buffer{tagKeepers, 0}.Count(0).ID(wire.ID{}).ID(wire.ID{}))
+		s.link.send(wire.Buffer{tagKeepers, 0}.Count(0).ID(wire.ID{}).ID(wire.ID{}))
 	}
 	s.sendValid(s.report(s.volunteer))
 }}
-
-// sendAs sends a message on a member's link.
-func (s *attempt) sendAs(m *member, message wire.Buffer) {
-	if bytes.HasPrefix(message, []byte{tagKeepers, 0}) && s.OnKeeping != nil {
-		s.OnKeeping(m.id)
-	}
-	s.link.send(message)
-}
 
 func (s *attempt) randomMessage() wire.Buffer {
 	tags := slices.Sorted(maps.Keys(layouts))

@@ -119,7 +119,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		c := agent.Config{
 			World: world, Index: i, Folder: replica.Folder{Binary: cmp.Or(r.Released, r.Binary), Dir: d.folder}, Out: filepath.Join(r.Out, fmt.Sprint(i)),
 			Listen: "127.0.0.1:0", Rate: r.Rate, Stock: r.Stock, KeepRows: true, Latest: &latest[r.group(i)],
-			Clock: func() time.Duration { return time.Since(r.began) },
+			Clock: func() time.Duration { return time.Since(r.began) }, OnKeeping: r.noteDestroyed,
 		}
 		if r.Discovery {
 			// Each replica is told of one other, and has to find the rest.
@@ -141,7 +141,6 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	for i, a := range r.agents {
 		a.Liar.Other = r.agents[(i+r.Replicas/2)%r.Replicas].Target
-		a.Liar.OnKeeping = r.noteDestroyed
 		if r.Discovery {
 			continue
 		}
