@@ -37,6 +37,7 @@ With `race`, that is over 20,000 s, and ten minutes of 32 cores is 19,200. So no
 | --- | --- |
 | `TestAReplicaRelaysWhileItsDiskStalls` | The test stalled a disk before the replica had saved what it had already relayed. It failed 3 times in under 60 runs. The test now waits |
 | "a liar gets no value of another group" | The checker's trader kept the late answer to a request that had timed out, and gave it for the next. Forcing one timeout showed "a revoked member gets a value" 2 times in 2, and none after the fix |
+| `TestPromises`, once, at 2f309bff | A replica with an empty disk never answered again, and the output cut off its reason. One of the liar's random messages can claim that it keeps a log. A restored replica then waits for that member, as the manual says, and the check's owner never ended that wait. Forcing the message gave the same three lines. So the cause is likely, and not proved. Wrong guesses: a download that had stalled at 24 operations, and the 60 that were lost, which is usual. Thirty-five replays of the same faults and eight whole runs did not fail. The first fix covered only the list of keepers, and a run with nothing but random messages showed that a statement or an acknowledgement does the same |
 | `TestAPhoneThatLacksAGroupRevokesOnlyPartially` | Not found. It passed 2,660 times under load. cf00fcc9 had mended one race in it |
 | `TestFortyThousandGrants`, `TestALargeSortLeavesNoValueInTheTablesFile` | The product's ten seconds for a statement, on a machine with ten times more work than cores. Other jobs now give way to the first |
 
