@@ -47,6 +47,9 @@ type Host interface {
 	AddPeer(addr string) error
 }
 
+// ForClosed returns the inviter and the joiner of a host that refuses every Call.
+func ForClosed(h Host) (*Inviter, *Joiner) { return &Inviter{host: h}, &Joiner{host: h} }
+
 // call is Host.Call for an f that has a result.
 func call[T any](ctx context.Context, h Host, f func(context.Context) (T, error)) (out T, err error) {
 	err = h.Call(ctx, func(ctx context.Context) error {

@@ -28,7 +28,10 @@ func withDisowning(report alert.Report, e *engine.Engine, own op.Key) alert.Repo
 
 // warnIfDisowned adds the warning to the result of a write, if a disowning stands.
 func warnIfDisowned(result replica.Result, e *engine.Engine) replica.Result {
-	if d := e.Disowned(); d != nil && result.Op != nil {
+	if result.Op == nil { // A closed node has no engine.
+		return result
+	}
+	if d := e.Disowned(); d != nil {
 		result.Warning = joinWarnings(result.Warning, "this device "+describeDisowning(d))
 	}
 	return result

@@ -368,7 +368,9 @@ func (n *Node) Close() error { return n.close() }
 
 // Remains returns a stand-in for a closed node. It refuses every call in the same way, and holds none of its memory.
 func (n *Node) Remains() *Node {
-	return &Node{logger: n.logger, key: n.key, life: n.life, stop: n.stop, close: func() error { return nil }}
+	remains := &Node{logger: n.logger, key: n.key, life: n.life, stop: n.stop, close: func() error { return nil }}
+	remains.Inviter, remains.Joiner = enrol.ForClosed(enrolling{remains, watched{remains}})
+	return remains
 }
 
 func (n *Node) shutDown() error {

@@ -27,8 +27,8 @@ func (n *Node) Trial(ctx context.Context, try func(context.Context, *replica.Tri
 
 // WriteSQLite makes in an empty folder, as replica.SQLiteFile, a plain SQLite database with the tables as they are now.
 func (n *Node) WriteSQLite(ctx context.Context, scratch disk.FS) error {
-	lack := n.coverage().lack() // before the snapshot is taken, so that it holds for it
 	_, err := ready(ctx, n, nil, func(ctx context.Context) (none struct{}, _ error) {
+		lack := n.coverage().lack() // before the snapshot is taken, so that it holds for it
 		latest, err := n.shown.rebuilt(ctx)
 		if err != nil {
 			return none, err
