@@ -42,6 +42,12 @@ func (db *DB) internalAction(ctx context.Context, a Action) (replica.Action, err
 	if err == nil {
 		action.Move.Names, err = db.Names(ctx, person.Devices...)
 	}
+	action.Move.HasChosen = map[Key]bool{}
+	for device, name := range action.Move.Names {
+		if action.Move.HasChosen[device], err = db.node.Load().Inviter.HasChosen(ctx, device, name); err != nil {
+			return action, db.wrap(err)
+		}
+	}
 	return action, err
 }
 

@@ -48,10 +48,16 @@ func (in *Inviter) OfferToReplace(ctx context.Context, lost author.RenewalReques
 		return offer, warning, err
 	}
 	offer.Name = names[lost.Target]
-	namesakes, err := in.host.Named(ctx, offer.Name)
-	// The list is short, and a thief may have crowded the device out of it.
-	namesakes = slices.DeleteFunc(namesakes, func(other apitype.Namesake) bool { return other.Key != lost.Target })
-	isOthersChoice := func(naming apitype.Namesake) bool { return naming.Asked || naming.NamedBy != in.key }
-	offer.NameAsked = len(namesakes) == 0 || slices.ContainsFunc(namesakes, isOthersChoice)
+	hasChosen, err := in.HasChosen(ctx, lost.Target, offer.Name)
+	offer.NameAsked = !hasChosen
 	return offer, warning, err
+}
+
+// HasChosen reports whether this device alone has chosen a name for another. Only then may it trust a copy of the name that it writes.
+func (in *Inviter) HasChosen(ctx context.Context, device op.Key, name string) (bool, error) {
+	namesakes, err := in.host.Named(ctx, name)
+	// The list is short, and a thief may have crowded the device out of it.
+	namesakes = slices.DeleteFunc(namesakes, func(other apitype.Namesake) bool { return other.Key != device })
+	isOthersChoice := func(naming apitype.Namesake) bool { return naming.Asked || naming.NamedBy != in.key }
+	return len(namesakes) > 0 && !slices.ContainsFunc(namesakes, isOthersChoice), err
 }

@@ -48,7 +48,7 @@ func TestGrantsAndNamesGoToTheirPartitions(t *testing.T) {
 	must(0, d.commit())
 	role, _ := d.Ledger.Catalog().Role("volunteer")
 	var names namings
-	names.add(ledgertest.Signer("sue").Key(), schema.Held{Role: role, Scope: "south"}, schema.Root, "sue")
+	names.add(ledgertest.Signer("sue").Key(), schema.Held{Role: role, Scope: "south"}, schema.Root, "sue", false)
 	must(d.Author.Write(founder, 1, names.rows))
 	d.raise()
 	expect(Action{Rename: &apitype.Rename{Key: ledgertest.Signer("vic").Key(), Name: "Victor"}}, `rows in "north"`)

@@ -36,9 +36,8 @@ func CheckName(name string) error {
 
 // namings collects changes to the table of names, one for each row.
 type namings struct {
-	rows  op.Rows
-	seen  map[namedGrant]bool
-	asked bool // the holders chose these names
+	rows op.Rows
+	seen map[namedGrant]bool
 }
 
 type namedGrant struct {
@@ -47,13 +46,14 @@ type namedGrant struct {
 	partition string
 }
 
-func (n *namings) add(key op.Key, grant schema.Held, partition, name string) {
+// add takes isAsked to say that someone other than this device chose the name.
+func (n *namings) add(key op.Key, grant schema.Held, partition, name string, isAsked bool) {
 	if n.seen == nil {
 		n.seen = map[namedGrant]bool{}
 	}
 	if row := (namedGrant{key, grant, partition}); !n.seen[row] {
 		n.seen[row] = true
-		n.rows = append(n.rows, schema.Naming(key, grant, partition, name, n.asked))
+		n.rows = append(n.rows, schema.Naming(key, grant, partition, name, isAsked))
 	}
 }
 
@@ -91,7 +91,7 @@ func (r *Replica) planRename(to apitype.Rename) (plan, error) {
 	for _, grant := range theirs {
 		naming := schema.Naming(to.Key, grant.Held, grant.partition, to.Name, false)
 		if len(names.rows) < limit.Grants && catalog.Allows(&naming, self, own) == nil {
-			names.add(to.Key, grant.Held, grant.partition, to.Name)
+			names.add(to.Key, grant.Held, grant.partition, to.Name, false)
 		}
 	}
 	if len(names.rows) == 0 {

@@ -16,6 +16,8 @@ import (
 type Move struct {
 	apitype.Move
 	Names map[op.Key]string
+	// HasChosen has the devices whose names the mover itself chose. It must not come to trust the others by writing them.
+	HasChosen map[op.Key]bool
 }
 
 // PersonOf finds the person whose device a key is or was.
@@ -62,7 +64,7 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 			grants = append(grants, apitype.Grant{Key: device.Key, Role: r.Ledger.Catalog().RoleName(role), Scope: m.To, Name: name, Replaces: device.As})
 		}
 	}
-	p, err := r.planGrants(grants, true, by) // The mover has not chosen the names, and so must not come to trust them.
+	p, err := r.planGrants(grants, func(k op.Key) bool { return !m.HasChosen[k] }, by)
 	if err != nil {
 		return plan{}, err
 	}
