@@ -100,3 +100,27 @@ so every write started a goroutine that slept for 20 ms. The stories caught thos
 Without the second run it would take 14, and without the trial 13. So the bar needs SQL that runs once, and also a pipeline whose batches are stamped before the last ones are folded. That is a second way to save a write, and it was not built.
 
 A small write through the Go API, in µs of 400: the save 100, of which renewing `origin-pulse` is 25; beginning and undoing the fork's transaction 50; its SQL 45; signing and validating 60; the fold 35.
+
+## An import whose SQL runs once
+
+The profile of an import is flat, so no small change could halve it. Two facts about most files can. An insert into a table with no trigger, no conflict clause and no foreign key to itself reads only that table and its parents.
+And it bears on another such insert only if the two share a key or a `UNIQUE` value.
+
+- The trial keeps each row's values, which take about as much as the file. They are saved as they are, for as long as the fold's list of changed rows shows nothing but the import's own in those tables. Otherwise the rest goes by SQL, as before.
+- Groups of rows are tried apart, on up to four forks that keep nothing. A set of hashes finds the clashes between groups. At any refusal or clash the whole trial is made again the old way, which names the lines.
+
+`BenchmarkImport`, 100,000 rows, side by side on a machine with a load of 55:
+
+| | seconds | over the first |
+| --- | --- | --- |
+| before | 3.45, 3.65 | |
+| the trial's rows are kept, and the file is read on another goroutine | 2.19 | 0.63 |
+| and the trial is shared among four forks | 1.73 | 0.47 |
+
+| way not taken | why |
+| --- | --- |
+| Keep the rows only if the log has not grown | It would help a benchmark, and no replica that has peers |
+| Judge the kept rows as a slow transaction is judged | That takes a local write between two batches for a concurrent one, so a later batch could take its `UNIQUE` value and hide its row |
+| Several rows in one `INSERT` | By the profile, a sixth of the time |
+
+Stamping, signing and folding are now over half of the time. They run in turn, since stamping reads the fold's state.

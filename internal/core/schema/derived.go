@@ -42,6 +42,11 @@ type FullText struct {
 	options   []string // such as tokenize = 'porter'
 }
 
+// HasTriggersOn reports whether any write to a table may fire a trigger.
+func (c *Catalog) HasTriggersOn(t *Table) bool {
+	return slices.ContainsFunc(c.Triggers, func(trigger *Trigger) bool { return trigger.target == t.ID })
+}
+
 // View finds a view by name, or returns nil.
 func (c *Catalog) View(name string) *View {
 	return find(c.Views, func(v *View) bool { return sameName(v.Name, name) })

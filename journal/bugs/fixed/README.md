@@ -1168,6 +1168,7 @@ A † marks a fix that has had no independent check yet.
 - [scan-misses-nulled-row](scan-misses-nulled-row.md): a change of the schema was taken though a row that had just been set to NULL failed it
 - [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [below-zero-made-up-twice](below-zero-made-up-twice.md): two offline phones each made up one count below zero †
+- [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passed its trial though the device could not pay for all of it †
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out after 300,000 removals †
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it
