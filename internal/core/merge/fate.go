@@ -19,19 +19,34 @@ type Write struct {
 // Writes lists the key's live writes in order. It reads the whole history.
 func (c *Census) Writes() ([]Write, error) {
 	c.complete()
-	writes, err := c.row.Writes(c.archive, c.log)
+	writes, err := c.row.Writes(c.archive, c.log, EveryWrite)
 	return slices.DeleteFunc(writes, func(w Write) bool { return !c.log.Live(w.Pos) }), cmp.Or(err, c.err)
 }
 
-// Writes lists the key's writes in order, the cancelled ones too. It reads the whole history.
-func (r *Row) Writes(a Archive, log Log) ([]Write, error) {
+// A WriteFilter picks writes by what they do. It runs before a write's anchors have been weighed, and so is not told the write's time.
+// It must not keep the items.
+type WriteFilter func(verb op.Verb, items []Item) bool
+
+// EveryWrite is the WriteFilter that leaves out nothing.
+func EveryWrite(op.Verb, []Item) bool { return true }
+
+// Writes lists in order the key's writes that pass a filter, the cancelled ones too. It reads the whole history,
+// but keeps only those writes, since a busy row has millions.
+func (r *Row) Writes(a Archive, log Log, passes WriteFilter) ([]Write, error) {
 	var recorded []entry
 	var writes []Write
+	var w Write // the one that is being read, if its Pos is set
+	var anchors []op.Anchor
+	finish := func() {
+		if w.Pos != 0 && passes(w.Verb, w.Items) {
+			recorded = append(recorded, entry{w.Stamp, slices.Clone(anchors)})
+			writes = append(writes, Write{Verb: w.Verb, Items: append([]Item(nil), w.Items...), lives: w.lives})
+		}
+	}
 	err := r.scanAll(a, func(e *entry) {
-		recorded = append(recorded, entry{Stamp: e.Stamp, anchors: slices.Clone(e.anchors)})
-		writes = append(writes, Write{Verb: op.Update})
+		finish()
+		w, anchors = Write{Stamp: e.Stamp, Verb: op.Update, Items: w.Items[:0]}, append(anchors[:0], e.anchors...)
 	}, func(it Item) {
-		w := &writes[len(writes)-1]
 		w.lives = r.livesOf(it)
 		switch {
 		case it.isInsert():
@@ -42,6 +57,7 @@ func (r *Row) Writes(a Archive, log Log) ([]Write, error) {
 			w.Items = append(w.Items, it)
 		}
 	})
+	finish()
 	placed := writes[:0]
 	for i, w := range writes {
 		if recorded[i].isInVain(log) {
