@@ -45,6 +45,7 @@ type capture struct {
 	chains   []byte // what follows each key, after its length
 	attached []byte
 	lists    []byte // the heads and the control operations
+	tips     flat.Array[byte]
 }
 
 // capture is for a log in which nothing is staged.
@@ -71,6 +72,7 @@ func (l *Log) capture(last *block) (c capture) {
 	}
 	c.attached = l.Attached()
 	c.lists = appendPositions(appendPositions(nil, l.heads.all()), l.controlOps)
+	c.tips = l.chains.encodeTips()
 	return c
 }
 
@@ -88,6 +90,8 @@ func (c *capture) writeTo(file io.Writer, log *Reader, runEnds []Pos) error {
 	w.Write(codec.AppendInt(nil, len(c.attached)))
 	w.Write(c.attached)
 	w.Write(appendPositions(c.lists, runEnds))
+	w.Write(c.tips.Items())
+	c.tips.Release()
 	if err := w.Flush(); err != nil {
 		return err
 	}
@@ -186,6 +190,9 @@ func decodeCheckpoint(b []byte) (*checkpoint, error) {
 	}
 	if n := len(c.runEnds); n == 0 || c.runEnds[n-1] != c.len {
 		r.Failf("the runs do not cover the log")
+	}
+	if r.Len() > 0 { // The checkpoints of earlier builds end here.
+		c.chains.readTips(&r)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("%s: %w", checkpointFile, err)

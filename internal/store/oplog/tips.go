@@ -4,11 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/codec"
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
 // This file keeps the entry of each chain's top in memory. That operation is the prev of the chain's next,
 // and among tens of thousands of authors it is mostly too old for the tail. So each write would read the index.
+// A checkpoint has these entries too, or each chain's first writes after a start would.
 
 // A tipEntry is an entry with what its successor needs in order to find its own jump.
 type tipEntry struct {
@@ -50,7 +53,45 @@ func (t *chainTop) pack(e *tipEntry) {
 	}
 }
 
-// topEntry sets e to the entry of a chain's top, which it reads once after each start. It returns the top's position.
+// numbers lists those of a packedTip's fields that follow its depth in a checkpoint.
+func (t *packedTip) numbers() [5 + furtherJumps]*uint32 {
+	return [...]*uint32{&t.mark.Flags, &t.mark.Cost, &t.mark.RootDepth, &t.prev, &t.jump, &t.further[0], &t.further[1], &t.further[2]}
+}
+
+// encodeTips gives each chain's depth, and then the rest of its tip unless that depth is zero.
+func (t *chainTable) encodeTips() flat.Array[byte] {
+	const usualTipBytes = 56
+	all := flat.Reserve[byte](usualTipBytes * t.tops.Len())
+	var b []byte
+	for a := range t.tops.Len() {
+		top := t.tops.At(a)
+		if b = codec.AppendInt(b[:0], top.tip.depth); top.hasTip() {
+			for _, number := range top.tip.numbers() {
+				b = codec.AppendInt(b, *number)
+			}
+			b = append(append(b, top.tip.id[:]...), byte(top.tip.kind), top.tip.restBits)
+		}
+		all.Extend(all.Len() + len(b))
+		copy(all.Items()[all.Len()-len(b):], b)
+	}
+	return all
+}
+
+// readTips is the inverse of encodeTips, for a table that has all its chains.
+func (t *chainTable) readTips(r *codec.Reader) {
+	for a := range t.tops.Len() {
+		top := t.tops.At(a)
+		if top.tip.depth = readUint32(r); top.hasTip() {
+			for _, number := range top.tip.numbers() {
+				*number = readUint32(r)
+			}
+			r.Fill(top.tip.id[:])
+			top.tip.kind, top.tip.restBits = op.Kind(r.Byte()), r.Byte()
+		}
+	}
+}
+
+// topEntry sets e to the entry of a chain's top, which it reads if a rollback or a checkpoint has left that unknown. It returns the top's position.
 func (l *Log) topEntry(a Author, e *tipEntry) Pos {
 	top := l.chains.top(a)
 	if !top.hasTip() {
