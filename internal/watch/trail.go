@@ -13,12 +13,19 @@ import (
 // So what an operation had seen is told by the latest of those in its past. If its past has none, the trail
 // passes on what searches have found: an earlier operation of this device's that it surely had seen.
 type trail struct {
-	first    oplog.Pos
-	latest   []oplog.Pos // for each position from first; zero if none is known
-	greatest oplog.Pos   // of those
-	lastOwn  oplog.Pos
-	spare    []oplog.Pos
+	first  oplog.Pos
+	latest []oplog.Pos // for each position from first; zero if none is known
+	// spreads has one item for each of the greatest values of latest, ascending. Lesser values are at most forgotten.
+	spreads   []spread
+	forgotten oplog.Pos
+	lastOwn   oplog.Pos
+	spare     []oplog.Pos
 }
+
+// A spread has the first and the last position at which a trail has some operation of this device's as the latest.
+type spread struct{ own, first, last oplog.Pos }
+
+const mostSpreads = 16
 
 // longestTrail is about a minute of the peak. A trail drops its older half at that length.
 const longestTrail = 1 << 17
@@ -27,24 +34,63 @@ const longestTrail = 1 << 17
 func (t *trail) read(p oplog.Pos, record *oplog.Skimmed, isOwn bool) {
 	const few = 4 // Unless the device has written lately, these have seen all that there is to see.
 	parents, ok := record.LatestParents(t.spare, few)
-	if ok && t.latestAmong(parents) != t.greatest {
-		parents, ok = record.LatestParents(parents, record.ParentCount)
+	if first, last := t.beyond(t.latestAmong(parents)); ok && first <= last {
+		parents, ok = record.AppendParentsWithin(parents, first, last)
 	}
 	if t.spare = parents; ok {
 		t.add(p, parents, isOwn)
 	}
 }
 
+// beyond bounds the positions that have seen a later operation of this device's than own. First is above last if there are none.
+func (t *trail) beyond(own oplog.Pos) (first, last oplog.Pos) {
+	if own < t.forgotten {
+		return t.first, t.end()
+	}
+	first = t.end() + 1
+	for _, s := range slices.Backward(t.spreads) {
+		if s.own <= own {
+			break
+		}
+		first, last = min(first, s.first), max(last, s.last)
+	}
+	return first, last
+}
+
+// spreadTo notes that own is the latest at p.
+func (t *trail) spreadTo(p, own oplog.Pos) {
+	if own <= t.forgotten {
+		return
+	}
+	at := len(t.spreads)
+	for at > 0 && t.spreads[at-1].own >= own {
+		at--
+	}
+	if at == len(t.spreads) || t.spreads[at].own != own {
+		t.spreads = slices.Insert(t.spreads, at, spread{own, p, p})
+	}
+	s := &t.spreads[at]
+	s.first, s.last = min(s.first, p), max(s.last, p)
+	if len(t.spreads) > mostSpreads {
+		t.forgotten, t.spreads = t.spreads[0].own, slices.Delete(t.spreads, 0, 1)
+	}
+}
+
+func (t *trail) latestAt(p oplog.Pos) oplog.Pos {
+	if at := uint64(p - t.first); at < uint64(len(t.latest)) {
+		return t.latest[at]
+	}
+	return 0
+}
+
 func (t *trail) latestAmong(parents []oplog.Pos) (latest oplog.Pos) {
 	for _, parent := range parents {
-		if at := uint64(parent - t.first); at < uint64(len(t.latest)) {
-			latest = max(latest, t.latest[at])
-		}
+		latest = max(latest, t.latestAt(parent))
 	}
 	return latest
 }
 
-// add takes in an operation. The trail begins again there, unless it can go on.
+// add takes in an operation, by some of its parents that include the one that had seen most. The trail begins again there, unless it can go on.
 func (t *trail) add(p oplog.Pos, parents []oplog.Pos, isOwn bool) {
 	if p != t.end() {
 		*t = trail{first: p}
@@ -54,8 +100,9 @@ func (t *trail) add(p oplog.Pos, parents []oplog.Pos, isOwn bool) {
 		if t.lastOwn != 0 && latest != t.lastOwn {
 			t.first, t.latest = p, nil
 		}
-		latest, t.lastOwn, t.greatest = p, p, p
+		latest, t.lastOwn = p, p
 	}
+	t.spreadTo(p, latest)
 	if t.latest = append(t.latest, latest); len(t.latest) == longestTrail {
 		t.first, t.latest = t.first+longestTrail/2, slices.Delete(t.latest, 0, longestTrail/2)
 	}
@@ -66,7 +113,8 @@ func (t *trail) end() oplog.Pos { return t.first + oplog.Pos(len(t.latest)) }
 // note says that the operation at p had seen one of this device's from before the trail.
 func (t *trail) note(p, own oplog.Pos) {
 	if own < t.first && t.first <= p && p < t.end() {
-		t.latest[p-t.first], t.greatest = max(t.latest[p-t.first], own), max(t.greatest, own)
+		t.latest[p-t.first] = max(t.latest[p-t.first], own)
+		t.spreadTo(p, t.latest[p-t.first])
 	}
 }
 

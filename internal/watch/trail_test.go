@@ -3,6 +3,7 @@ package watch
 import (
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewatch.example/tidewatch/internal/store/oplog"
@@ -34,7 +35,14 @@ func TestATrailAgreesWithTheParents(t *testing.T) {
 				own = append(own, p)
 			}
 			if rng.IntN(500) > 0 {
-				tr.add(p, parents, isOwn)
+				first, last := tr.beyond(tr.latestAmong(parents[:min(len(parents), 1)])) // as read leaves parents out
+				read := slices.Clone(parents[:min(len(parents), 1)])
+				for _, parent := range parents {
+					if first <= parent && parent <= last {
+						read = append(read, parent)
+					}
+				}
+				tr.add(p, read, isOwn)
 			}
 			if len(own) > 0 { // as a search might find
 				if earlier := own[rng.IntN(len(own))]; pasts[p].Bit(int(earlier)) == 1 {

@@ -130,3 +130,45 @@ func decodeParents(parents []Pos, b []byte, p Pos) bool {
 	}
 	return true
 }
+
+// A gapReader goes down a record's parents, for a caller that wants only some of them.
+type gapReader struct {
+	gaps   []byte
+	digits uint // how many have been read
+	left   int  // parents
+	last   Pos  // the parent that was read last, or else the child
+}
+
+// next reads one gap. It returns zero if that makes no sense.
+func (r *gapReader) next() Pos {
+	var gap Pos
+	for shift := 0; r.digits/2 < uint(len(r.gaps)) && shift <= 8*posBytes; shift += 3 {
+		digit := r.gaps[r.digits/2] >> (r.digits % 2 * 4)
+		r.digits++
+		if gap |= Pos(digit&7) << shift; digit&8 == 0 {
+			r.last, r.left = r.last-min(gap+1, r.last), r.left-1
+			return r.last
+		}
+	}
+	return 0
+}
+
+// skipAbove passes over gaps of one or two digits, a word at a time, while they lead to parents above a position.
+func (r *gapReader) skipAbove(p Pos) {
+	const wordDigits, continues, lowDigits = 15, 0x08888888_88888888, 0x0f0f0f0f_0f0f0f0f
+	sum := func(digits uint64) Pos { return Pos((digits&lowDigits + digits>>4&lowDigits) * 0x01010101_01010101 >> 56) }
+	for r.left >= wordDigits && r.digits/2+8 <= uint(len(r.gaps)) {
+		word := le.Uint64(r.gaps[r.digits/2:]) >> (r.digits % 2 * 4)
+		more := word & continues
+		long := more & (more >> 4) // the first digits of the gaps that have three or more
+		ends := continues &^ more & (long&-long - 1)
+		taken := bits.Len64(ends)
+		values := word & (1<<taken - 1) &^ continues
+		count := bits.OnesCount64(ends)
+		distance := sum(values) + 7*sum(values&(more<<1*7)) + Pos(count)
+		if count == 0 || r.last <= p+distance {
+			return
+		}
+		r.digits, r.left, r.last = r.digits+uint(taken/4), r.left-count, r.last-distance
+	}
+}
