@@ -136,6 +136,19 @@ func (s *Sorter[N]) addNear(numbers []N) []N {
 	return numbers[count:]
 }
 
+// AddRun adds first+n for each bit n of run. It adds none and reports false if they are far from the end.
+func (s *Sorter[N]) AddRun(first N, run uint64) bool {
+	place := first - s.first
+	if place >= 64*sortedWords {
+		return false
+	}
+	low, high := place/64, (place/64+1)%sortedWords // No bit wraps around, since the numbers are below the end.
+	s.near[low] |= run << (place % 64)
+	s.near[high] |= run >> 1 >> (63 - place%64)
+	s.usedLines |= 1<<(low/lineWords) | 1<<(high/lineWords)
+	return true
+}
+
 // AddShifted adds each number of a word, plus the shift that is at its place in the word.
 func (s *Sorter[N]) AddShifted(word Word[N], shifts *[64]int32) {
 	first, usedLines := word.First-s.first, s.usedLines

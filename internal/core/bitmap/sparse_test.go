@@ -23,3 +23,25 @@ func TestASorterSortsNumbersNearAndFar(t *testing.T) {
 		}
 	}
 }
+
+func TestASorterTakesRunsThatAreNear(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var sorter Sorter[Pos]
+	for range 2000 {
+		end := 64 + Pos(random.Uint64N(1<<random.IntN(40)))
+		var want []Pos
+		sorter.Begin(end)
+		for range 5 {
+			first, run := end-64-Pos(random.Uint64N(min(uint64(end-63), 1<<random.IntN(18)))), random.Uint64()
+			if sorter.AddRun(first, run) {
+				want = Sparse[Pos]{}.AppendBits(first, run).AppendTo(want)
+			} else if end-first < 1<<15 {
+				t.Fatalf("below %d, the run at %d is not taken", end, first)
+			}
+		}
+		slices.Sort(want)
+		if got := sorter.Finish().AppendTo(nil); !slices.Equal(got, slices.Compact(want)) {
+			t.Fatalf("below %d: got %v, want %v", end, got, want)
+		}
+	}
+}
