@@ -156,7 +156,9 @@ func (r *gapReader) next() Pos {
 // skipAbove passes over gaps of one or two digits, a word at a time, while they lead to parents above a position.
 func (r *gapReader) skipAbove(p Pos) {
 	const wordDigits, continues, lowDigits = 15, 0x08888888_88888888, 0x0f0f0f0f_0f0f0f0f
-	sum := func(digits uint64) Pos { return Pos((digits&lowDigits + digits>>4&lowDigits) * 0x01010101_01010101 >> 56) }
+	sum := func(digits uint64) Pos {
+		return Pos((digits&lowDigits + digits>>4&lowDigits) * 0x01010101_01010101 >> 56)
+	}
 	for r.left >= wordDigits && r.digits/2+8 <= uint(len(r.gaps)) {
 		word := le.Uint64(r.gaps[r.digits/2:]) >> (r.digits % 2 * 4)
 		more := word & continues
