@@ -220,10 +220,12 @@ func TestFailedReadIsNoVerdict(t *testing.T) {
 	for range 200 {
 		g.add(g.volunteer.Next(op.Merge{}))
 	}
+	old := g.lead.Next(op.Merge{}) // Unlike the top of a chain, this parent is known only to the disk.
+	g.add(old)
 	for range 2000 {
 		g.add(g.lead.Next(op.Merge{}))
 	}
-	next, revocation := g.volunteer.Next(op.Merge{}), g.founder.Revoke(g.volunteer)
+	next, revocation := g.volunteer.Next(op.Merge{}, old), g.founder.Revoke(g.volunteer)
 	saved := g.replica(t)
 	breakDisk := func(fs *disktest.FS) {
 		fs.SetHook(func(c disktest.Call) error {
