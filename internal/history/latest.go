@@ -115,8 +115,6 @@ func (l *latest) enter(era ledger.Era) {
 	}
 }
 
-func (l *latest) hasID(i Index) bool { return l.ids.At(uint64(i)) != nil }
-
 // copyIDs copies the ids of the first of some operations, as long as it has them, and returns how many that is.
 // It makes no call in its loop, and so keeps all in registers.
 func (l *latest) copyIDs(ids []op.ID, of []Index) int {

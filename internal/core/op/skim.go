@@ -33,10 +33,10 @@ func skimParts(h Header, parents parentList, rest []byte) (*Op, error) {
 // A Skimmer keeps its memory from one operation to the next. The zero Skimmer is ready for use.
 type Skimmer struct{ sorted []ID }
 
-// Skim is SkimParts for parents in any order. It keeps neither slice, and may reorder the parents.
+// Skim is SkimParts for parents in any order. It keeps neither slice.
 func (s *Skimmer) Skim(h Header, parents []ID, rest []byte) (*Op, error) {
 	s.sorted = slices.Grow(s.sorted[:0], len(parents))[:len(parents)]
-	return skimParts(h, sortWith(s.sorted, parents), slices.Clone(rest))
+	return skimParts(h, sortInto(s.sorted, parents), slices.Clone(rest))
 }
 
 // WithParents returns o with the parents that SkimParts was given, which it keeps.

@@ -3,7 +3,6 @@ package op
 import (
 	"encoding/binary"
 	"slices"
-	"sort"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 )
@@ -52,32 +51,6 @@ func sortInto(sorted, ids []ID) parentList {
 	}
 	slices.SortFunc(sorted, ID.Compare)
 	return listOf(sorted)
-}
-
-// sortWith sorts ids in place if all but the last few ascend, and otherwise into spare, which is as long.
-func sortWith(spare, ids []ID) parentList {
-	const mostLateShare = 8
-	var sum, last uint64
-	ascending := 0
-	for ; ascending < len(ids) && ids[ascending].Word() > last; ascending++ {
-		last = ids[ascending].Word()
-		sum += last
-	}
-	if len(ids)-ascending > len(ids)/mostLateShare {
-		return sortInto(spare, ids)
-	}
-	late := sortInto(spare[:len(ids)-ascending], ids[ascending:])
-	list := parentList{ids, sum + late.sum, late.isAscending}
-	for before := len(late.ids) - 1; before >= 0; before-- {
-		id := &late.ids[before]
-		at := sort.Search(ascending, func(i int) bool { return !less(&ids[i], id) })
-		if at < ascending && ids[at] == *id {
-			list.isAscending = false
-		}
-		copy(ids[at+before+1:], ids[at:ascending])
-		ids[at+before], ascending = *id, at
-	}
-	return list
 }
 
 // sortByTwoBytes fills sorted with ids, in the order of their first two bytes.

@@ -27,26 +27,6 @@ func TestAppendSorted(t *testing.T) {
 	}
 }
 
-func TestIDsThatMostlyAscendAreSortedAndChecked(t *testing.T) {
-	source := rand.NewChaCha8([32]byte{})
-	random := rand.New(source)
-	for range 3000 {
-		ids := make([]ID, random.IntN(200))
-		for i := range ids {
-			source.Read(ids[i][:])
-			if random.IntN(200) == 0 {
-				copy(ids[i][:], ids[random.IntN(i+1)][:8<<random.IntN(3)])
-			}
-		}
-		slices.SortFunc(ids[:len(ids)-random.IntN(len(ids)/6+1)], ID.Compare)
-		want := listOf(slices.SortedFunc(slices.Values(ids), ID.Compare))
-		got := sortWith(make([]ID, len(ids)), ids)
-		if !slices.Equal(got.ids, want.ids) || got.sum != want.sum || got.isAscending != want.isAscending {
-			t.Fatalf("got %v, want %v", got, want)
-		}
-	}
-}
-
 func BenchmarkAppendSorted(b *testing.B) {
 	ids := make([]ID, 4096)
 	for i := range ids {

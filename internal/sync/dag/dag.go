@@ -42,8 +42,7 @@ type Reader interface {
 
 	Entry(i Index) Entry
 	ID(i Index) op.ID
-	// AppendParentIDs appends the ids of some operations, in any order.
-	AppendParentIDs(ids []op.ID, parents []Index) []op.ID
+	AppendIDs(ids []op.ID, of []Index) []op.ID
 	Record(i Index) (history.Record, error)
 	Op(i Index) (*op.Op, error)
 	// Live reports whether the operation at i is not cancelled.

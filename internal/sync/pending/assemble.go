@@ -137,7 +137,7 @@ func (p *Pool) assembleRecord(now time.Time, a *arrival) bool {
 	}
 
 	from := len(p.open.ids)
-	ids := p.History.AppendParentIDs(p.open.ids, a.parents)
+	ids := p.History.AppendIDs(p.open.ids, a.parents)
 	a.assumed = slices.Grow(a.assumed, len(a.unheld))
 	for _, parent := range a.unheld {
 		if parent.Stage == missing.Assembled {

@@ -268,7 +268,7 @@ func (h *History) Entry(i dag.Index) dag.Entry {
 	return dag.Entry{ID: o.ID, Author: e.chain, Seq: o.Seq, Depth: o.Depth, Kind: o.Body.Kind(), Size: len(o.Rest()), Leftover: e.leftover}
 }
 
-func (h *History) AppendParentIDs(ids []op.ID, of []dag.Index) []op.ID {
+func (h *History) AppendIDs(ids []op.ID, of []dag.Index) []op.ID {
 	for _, i := range of {
 		ids = append(ids, h.op(i).ID)
 	}
@@ -291,7 +291,7 @@ func (h *History) Record(i dag.Index) (history.Record, error) {
 }
 
 func (h *History) Op(i dag.Index) (*op.Op, error) {
-	return h.op(i).WithParents(op.AppendSorted(nil, h.AppendParentIDs(nil, h.entries[i-1].parents))), nil
+	return h.op(i).WithParents(op.AppendSorted(nil, h.AppendIDs(nil, h.entries[i-1].parents))), nil
 }
 
 func (h *History) AuthorIn(key op.Key, partition string) (dag.Chain, bool) {
