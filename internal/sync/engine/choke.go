@@ -28,7 +28,7 @@ func (e *Engine) chokeLists(now time.Time) {
 		l.list.MayFeed = l.greeted() && l.permit.member && !l.partial && !seeksMore && !l.feed.IsStrained()
 		l.list.Interleaved = l.list.Behind() < worthReading
 	}
-	anyChoked := e.reader.Choke(now, fetch.Line{Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})
+	anyChoked := e.reader.Choke(now, fetch.Line{Broad: e.uplink.IsBroad(now), Congested: e.uplink.Full(now), Thrifty: e.uplink.Thrifty(now), Narrow: e.isLeaf(now), Queued: e.areMostQueued(now), Short: e.isShort(), Strained: e.strain == Behind})
 	e.uplink.Probing = anyChoked || slices.ContainsFunc(e.visited, func(l *link) bool { return l.list.HasBacklog() && !l.list.Drained() || l.source.Backfilling() })
 	e.uplink.Busy = e.traffic.rate > limit.LeafBusyRate
 	e.pool.Congested = e.uplink.Full(now)

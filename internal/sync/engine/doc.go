@@ -16,7 +16,7 @@
 //  3. The peer announces it on its own links. It pushes the bytes too if the operation has come few
 //     hops, or is in the stripe that a reader has asked for. Those that still lack it pull it from
 //     whichever link answers soonest, and ask another if that one is late (packages missing and
-//     fetch). So it spreads, with no routes and no trees.
+//     fetch). A busy reader learns which two links bring each author first, and then has only those push (package routes).
 //  4. A replica's next save shows the operation, unless that would make too many heads (package
 //     history). The replica's next Credit message acknowledges it.
 //

@@ -28,12 +28,14 @@ const tick = 25 * time.Millisecond
 // Flush returns what to send, which is valid until the next call. It asks queued how many of a
 // link's bytes have yet to be taken by its socket.
 func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
+	e.young.Flushed(now)
 	e.flushedAt, e.deadline = now, time.Time{}
 	e.outputs = append(e.outputs[:0], e.refusals...)
 	e.refusals = nil
 	e.observe(now)
 	e.promptAfter = e.young.LastBefore(now.Add(-limit.ListDelay))
-	e.pushableAfter = e.young.LastBefore(now.Add(-limit.PushAge))
+	e.pushableAfter = e.young.LastBefore(now.Add(-e.young.PushAge()))
+	e.reader.TimelyAfter = e.young.LastBefore(now.Add(-limit.RouteLateness))
 	e.shedWeight()
 	e.chooseTurns(now)
 	e.chokeLists(now)
@@ -44,7 +46,8 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	}
 	e.uplink.Review(now)
 	// A write that is late at a hub is late for all its readers, so a hub has other hubs push it too.
-	e.reader.HearsAuthors = e.young.IsSmallNetwork() && len(e.links) <= limit.StepLinks
+	e.reader.IsHub = len(e.links) > limit.StepLinks
+	e.reader.HearsAuthors = e.young.IsSmallNetwork() && !e.reader.IsHub
 	e.reader.Pull(now)
 	if e.written != 0 {
 		e.chooseLeafPushes(now, e.written)
@@ -149,6 +152,7 @@ func (l *link) fill(now time.Time, queued int) {
 		l.list.AckDelay = limit.HubListDelay
 	}
 	l.sendCredit(now)
+	l.out.set(l.list.AppendRoutes(l.out.bytes))
 	if l.greeted() && !asReader {
 		l.tradeKeepers()
 		l.offerHeads(now)

@@ -94,7 +94,7 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 	case *wire.Pong:
 		l.engine.uplink.OnPong(now, l.share, m.Nonce)
 	case *wire.Follow, *wire.Locate, *wire.Open, *wire.Tips, *wire.Credentials,
-		*wire.Credit, *wire.Pull, *wire.PullFull, *wire.Identify, *wire.WantAncestors, *wire.Probe:
+		*wire.Credit, *wire.Pull, *wire.PullFull, *wire.Identify, *wire.WantAncestors, *wire.Probe, *wire.Routes:
 		return l.fromReader(now, m)
 	case *wire.WantLost, *wire.Lost, *wire.Confirm, *wire.Confirmed:
 		return l.onQuestion(m)

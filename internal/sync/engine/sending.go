@@ -78,6 +78,8 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 		return l.onCredentials(now, m)
 	case *wire.Credit:
 		return l.feed.OnCredit(m)
+	case *wire.Routes:
+		return l.feed.Routes.Apply(m)
 	case *wire.Pull:
 		l.earned += 4 * len(m.Runs)
 		l.pulls, l.pulledAt = l.pullRate(now), now

@@ -29,7 +29,9 @@ func (e *Engine) SetSaturated(isSaturated bool) { e.reader.IsSaturated = isSatur
 
 // SetStepDelay says how much longer than usual an answer takes because of slow steps, at both ends of a link. On a crowded
 // machine every link would otherwise seem to have a queue, and be pushed less, so that half of the operations were pulled.
-func (e *Engine) SetStepDelay(delay time.Duration) { e.uplink.StepDelay = delay }
+func (e *Engine) SetStepDelay(delay time.Duration) {
+	e.uplink.StepDelay, e.reader.StepDelay = delay, delay
+}
 
 // isShort reports whether the replica spares its processor. Under light traffic there is nothing to spare.
 // A hub must be Behind, since it relays mostly to members who depend on it, and would spare little.

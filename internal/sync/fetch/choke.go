@@ -51,6 +51,8 @@ type Line struct {
 	// Congested is set if every link is queueing, so that the device's own line is the limit. More
 	// senders would then bring nothing more, and each trial takes its bytes from the backlog.
 	Congested bool
+	// Broad is set if it has lately carried more than a narrow line could.
+	Broad bool
 	// Thrifty is set if it has no room for second copies of operations.
 	Thrifty bool
 	// Short is set if its processor has time for only a few.

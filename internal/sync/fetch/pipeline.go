@@ -181,6 +181,7 @@ func (l *List) OnPush(m *wire.Push) (Delivery, error) {
 		l.credit.awaited = entry + 1
 	}
 	l.pushed++
+	l.noteCopy(entry, m.Hops)
 	delivery := l.delivery(entry)
 	l.noteFirstCopy(delivery, true)
 	return delivery, nil

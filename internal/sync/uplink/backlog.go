@@ -60,7 +60,7 @@ func (u *Uplink) BacklogRoom(now time.Time, l *Link) int {
 	switch {
 	case l == u.holder:
 		return int(room)
-	case u.Interleaved && u.isBroad(now): // The shared window would leave the last readers in line with nothing for seconds.
+	case u.Interleaved && u.IsBroad(now): // The shared window would leave the last readers in line with nothing for seconds.
 		return int(min(room, max(u.window(now)-u.inFlight, u.ordinaryWindow(now, l)-l.backlogInFlight())))
 	case u.isSpreading(now) && u.isScarce(now):
 		return 0

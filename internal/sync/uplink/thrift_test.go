@@ -17,14 +17,14 @@ func TestOnlyAStandingQueueMakesALinkQueued(t *testing.T) {
 			q.onReceipt(now, delay)
 		}
 	}
-	for range 10 { // Each lost packet makes three receipts late.
-		receipts(3, 2*limit.LinkQueue)
+	for range 10 { // Each lost packet makes three receipts late, and a busy link may lose four in a row.
+		receipts(12, 2*limit.LinkQueue)
 		receipts(1, 0)
 	}
 	if q.Queued(now) {
 		t.Error("lost packets were taken for a queue")
 	}
-	receipts(10, 2*limit.LinkQueue)
+	receipts(int(limit.LinkQueueTime/gap)+1, 2*limit.LinkQueue)
 	if !q.Queued(now) || q.Queued(now.Add(limit.QueuedRest)) {
 		t.Error("a queue was missed, or is never forgotten")
 	}

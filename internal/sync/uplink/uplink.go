@@ -184,9 +184,9 @@ func (u *Uplink) Received(now time.Time, bytes int) { u.received.add(now, int64(
 
 func (u *Uplink) isFast(now time.Time) bool { return u.delivered.rate(now) >= limit.NarrowBytes }
 
-// isBroad reports whether the line carries too much, either way, for the device to be a leaf. Loss
+// IsBroad reports whether the line carries too much, either way, for the device to be a leaf. Loss
 // can make every link queue on a broad line, and a device then needs all the links that it has.
-func (u *Uplink) isBroad(now time.Time) bool {
+func (u *Uplink) IsBroad(now time.Time) bool {
 	return u.isFast(now) || u.received.rate(now) >= limit.NarrowBytes
 }
 
@@ -213,7 +213,7 @@ func (u *Uplink) watchQueue(now time.Time) {
 	if !trickling {
 		return
 	}
-	if u.isBroad(now) {
+	if u.IsBroad(now) {
 		u.beThrifty(now, limit.ThriftyTime)
 		return
 	}
@@ -265,7 +265,7 @@ func (u *Uplink) Pinged(now time.Time, l *Link, nonce uint32) {
 // promptWithin is how soon a link's receipt must come to show that the uplink has no queue. A link that has been
 // quiet overrates its round trip by the steps at both ends, which would hide the queue of a busy phone for seconds.
 func (u *Uplink) promptWithin(now time.Time, l *Link) time.Duration {
-	if !u.Busy || u.isBroad(now) {
+	if !u.Busy || u.IsBroad(now) {
 		return l.quickest + limit.UplinkQueue
 	}
 	nearest := l.quickest
@@ -298,7 +298,7 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 	u.delivered.add(now, answered.covers-l.received)
 	u.slowStart(now, min(answered.covers-l.received, l.backlogInFlight()))
 	l.received = answered.covers
-	if u.isBroad(now) {
+	if u.IsBroad(now) {
 		u.narrowTill = time.Time{}
 	}
 	for _, r := range l.unanswered[:at+1] {

@@ -101,6 +101,7 @@ var makers = [tagLimit]func() Message{
 	tagInquiry:       fresh[Inquiry],
 	tagUnwanted:      fresh[Unwanted],
 	tagLastWrites:    fresh[LastWrites],
+	tagRoutes:        fresh[Routes],
 }
 
 func fresh[T any, M interface {
