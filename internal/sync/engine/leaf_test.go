@@ -209,18 +209,21 @@ func TestAStrainedReplicaReadsFewListsButThoseOfItsDependents(t *testing.T) {
 // strainedOps is how many operations are written while runStrained counts.
 const strainedOps = 2500
 
+// mostNeglectfulPushes is more than the one dependent can take, which is a copy of each.
+const mostNeglectfulPushes = strainedOps * 3 / 2
+
 func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndGoesOnRelaying(t *testing.T) {
 	busy, pushes, duplicates := runStrained(t, engine.Short, false)
-	if pushes < 2*strainedOps {
+	if pushes <= mostNeglectfulPushes {
 		t.Errorf("it has pushed only %d records", pushes)
 	}
-	atMost(t, "second copies", duplicates, 2*strainedOps)
+	atMost(t, "second copies", duplicates, strainedOps*7/4)
 	atMost(t, "choked lists", busy.Metric("choked_links"), 0)
 }
 
 func TestAReplicaThatIsBehindRelaysOnlyToItsDependents(t *testing.T) {
 	_, pushes, _ := runStrained(t, engine.Behind, true)
-	atMost(t, "pushes", pushes, strainedOps*3/2)
+	atMost(t, "pushes", pushes, mostNeglectfulPushes)
 }
 
 // runStrained has one replica of a busy network say that it is strained. It checks the delay to that replica and to its peers.
