@@ -36,6 +36,8 @@ const (
 const (
 	noteValues  = 8
 	largestData = 8000
+	// hasRole is set in the size of a handle that a role's id follows.
+	hasRole = 1 << 31
 )
 
 // A Handle names an erasable value.
@@ -43,6 +45,7 @@ type Handle struct {
 	hash [32]byte
 	tag  [8]byte
 	size uint32
+	role string // the id of a confidential value's role, or empty
 }
 
 // ParseHandle reads a handle that a replica gave.
@@ -52,10 +55,22 @@ func ParseHandle(text string) (h Handle) {
 	hex.Decode(h.tag[:], []byte(fields[2]))
 	size, _ := strconv.Atoi(fields[3])
 	h.size = uint32(size)
+	if len(fields) > 4 {
+		role, _ := hex.DecodeString(fields[4])
+		h.role = string(role)
+	}
 	return h
 }
 
-func (h Handle) String() string { return fmt.Sprintf("tv1.%x.%x.%d", h.hash, h.tag, h.size) }
+func (h Handle) String() string {
+	return strings.TrimSuffix(fmt.Sprintf("tv1.%x.%x.%d.%x", h.hash, h.tag, h.size, h.role), ".")
+}
+
+// WithRoleOf is the handle with another's role, which may be none.
+func (h Handle) WithRoleOf(other Handle) Handle {
+	h.role = other.role
+	return h
+}
 
 // In is the handle that the value would have in another group.
 func (h Handle) In(group string) Handle {
@@ -65,7 +80,11 @@ func (h Handle) In(group string) Handle {
 }
 
 func (h Handle) appendTo(b []byte) []byte {
-	return binary.BigEndian.AppendUint32(append(append(b, h.hash[:]...), h.tag[:]...), h.size)
+	size := h.size
+	if h.role != "" {
+		size |= hasRole
+	}
+	return append(binary.BigEndian.AppendUint32(append(append(b, h.hash[:]...), h.tag[:]...), size), h.role...)
 }
 
 type valueNote struct {
@@ -162,7 +181,10 @@ func (t *Trader) hear(l *link, note wire.Reader) {
 
 // hearHandle reads a handle, and claims the value if that is new.
 func (t *Trader) hearHandle(l *link, note *wire.Reader) {
-	h := Handle{note.ID(), [8]byte(note.Take(8)), binary.BigEndian.Uint32(note.Take(4))}
+	h := Handle{note.ID(), [8]byte(note.Take(8)), binary.BigEndian.Uint32(note.Take(4)), ""}
+	if h.size&hasRole != 0 {
+		h.size, h.role = h.size&^hasRole, string(note.Take(16))
+	}
 	if h != (Handle{}) && !t.heardOf[h] {
 		t.heardOf[h] = true
 		l.sendValue(valueNote{kind: valueHave, handle: h})
@@ -193,6 +215,11 @@ const (
 // Say has the trader give one reason from now on.
 func (t *Trader) Say(d Dismissal) {
 	t.link.locked(func() { t.dismissal = d })
+}
+
+// SendOnErrand asks the replica to fetch a value from its own peers.
+func (t *Trader) SendOnErrand(h Handle) {
+	t.link.locked(func() { t.link.sendValue(valueNote{kind: valueFetch, handle: h}) })
 }
 
 // Get offers a value in a group, and then asks for the start of its body. It gives no bytes if the replica refuses.
