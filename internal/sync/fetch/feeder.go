@@ -80,8 +80,12 @@ func (r *Reader) chooseFeeder(now time.Time, last *List) *List {
 
 // canFeed goes by what the sender has yet to list. What it has listed may be waiting for this replica's processor.
 func (l *List) canFeed(now time.Time) bool {
-	return l.MayFeed && l.view != nil && l.levelled && l.backlog <= limit.LiveEntries && !l.Paused && !l.Doubted(now)
+	isLive := l.view != nil && l.levelled && l.backlog <= limit.LiveEntries
+	return l.MayFeed && isLive && l.listsMost() && !l.Paused && !l.Doubted(now)
 }
+
+// listsMost reports whether half of what the replica has lately admitted was on the list.
+func (l *List) listsMost() bool { return 2*l.rate.entries >= l.reader.total.ops }
 
 // judgeFeeder ends a deal.
 func (r *Reader) judgeFeeder(now time.Time, feeder *List) {
@@ -128,7 +132,9 @@ func (l *List) awaitsFeeder() bool { return l.reader.feeder != nil && l.pushes.S
 // processor, a pull from elsewhere would only come out of order. But the feeder must be bringing what the standby lists.
 func (l *List) feederGrace(now time.Time) time.Duration {
 	r := l.reader
-	if r.IsSaturated && 2*l.rate.entries >= r.total.ops && !r.feeder.isStuck(now) {
+	head := r.feeder.HeadOp()
+	hasCome := head != nil && (head.Stage != missing.Lacking || head.Queued > 0)
+	if r.IsSaturated && hasCome && l.listsMost() {
 		return limit.FeederGrace + r.feeder.Lag(now)
 	}
 	return limit.FeederGrace
