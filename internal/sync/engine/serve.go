@@ -181,6 +181,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	}
 	manner := feed.Manner{Leaf: l.isLeafTo(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	manner.Feeder = l.list.IsFeeder()
+	manner.MayPush = manner.MayPush || l.feed.IsFeeding() // All that follows a gap in that stream would wait for a pull.
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.restsOnStandby(now) {
 		return
 	}
