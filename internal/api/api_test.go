@@ -68,6 +68,23 @@ func TestOnlyATokenGetsTheMetricsThatNameKeys(t *testing.T) {
 	if namesKey("") || namesKey("wrong") {
 		t.Error("the metrics name a key to a caller with no token")
 	}
+	if _, metrics := apitest.Send(a.Request("GET /metrics", "")); !strings.Contains(string(metrics), `{key="`+b.Key[:12]+`"`) {
+		t.Error("the key has no label of its own")
+	}
+}
+
+func TestStreamsAskAProxyNotToBuffer(t *testing.T) {
+	a := apitest.Found(t)
+	for call, body := range map[string]string{"POST /v1/subscribe": `{"sql": "SELECT 1"}`, "GET /v1/changes": ""} {
+		answer, err := http.DefaultClient.Do(a.Request(call, body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer.Body.Close()
+		if answer.StatusCode != http.StatusOK || answer.Header.Get("X-Accel-Buffering") != "no" {
+			t.Errorf("%s gave %s, with the headers %v", call, answer.Status, answer.Header)
+		}
+	}
 }
 
 func TestValuesKeepTheirTypes(t *testing.T) {

@@ -43,7 +43,7 @@ func TestScripts(t *testing.T) { runScripts(t, "testdata", nil) }
 func runScripts(t *testing.T, dir string, variables map[string]string) {
 	testscript.Run(t, testscript.Params{
 		Dir:  dir,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "decay": decay, "expand": expand, "now": now, "serving": serving, "until": until},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "decay": decay, "expand": expand, "now": now, "serving": serving, "shorten": shorten, "until": until},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("LASTING_PORT", lastingPort())
 			for _, name := range []string{"TIDEWATCH_LISTEN", "GORACE"} {
@@ -65,6 +65,12 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("nothing matches %s", args[1])
 	}
 	ts.Setenv(args[0], found[1])
+}
+
+// shorten copies a file, but for its last bytes.
+func shorten(ts *testscript.TestScript, _ bool, args []string) {
+	contents := ts.ReadFile(args[0])
+	ts.Check(os.WriteFile(ts.MkAbs(args[1]), []byte(contents[:len(contents)-20]), 0o600))
 }
 
 func decay(ts *testscript.TestScript, _ bool, args []string) {
