@@ -21,6 +21,8 @@ type conn struct {
 	failed bool
 	// abandoned is shared by the pool. It says that a transaction was rolled back without anyone being told.
 	abandoned *atomic.Bool
+	// held has statements of the open transaction that have not run yet: see gorm.go.
+	held []string
 }
 
 var _ interface {
@@ -68,8 +70,8 @@ func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue, 
 	}
 	defer c.reportSaved(ctx, c.session.Commits())
 	for _, statement := range statements {
-		if result, err = c.runWhenReady(ctx, statement, arguments(named)); err != nil {
-			return result, err
+		if result, err = c.runOrHold(ctx, statement, arguments(named)); err != nil {
+			return result, withExtendedCode(err)
 		}
 	}
 	if !wasOpen && c.session.InTransaction() && !isKept() {

@@ -1169,6 +1169,7 @@ A † marks a fix that has had no independent check yet.
 - [screens-spoil-entries](screens-spoil-entries.md): seven faults on the screens spoiled what was entered †
 - [below-zero-made-up-twice](below-zero-made-up-twice.md): two offline phones each made up one count below zero †
 - [csv-trial-ignores-allowance](csv-trial-ignores-allowance.md): a CSV file passed its trial though the device could not pay for all of it †
+- [gorm-cannot-drop-column](gorm-cannot-drop-column.md): GORM's `DropColumn` was refused, and its `TranslateError` translated nothing †
 - [large-database-cannot-list-conflicts](large-database-cannot-list-conflicts.md): the list of conflicts timed out after 300,000 removals †
 - [second-migration-fails-text](second-migration-fails-text.md): an older trigger fails if two founders each make its table anew, and one then changes that again
 - [second-settlement-counts-twice](second-settlement-counts-twice.md): a second settlement moved a delivery behind the recount that included it

@@ -12,7 +12,7 @@
 
 **Rejected.** Taking a transaction that copies, drops and renames for no change. It would have to compare every row, and a mistake there would discard a table.
 
-**Cost.** None. Two related faults [are open](../gorm-cannot-drop-column.md).
+**Cost.** None. Two related faults [were fixed later](gorm-cannot-drop-column.md).
 
 **Test.** `TestAnUnchangedDecimalColumnPassesTheSecondMigration` in e2e/gorm.
 
