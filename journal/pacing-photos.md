@@ -72,3 +72,21 @@ These are twelve runs with `--seconds 480`, on a busy x86 server, with the folde
 | p99 of other writes, beside photos | 437 ms | 399 to 466 |
 
 On a server's disk, values [delay other writes just as little](last-copies-of-values.md#do-values-delay-writes). A phone's slower flash has not been measured.
+
+## A peer that is short of processor time
+
+The outside check saw large values crawl over loopback, at 130 to 430 kB a second, three times and always on an overloaded machine. A process that waits for a core answers late, and the pace took that for a queue.
+But a slice that came within some time proves that the path carries so much in that time. The rate now stays above half of the best such proof of the last 3 s. On a phone's path that is about the least rate anyway.
+
+| | before | with the floor |
+| --- | --- | --- |
+| a model in which the peer runs for 4 ms between pauses of up to 100 ms | 6 kB/s | 16 MB/s |
+| 32 MB between two processes that share two cores with 20 busy loops | 11.9 and 12.3 s | 8.5 and 7.3 s |
+| the same with 60 loops | 28.8 s | 19.6 s |
+| the same with none | 1.8 s | 1.2 s |
+| 3 MB on the simulated phone's link, and the p99 of its queue | 38.1 s, 35 ms | the same |
+
+With 20 loops the sender now needs 0.9 s of processor time and gets a tenth of a core, so the pace is no longer the limit. Busy loops did not bring about the check's own crawl, so only the model shows the cure of that.
+
+- **The floor at first left a slowed path idle,** at 40% of its rate. The pace forgot an old least delay only at the least rate, which it no longer reached. It now does so at any rate that the late slice itself has proved.
+- **Letting 64 KB wait in the sender's link** took the 20 loops to 5.8 s in one run. It was not kept, since a write would wait behind those bytes.

@@ -19,16 +19,24 @@ const (
 	lateInARow = 3
 	// leastRound is the least time between two rises of the rate.
 	leastRound = 5 * time.Millisecond
+	// proofTime is how long one quick answer is taken to show what the path can carry.
+	proofTime = 3 * time.Second
 )
 
 // A pace spaces a link's requests so that values use only the capacity that operations leave. It watches the delay, as
 // LEDBAT (RFC 6817) does, since a socket hides the queues beyond it. If several answers in a row come late, a
 // queue stands somewhere, and the rate falls. Otherwise the rate rises with each round trip. The zero pace is that of a new link.
+//
+// Answers are late too when either end is short of processor time. But a slice that came within some time proves that the path
+// carries that much in that time, so the rate does not fall below half of what a recent slice has proved.
 type pace struct {
 	// rate is zero until it first changes.
 	rate float64
 	// ceiling is the rate at which a queue was last seen, or zero. The rate rises slowly near it, and steeply elsewhere.
 	ceiling float64
+	// proved is the highest rate that a slice has proved of late, and provedAt is when that slice came.
+	proved   float64
+	provedAt time.Time
 	// nextAt is when the next request may be sent.
 	nextAt time.Time
 	// inFlight is the bytes that have been asked for, and not answered.
@@ -74,6 +82,12 @@ func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
 	if p.baseDelay == 0 || delay < p.baseDelay {
 		p.baseDelay, p.baseLength = delay, length
 	}
+	proved := float64(length) / delay.Seconds()
+	if proved > p.proved || cameAt.Sub(p.provedAt) > proofTime {
+		p.proved, p.provedAt = proved, cameAt
+	}
+	// A rate below what this very slice has proved can have built no queue.
+	isHarmless := rate == leastRate || rate < proved
 	timeOf := func(bytes int) time.Duration { return time.Duration(float64(bytes) / rate * float64(time.Second)) }
 	isLate := delay > p.baseDelay+timeOf(max(length-p.baseLength, 0))+queueTime
 	// Behind a lost packet each answer is less late than the one before. In a queue that the rate has built, it is not.
@@ -84,7 +98,7 @@ func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
 		p.late++
 	}
 	switch lasted := cameAt.Sub(p.changedAt); {
-	case p.late == lateInARow && rate == leastRate: // The delay is not ours, so the path has changed.
+	case p.late == lateInARow && isHarmless: // The delay is not ours, so the path has changed.
 		p.baseDelay, p.baseLength, p.ceiling, p.late = delay, length, 0, 0
 	case p.late == lateInARow:
 		if p.changedAt.After(p.cutAt) { // A second cut in a row only drains the queue.
@@ -101,7 +115,7 @@ func (p *pace) answered(sentAt, cameAt time.Time, length int, isGiven bool) {
 	default:
 		rate *= 1.2
 	}
-	p.rate, p.changedAt, p.bytes = min(max(rate, leastRate), mostRate), cameAt, 0
+	p.rate, p.changedAt, p.bytes = min(max(rate, leastRate, p.proved/2), mostRate), cameAt, 0
 }
 
 const (
