@@ -45,18 +45,19 @@ UNDO
 END;
 
 -- A share is spent offline. Its holder and its size are in its key, so every replica enforces the bound.
+-- A holder may have several devices, which could each spend all of it while apart. So only the one that it names does.
 CREATE TABLE shares (
-  org TEXT, holder TEXT, id TEXT, item TEXT, size INTEGER,
+  org TEXT, holder TEXT, id TEXT, item TEXT, size INTEGER, device TEXT NOT NULL,
   used INTEGER NOT NULL DEFAULT 0 CHECK (used BETWEEN 0 AND size),
   PRIMARY KEY (org, holder, id, item, size)
 ) PARTITION BY (org) DECIDED BY decider;
 CREATE POLICY spend ON shares FOR UPDATE OF used USING (holder = author() AND has_role('volunteer', org));
 
-CREATE PROCEDURE take_share (item TEXT, n INTEGER) FOR volunteer BEGIN
+CREATE PROCEDURE take_share (item TEXT, n INTEGER, device TEXT) FOR volunteer BEGIN
   SELECT RAISE(ABORT, 'bad amount') WHERE :n < 1;
   SELECT RAISE(ABORT, 'too few') WHERE NOT EXISTS (SELECT 1 FROM stock WHERE org = :org AND item = :item AND free >= :n);
   UPDATE stock SET free = free - :n WHERE org = :org AND item = :item;
-  INSERT INTO shares VALUES (:org, :caller, :call, :item, :n, 0);
+  INSERT INTO shares VALUES (:org, :caller, :call, :item, :n, :device, 0);
 END;
 
 -- The holder marks the whole share as used, and calls this in the same transaction.

@@ -86,12 +86,19 @@ func TestStockIsNeverOverdrawnAndAShareIsSpentOffline(t *testing.T) {
 		wantCounts(t, counts, map[string]int{"confirmed": 33, "refused: too few": 67})
 
 		w.want("confirmed", w.carla, "deliver", args{"item": "water", "n": 49})
-		share := w.want("confirmed", w.vera, "take_share", args{"item": "water", "n": 30})
-		w.want("refused: too few", w.sam, "take_share", args{"item": "water", "n": 30})
+		phone := w.vera.Key().String()
+		share := w.want("confirmed", w.vera, "take_share", args{"item": "water", "n": 30, "device": phone})
+		w.want("refused: too few", w.sam, "take_share", args{"item": "water", "n": 30, "device": w.sam.Key().String()})
+		laptop := w.enrolAs(w.carla, tidewatch.Grant{Role: "volunteer", Scope: "north", Replaces: w.vera.Key()})
+		w.await(laptop, "[[1]]", `SELECT count(*) FROM shares WHERE holder = author()`)
 		w.split(w.vera)
-		const spend = `UPDATE shares SET used = used + ? WHERE org = 'north' AND holder = author() AND id = ?`
-		must(w.vera.Exec(t.Context(), spend, 12, share.ID))
-		acceptance.WantCode(t, tidewatch.ErrConstraint, second(w.vera.Exec(t.Context(), spend, 19, share.ID)))
+		const spend = `UPDATE shares SET used = used + ? WHERE org = 'north' AND holder = author() AND id = ? AND device = ?`
+		must(w.vera.Exec(t.Context(), spend, 12, share.ID, phone))
+		if must(laptop.Exec(t.Context(), spend, 30, share.ID, laptop.Key().String())).RowsAffected > 0 {
+			t.Error("the holder's other device has spent the share too")
+		}
+		wantError(t, tidewatch.ErrConstraint, "only a procedure", second(laptop.Exec(t.Context(), `UPDATE shares SET device = ?`, laptop.Key().String())))
+		acceptance.WantCode(t, tidewatch.ErrConstraint, second(w.vera.Exec(t.Context(), spend, 19, share.ID, phone)))
 		wantError(t, tidewatch.ErrConstraint, "only a procedure", second(w.vera.Exec(t.Context(), `UPDATE shares SET size = 99`)))
 		acceptance.WantCode(t, tidewatch.ErrForbidden, second(w.sam.Exec(t.Context(), `UPDATE shares SET used = 1`)))
 

@@ -89,7 +89,7 @@ func TestARevokedCallersCallsAreUndoneOnce(t *testing.T) {
 		w := newTown(t)
 		w.want("confirmed", w.carla, "deliver", args{"item": "water", "n": 100})
 		w.want("confirmed", w.vera, "take", args{"item": "water", "n": 90})
-		w.want("confirmed", w.vera, "take_share", args{"item": "water", "n": 4}) // which has no UNDO
+		w.want("confirmed", w.vera, "take_share", args{"item": "water", "n": 4, "device": w.vera.Key().String()}) // which has no UNDO
 		w.want("refused: too few", w.vera, "take", args{"item": "water", "n": 90})
 		wantCounts(t, w.race([]*device{w.vera}, 20, "claim", func(i int) args { return args{"task": i} }), map[string]int{"confirmed": 20})
 		w.settle()
