@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/decide"
@@ -77,6 +78,14 @@ func (d deciding) stageSeries(ctx context.Context, now time.Time, latest *replic
 		})
 		return err
 	})
+}
+
+func (d deciding) warnOfUnseating(ctx context.Context, effect *apitype.Effect) error {
+	warning, err := d.Decisions.WarnOfUnseating(ctx, effect.Grants)
+	if warning != "" {
+		addWarning(&effect.Warning, warning)
+	}
+	return err
 }
 
 func (d deciding) Attend() (done func()) {

@@ -101,7 +101,7 @@ func Expelled(own op.Key, waiting, refused int) apitype.Alert {
 // Halted is the alert for this device while a group gets no answers in which it decides, witnesses or has made the appointment.
 func Halted(own op.Key, group, reason string) apitype.Alert {
 	return apitype.Alert{
-		Kind: HaltedGroup, Key: own, Message: fmt.Sprintf("has a part in deciding %q, whose calls stay pending, since %s", group, reason),
+		Kind: HaltedGroup, Key: own, Message: fmt.Sprintf("has a part in deciding %q, whose calls stay pending, since %s. Tell a superior", group, reason),
 		Command: "tidewatch appoint GROUP --decider DEVICE --witness DEVICE",
 	}
 }

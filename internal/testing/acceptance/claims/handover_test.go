@@ -350,3 +350,28 @@ func TestWhoMayAppointAndBeAppointed(t *testing.T) {
 		acceptance.WantCode(t, tidewatch.ErrForbidden, second(w.tryAppoint(w.carla, w.carla, w.office, true)))
 	})
 }
+
+func TestADryRunWarnsOfUnseatingADeciderOrAWitness(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.settle()
+		warning := func(by *device, r tidewatch.Revocation) string {
+			return must(by.DryRun(t.Context(), tidewatch.Action{Revoke: &r})).Warning
+		}
+		for want, got := range map[string]string{
+			`unseats the decider of "north",`:                            warning(w.lead, tidewatch.Revocation{Key: w.desk.Key(), KeepAll: true}),
+			`unseats the witness of "north",`:                            warning(w.lead, tidewatch.Revocation{Key: w.office.Key(), KeepAll: true}),
+			`unseats the decider of "north" and the witness of "north",`: warning(w.founder, tidewatch.Revocation{Key: w.lead.Key(), KeepNone: true}),
+		} {
+			if !strings.Contains(got, want) {
+				t.Errorf("the warning is %q, and should have %q", got, want)
+			}
+		}
+		w.appoint(w.lead, w.office, w.carla)
+		for _, gone := range []*device{w.desk, w.vera} {
+			if got := warning(w.lead, tidewatch.Revocation{Key: gone.Key(), KeepAll: true}); got != "" {
+				t.Errorf("a device with no seat has the warning %q", got)
+			}
+		}
+	})
+}
