@@ -162,7 +162,6 @@ func (b *Batch) findPoints() bool {
 			b.unsolved = append(b.unsolved, &s.nonce)
 		}
 	}
-	keyRoots.warm(b.signers)
 	for i := range b.signers {
 		s := &b.signers[i]
 		if !b.isLarge() {

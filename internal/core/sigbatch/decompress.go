@@ -6,8 +6,6 @@ import (
 	"sync"
 
 	fp "github.com/cloudflare/circl/math/fp25519"
-
-	"tidewatch.example/tidewatch/internal/core/flat"
 )
 
 // A compressed point is given by its y and the lowest bit of its x. On the curve, x² = u/v.
@@ -128,24 +126,15 @@ type rootCache struct {
 // keyRoots serves the whole process.
 var keyRoots rootCache
 
-func (r *rootCache) setOf(key *[32]byte) *[4]fp.Elt {
-	return &r.sets[int(binary.LittleEndian.Uint16(key[:]))%len(r.sets)]
-}
-
-// warm warms the sets of some signers' keys: see package flat.
-func (r *rootCache) warm(signers []signer) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i := range signers {
-		flat.Touch(r.setOf(&signers[i].encoded))
-	}
+func (r *rootCache) setOf(key *compressed) *[4]fp.Elt {
+	return &r.sets[int(binary.LittleEndian.Uint16(key.y[:]))%len(r.sets)]
 }
 
 // find reports whether the key is usable and cached, and if so gives it its x. The points that share
 // an x² differ only by their sign and by a point of order 2, so all have a small order or none has.
 func (r *rootCache) find(key *compressed) bool {
 	r.mu.Lock()
-	set := *r.setOf((*[32]byte)(&key.y))
+	set := *r.setOf(key)
 	r.mu.Unlock()
 	for i := range set {
 		if isEmpty := set[i] == (fp.Elt{}); !isEmpty && key.takeRoot(&set[i]) {
@@ -158,7 +147,7 @@ func (r *rootCache) find(key *compressed) bool {
 func (r *rootCache) add(key *compressed) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	set := r.setOf((*[32]byte)(&key.y))
+	set := r.setOf(key)
 	copy(set[1:], set[:])
 	set[0] = key.x
 }

@@ -52,20 +52,6 @@ func (c *rowCache) find(key string) (_ *cachedRow, state []byte) {
 	return r, c.young.read(r.state)
 }
 
-// warmedRows is how many rows are warmed at once.
-const warmedRows = 16
-
-// warm warms what find and load will read for the first of some rows: see package flat.
-func (c *rowCache) warm(rows []touch) {
-	var room [warmedRows]uint32
-	tags := room[:min(len(rows), warmedRows)]
-	for i := range tags {
-		tags[i] = tagOf(rows[i].key)
-	}
-	c.young.warm(tags)
-	c.old.warm(tags)
-}
-
 // get reads a row's state, and caches it.
 func (c *rowCache) get(key string) (*cachedRow, []byte) {
 	r, _ := c.find(key)

@@ -76,30 +76,6 @@ func (g *segment) find(key string) *cachedRow {
 	return nil
 }
 
-// warm warms the rows that are most likely to have some tags.
-func (g *segment) warm(tags []uint32) {
-	if g.count == 0 {
-		return
-	}
-	mask := uint32(len(g.index) - 1)
-	for _, tag := range tags {
-		flat.Touch(&g.index[tag&mask])
-	}
-	found := make([]*cachedRow, 0, warmedRows)
-	for _, tag := range tags {
-		if slot := g.index[tag&mask]; slot.tag == tag && slot.row != 0 {
-			found = append(found, g.row(slot.row-1))
-		}
-	}
-	for _, r := range found {
-		flat.Touch(r)
-	}
-	for _, r := range found {
-		flat.TouchSlice(g.read(r.key))
-		flat.TouchSlice(g.read(r.state))
-	}
-}
-
 // add returns a key's row, which it makes if there is none.
 func (g *segment) add(key string, hash lsm.Hash, state []byte) *cachedRow {
 	if r := g.find(key); r != nil {
