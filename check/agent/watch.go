@@ -33,24 +33,27 @@ func (a *Agent) followChanges(s *session) {
 func (a *Agent) followQuery(s *session) {
 	begin := a.Record.Now()
 	var rows []app.Row
+	var texts []string   // of rows
 	var digests []uint32 // of rows
 	events := 0
 	s.API.Subscribe(s, map[string]any{"sql": app.Query(app.Diary)}, func(name string, result replica.Result) {
 		event := record.Event{Kind: record.Live, Epoch: s.epoch, Begin: begin, End: a.Record.Now(), Position: result.Position, Count: events}
 		if name == "rows" {
-			rows, digests = nil, nil
+			rows, texts, digests = nil, nil, nil
 		}
 		for _, row := range app.AsRows(result.Removed) {
-			i := slices.Index(digests, row.Digest())
+			i := slices.Index(texts, row.String()) // Two different rows may have one digest.
 			if i < 0 {
 				event.Digest++ // The client never had this row, so spoil the digest.
 				continue
 			}
 			rows = slices.Delete(rows, i, i+1)
+			texts = slices.Delete(texts, i, i+1)
 			digests = slices.Delete(digests, i, i+1)
 		}
 		for _, row := range app.AsRows(slices.Concat(result.Rows, result.Added)) {
 			rows = append(rows, row)
+			texts = append(texts, row.String())
 			digests = append(digests, row.Digest())
 		}
 		for _, digest := range digests {
