@@ -65,6 +65,7 @@ const (
 	tagInquiry
 	tagUnwanted
 	tagLastWrites
+	tagRoutes
 )
 
 // The protocol's limits.
@@ -78,6 +79,7 @@ const (
 	maxDistance        = 63_488
 	ancestorsBytes     = 256 << 10
 	largestSizeClass   = 13
+	originSize         = 3
 )
 
 // everyPush ends a Credit that asks for every young operation to be pushed.
@@ -85,7 +87,7 @@ const everyPush = 128<<8 | 128
 
 // layouts has the fields of each message, a letter for each. Brackets hold the fields of a list's items.
 //
-//	1 byte   4 u32   8 u64   u uint or int   b bytes   i id   n name or entry   s scope
+//	1 byte   4 u32   8 u64   u uint or int   b bytes   i id   n name or entry   s scope   r routes
 var layouts = map[byte]string{
 	tagHello:         "b",
 	tagPing:          "4",
@@ -136,6 +138,7 @@ var layouts = map[byte]string{
 	tagKeepers:       "1[i]ii",
 	tagInquiry:       "s",
 	tagUnwanted:      "u",
+	tagRoutes:        "r",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.
@@ -176,6 +179,11 @@ func walk(r *wire.Reader, layout string, visit func(ShortName)) {
 		case 's':
 			for n := r.Uint(); n > 1 && !r.Failed; n-- {
 				r.Text()
+			}
+		case 'r':
+			for n := r.Uint() / 2; n > 0 && !r.Failed; n-- {
+				r.Take(originSize)
+				r.Uint()
 			}
 		case '[':
 			item := bracketed(layout[i:])

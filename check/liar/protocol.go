@@ -250,6 +250,11 @@ func (s *attempt) randomFields(b wire.Buffer, layout string) wire.Buffer {
 			b = appendName(b, name, style{withIDs: s.Rand.IntN(2) == 0}.idInName(id), 0)
 		case 's':
 			b = append(b, []wire.Buffer{{0}, {1}, wire.Buffer{2}.Text(s.org)}[s.Rand.IntN(3)]...)
+		case 'r':
+			b = b.Uint(number)
+			for range min(number/2, 4) {
+				b = append(b, id[:originSize]...).Count(s.Rand.IntN(4))
+			}
 		case '[':
 			item, _, _ := strings.Cut(layout[i+1:], "]")
 			n := s.Rand.IntN(4)
