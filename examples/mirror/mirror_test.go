@@ -220,6 +220,7 @@ func TestEveryValueArrivesExactly(t *testing.T) {
 	const insert = `INSERT INTO "Odd ""things""" VALUES (?, x'00ff', ?, ?, ?)`
 	must(0, hub.write(insert, "a", int64(-1<<63), 5e-324, "2027-01-10"))
 	must(0, hub.write(insert, "", int64(1<<63-1), 0.1, 2.5))
+	must(0, hub.write(insert, "\\N\t\r\n\\.\n", 0, nil, "\t"))
 	must(0, hub.write(insert, `é \ ' " {NULL}`, nil, 1.7976931348623157e308, map[string]string{"blob": "AQ=="}))
 	launch(t, hub.mirrorTo(p))
 	want := func(rows string) {
@@ -234,7 +235,7 @@ func TestEveryValueArrivesExactly(t *testing.T) {
 			})
 		})
 	}
-	rest := "|\\x00ff|9223372036854775807|0.1|2.5\n" + `é \ ' " {NULL}|\x00ff|1.7976931348623157e+308|{"blob": "AQ=="}`
+	rest := "\\N\t\r\n\\.\n|\\x00ff|0|\"\\t\"\n" + "|\\x00ff|9223372036854775807|0.1|2.5\n" + `é \ ' " {NULL}|\x00ff|1.7976931348623157e+308|{"blob": "AQ=="}`
 	want("a|\\x00ff|-9223372036854775808|5e-324|\"2027-01-10\"\n" + rest)
 	must(0, hub.write(`DELETE FROM "Odd ""things""" WHERE i < 0`))
 	want(rest)

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"strings"
 )
 
 // postgresTypes maps the stream's types. A column of the type ANY, such as a DATETIME or a BOOLEAN, may hold values of several types.
@@ -19,12 +21,39 @@ func (c column) literal(value json.RawMessage) (*string, error) {
 		var wrapped struct{ Blob []byte }
 		err = json.Unmarshal(value, &wrapped)
 		text = `\x` + hex.EncodeToString(wrapped.Blob)
+	case c.Type == "TEXT" && !bytes.ContainsRune(value, '\\'):
+		text = string(value[1 : len(value)-1])
 	case c.Type == "TEXT":
 		err = json.Unmarshal(value, &text)
 	default:
 		text = string(value)
 	}
 	return &text, err
+}
+
+var copyEscapes = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
+
+// forCopy spells rows in COPY's text format.
+func forCopy(columns []column, rows [][]json.RawMessage) (*bytes.Buffer, error) {
+	var text bytes.Buffer
+	for _, row := range rows {
+		for i, c := range columns {
+			literal, err := c.literal(row[i])
+			if err != nil {
+				return nil, err
+			}
+			if i > 0 {
+				text.WriteByte('\t')
+			}
+			if literal == nil {
+				text.WriteString(`\N`)
+			} else {
+				text.WriteString(copyEscapes.Replace(*literal))
+			}
+		}
+		text.WriteByte('\n')
+	}
+	return &text, nil
 }
 
 // byColumn turns rows into one array of literals for each column.

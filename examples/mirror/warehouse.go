@@ -22,6 +22,8 @@ var errUnfit = errors.New("this cannot be mirrored")
 type warehouse struct {
 	conn   *pgx.Conn
 	schema string
+	// emptied has the tables that have been created since the last mark. No row comes twice between marks, so theirs can go in by COPY.
+	emptied map[string]bool
 }
 
 // The app cannot have tables of these names.
@@ -35,7 +37,7 @@ func openWarehouse(ctx context.Context, config *pgx.ConnConfig, schema string) (
 	if err != nil {
 		return nil, err
 	}
-	w := &warehouse{conn, schema}
+	w := &warehouse{conn, schema, map[string]bool{}}
 	if err := w.prepare(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
@@ -98,13 +100,14 @@ func (w *warehouse) apply(ctx context.Context, e event) (err error) {
 	case "drop":
 		err = w.exec(ctx, `UPDATE `+w.name(shapesTable)+` SET is_dropped = true WHERE name = $1`, e.Table.Name)
 	case "create":
-		err = w.create(ctx, e.Table)
+		err, w.emptied[e.Table.Name] = w.create(ctx, e.Table), true
 	case "insert", "update":
 		err = w.put(ctx, e.Table, e.Rows)
 	case "delete":
 		err = w.delete(ctx, e.Table, e.Keys)
 	case "mark":
 		err = w.commit(ctx, e.Mark)
+		clear(w.emptied)
 	default:
 		err = fmt.Errorf("%w: the event is of an unknown kind", errUnfit)
 	}
@@ -199,12 +202,23 @@ func selectGiven(columns []column) string {
 }
 
 func (w *warehouse) put(ctx context.Context, t table, rows [][]json.RawMessage) error {
+	if w.emptied[t.Name] {
+		return w.copyIn(ctx, t, rows)
+	}
 	arrays, err := byColumn(t.Columns, rows)
 	if err != nil {
 		return err
 	}
 	return w.exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET %s",
 		w.name(t.Name), list(t.Columns, "NAME"), selectGiven(t.Columns), list(t.keyColumns(), "NAME"), list(t.Columns, "NAME = excluded.NAME")), arrays...)
+}
+
+func (w *warehouse) copyIn(ctx context.Context, t table, rows [][]json.RawMessage) error {
+	text, err := forCopy(t.Columns, rows)
+	if err == nil {
+		_, err = w.conn.PgConn().CopyFrom(ctx, text, fmt.Sprintf("COPY %s (%s) FROM STDIN", w.name(t.Name), list(t.Columns, "NAME")))
+	}
+	return err
 }
 
 func (w *warehouse) delete(ctx context.Context, t table, keys [][]json.RawMessage) error {
