@@ -24,6 +24,8 @@ type warehouse struct {
 	schema string
 	// emptied has the tables that have been created since the last mark. No row comes twice between marks, so theirs can go in by COPY.
 	emptied map[string]bool
+	// atMark has the statements that give new tables their keys. One sort is quicker than an insert into the index for each row.
+	atMark []string
 }
 
 // The app cannot have tables of these names.
@@ -37,7 +39,7 @@ func openWarehouse(ctx context.Context, config *pgx.ConnConfig, schema string) (
 	if err != nil {
 		return nil, err
 	}
-	w := &warehouse{conn, schema, map[string]bool{}}
+	w := &warehouse{conn: conn, schema: schema, emptied: map[string]bool{}}
 	if err := w.prepare(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
@@ -107,7 +109,7 @@ func (w *warehouse) apply(ctx context.Context, e event) (err error) {
 		err = w.delete(ctx, e.Table, e.Keys)
 	case "mark":
 		err = w.commit(ctx, e.Mark)
-		clear(w.emptied)
+		w.emptied, w.atMark = map[string]bool{}, nil
 	default:
 		err = fmt.Errorf("%w: the event is of an unknown kind", errUnfit)
 	}
@@ -124,6 +126,9 @@ func (w *warehouse) commit(ctx context.Context, m mark) error {
 		return err
 	}
 	var batch pgx.Batch
+	for _, statement := range w.atMark {
+		batch.Queue(statement)
+	}
 	for _, table := range dropped {
 		batch.Queue("DROP TABLE " + w.name(table))
 	}
@@ -153,13 +158,16 @@ func (w *warehouse) create(ctx context.Context, t table) error {
 	for _, change := range alterations(old, t) {
 		script = append(script, "ALTER TABLE "+w.name(t.Name)+" "+change)
 	}
+	if last := len(script) - 1; old.Key == nil {
+		script, w.atMark = script[:last], append(w.atMark, script[last])
+	}
 	if err := w.exec(ctx, strings.Join(script, "; ")); err != nil {
 		return err
 	}
 	return w.exec(ctx, `INSERT INTO `+w.name(shapesTable)+` VALUES ($1, $2, false) ON CONFLICT (name) DO UPDATE SET shape = $2, is_dropped = false`, t.Name, t)
 }
 
-// alterations lead from one shape of an empty table to another.
+// alterations lead from one shape of an empty table to another. Any new key comes last.
 func alterations(old, next table) (changes []string) {
 	// A constraint's index shares its namespace with the tables, of which none has this prefix.
 	constraint := quote(fmt.Sprintf("tidewatch_key_%.16x", sha256.Sum256([]byte(next.Name))))
