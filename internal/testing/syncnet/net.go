@@ -44,11 +44,17 @@ type Replica struct {
 	Cost time.Duration
 	// Tamper, if set, makes the replica a liar. It returns what to send in place of each message.
 	Tamper func(to *Replica, m wire.Message) []wire.Message
+	// Filter, if set, makes it a liar too. It returns what to send in place of all that a step has given, and when it wants the next step.
+	Filter func(now time.Time, outputs []engine.Output) ([]engine.Output, time.Time)
+	// KeepsCadence has it leave the time between steps that its engine suggests, as a hub or a phone does. A write is sent at once.
+	KeepsCadence bool
 	// Spy, if set, is shown each message that the replica receives.
 	Spy func(from *Replica, m wire.Message)
 	// Dropped has the reasons for which it has closed links.
 	Dropped []error
 	Steps   int
+	// Frames counts those that it has received.
+	Frames int
 	// Visits counts the links that its steps have looked at.
 	Visits int
 
@@ -126,6 +132,9 @@ func (r *Replica) Write() op.Verified {
 	}
 	v := r.Author.Next(heads...)
 	signed.Store(v.Op().ID, v)
+	if r.KeepsCadence {
+		r.began = time.Time{}
+	}
 	r.Import(v)
 	return v
 }
@@ -188,6 +197,7 @@ func (r *Replica) Received(l *simnet.Link, frame []byte) {
 			r.Spy(peerOf(l), m)
 		}
 	}
+	r.Frames++
 	r.Engine.Receive(r.net.Now(), engine.LinkID(l.ID), frame)
 	r.Wake()
 }
@@ -195,7 +205,11 @@ func (r *Replica) Received(l *simnet.Link, frame []byte) {
 func (r *Replica) Drained(*simnet.Link) { r.Wake() }
 
 func (r *Replica) stepBy(t time.Time) {
-	if earliest := r.began.Add(Step); t.Before(earliest) {
+	gap := Step
+	if r.KeepsCadence {
+		gap = r.Engine.Cadence().Step
+	}
+	if earliest := r.began.Add(gap); t.Before(earliest) {
 		t = earliest
 	}
 	if !r.due.IsZero() && !t.Before(r.due) {
@@ -231,19 +245,31 @@ func (r *Replica) flush() {
 		r.Visits++
 		return r.open[id].Queued()
 	}
-	for _, output := range r.Engine.Flush(r.net.Now(), queued) {
+	outputs := r.Engine.Flush(r.net.Now(), queued)
+	if r.Filter != nil {
+		var due time.Time
+		if outputs, due = r.Filter(r.net.Now(), outputs); !due.IsZero() {
+			r.stepBy(due)
+		}
+	}
+	for _, output := range outputs {
 		l := r.open[output.Link]
+		if l == nil {
+			continue
+		}
 		l.Send(r.tampered(peerOf(l), output.Frame))
 		if output.Drop == nil {
 			continue
 		}
-		if errors.Is(output.Drop, engine.ErrMisbehaved) && r.Tamper == nil && peerOf(l).Tamper == nil {
+		if errors.Is(output.Drop, engine.ErrMisbehaved) && !r.lies() && !peerOf(l).lies() {
 			r.net.t.Errorf("an honest replica blamed another: %v", output.Drop)
 		}
 		r.Dropped = append(r.Dropped, output.Drop)
 		l.Close()
 	}
 }
+
+func (r *Replica) lies() bool { return r.Tamper != nil || r.Filter != nil }
 
 func (r *Replica) tampered(to *Replica, frame []byte) []byte {
 	frame = bytes.Clone(frame)
