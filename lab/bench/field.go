@@ -232,14 +232,17 @@ func (r *Run) prepare(ctx context.Context, here func(node int) bool) error {
 		if r.HubLinks > 0 {
 			node.Flags = []string{"--hub-links", fmt.Sprint(r.HubLinks)}
 		}
-		if _, ok := slices.BinarySearch(honest, i); ok && here(i) {
+		switch _, isHonest := slices.BinarySearch(honest, i); {
+		case isHonest && here(i):
 			nodes = append(nodes, node)
-		} else if here(i) {
+		case isHonest:
+			r.elsewhere = append(r.elsewhere, node)
+		case here(i):
 			r.liars = append(r.liars, node)
 		}
 	}
-	if len(nodes) == 0 {
-		return errors.New("this machine has no honest replica: raise --nodes")
+	if len(nodes)+len(r.liars) == 0 {
+		return errors.New("this machine has no node: raise --nodes, or lower --hub-hosts")
 	}
 	if err := r.copyHistory(ctx, slices.Concat(nodes, r.liars)); err != nil {
 		return err
@@ -385,13 +388,15 @@ func (r *Run) drive(ctx context.Context, settle func(context.Context) error) {
 		busy.Go(func() { r.problem(r.field.During(limited, r)) })
 	}
 	costs, machine := r.meterCosts(ctx), meterLoad()
-	steady := max(0, slices.IndexFunc(r.record.Replicas, func(rr ReplicaRecord) bool { return !rr.Churned }))
-	defer r.profile(ctx, r.Replicas[steady], r.Length)()
+	packets := r.network.Packets()
+	if steady := slices.IndexFunc(r.record.Replicas, func(rr ReplicaRecord) bool { return !rr.Churned }); steady >= 0 {
+		defer r.profile(ctx, r.Replicas[steady], r.Length)()
+	}
 	cluster.Sleep(ctx, time.Until(end.Add(-r.Length/2)))
 	fastest, median := timeVerify()
 	r.record.Verify, r.record.VerifyUnderLoad = min(r.record.Verify, fastest), median
 	cluster.Sleep(ctx, time.Until(end))
-	r.record.Load = machine()
+	r.record.Load, r.record.Packets = machine(), r.network.Packets()-packets
 	r.inspect(limited)
 
 	busy.Wait()
@@ -515,6 +520,10 @@ func (r *Run) converge(ctx context.Context) error {
 
 // finish completes the record with what the replicas show, and what one has in its log.
 func (r *Run) finish(ctx context.Context) {
+	if len(r.Replicas) == 0 { // A lying hub has the machine to itself.
+		r.record.Partial = true
+		return
+	}
 	slog.Info("checking every answer")
 	if !r.record.Unsettled {
 		r.problem(cluster.Each(r.liveQueries, len(r.liveQueries), func(_ int, b *load.LiveQuery) error { return b.Check(ctx) }))

@@ -90,6 +90,7 @@ type Fixture struct {
 	keys          map[int]*op.Signer // by node, in place of either
 	discovery     bool               // replicas choose their own peers
 	isUnreachable []bool             // by node, or nil
+	elsewhere     []cluster.Node     // the honest nodes on other machines
 
 	link    *link.Link // nil without one
 	octet   byte       // without a link, keeps this run's addresses apart from other runs'
@@ -203,7 +204,7 @@ func (r *Fixture) Add(cpus []int, nodes ...cluster.Node) ([]*cluster.Replica, er
 // program says how to run so many replicas.
 func (r *Fixture) program(replicas int) cluster.Program {
 	return cluster.Program{Binary: r.Binary, Congestion: r.Congestion, Discovery: r.discovery, Crashed: r.crashed,
-		Connections: min(max(openFiles()/2/replicas, 4), 256)}
+		Connections: min(max(openFiles()/2/max(replicas, 1), 4), 256)}
 }
 
 func openFiles() int {
@@ -244,17 +245,23 @@ func (r *Fixture) AwaitLinks(ctx context.Context, liars ...cluster.Node) error {
 	defer cancel()
 	var fewest int
 	if r.discovery {
-		fewest = min(cluster.FewestPeers, len(r.Replicas)-1)
+		fewest = min(cluster.FewestPeers, len(r.Replicas)+len(r.elsewhere)-1)
 	}
 	if r.Past.Schema == flood.Partitioned {
 		fewest /= 2 // a small group has few fellows to find
 	}
 	carriers := map[int]map[op.Key]bool{} // by the group that they follow
-	for _, replica := range r.Replicas {
-		if carriers[replica.Follows] == nil {
-			carriers[replica.Follows] = map[op.Key]bool{}
+	add := func(group int, key op.Key) {
+		if carriers[group] == nil {
+			carriers[group] = map[op.Key]bool{}
 		}
-		carriers[replica.Follows][replica.Signer.Key()] = true
+		carriers[group][key] = true
+	}
+	for _, replica := range r.Replicas {
+		add(replica.Follows, replica.Signer.Key())
+	}
+	for _, node := range r.elsewhere {
+		add(node.Follows, node.Signer.Key())
 	}
 	return cluster.Each(r.Replicas, 16, func(_ int, replica *cluster.Replica) error {
 		wanted, fewest := map[op.Key]bool{}, fewest

@@ -31,9 +31,13 @@ import (
 // three hubs. So three hubs with 2,000 phones each have the links and the deliveries of one in 60, in the whole network.
 type HubLoad struct {
 	Common
-	Hubs, Phones   int
-	Cores          int  // if set, each hub is kept to so many of its own
-	Kill           bool // the last hub loses power a third of the way through
+	Hubs, Phones int
+	Cores        int  // if set, each hub is kept to so many of its own
+	Kill         bool // the last hub loses power a third of the way through
+	Revive       bool // and starts again when the load ends
+	// From the same moment every hub is stopped for Stall, or has a line of only SqueezeRate bits a second for Squeeze.
+	Stall, Squeeze time.Duration
+	SqueezeRate    float64
 	Rate           float64
 	Warmup, Length time.Duration
 }
@@ -46,6 +50,9 @@ type hubLoadRun struct {
 	writer   *load.Writer
 	result   *Result
 	problems check.Problems
+
+	mu       sync.Mutex
+	bySecond []Histogram // the delays of a sample of the phones, by when the write was due
 }
 
 type timedPhone struct {
@@ -142,12 +149,28 @@ func (h *hubLoadRun) makePhones() error {
 			OnAdmit: func(o *op.Op) {
 				if due := time.UnixMilli(o.Time); due.Sub(h.writer.Start) >= h.Warmup {
 					p.delays.Add(time.Since(due))
+					if i%phonesPerSample == 0 {
+						h.noteDelay(due)
+					}
 				}
 			},
 		})
 		h.phones = append(h.phones, p)
 	}
 	return nil
+}
+
+// phonesPerSample keeps the phones from queueing for the one record of each second.
+const phonesPerSample = 8
+
+func (h *hubLoadRun) noteDelay(due time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	second := int((due.Sub(h.writer.Start) - h.Warmup) / time.Second)
+	for len(h.bySecond) <= second {
+		h.bySecond = append(h.bySecond, Histogram{})
+	}
+	h.bySecond[second].Add(time.Since(due))
 }
 
 func (h *hubLoadRun) hubsEach() int { return min(h.Hubs, peering.HubPlaces) }
@@ -186,11 +209,11 @@ func (h *hubLoadRun) play(ctx context.Context) error {
 	cluster.Sleep(ctx, time.Until(h.writer.Start.Add(h.Warmup)))
 	before, traffic, machine := costsOf(ctx, f), h.traffic(), meterLoad()
 	profiled := f.profile(ctx, f.Replicas[0], h.Length)
-	if h.Kill {
-		cluster.Sleep(ctx, h.Length/3)
-		h.killLastHub()
-	}
+	packets, hubs := h.packets(), f.Replicas
+	cluster.Sleep(ctx, h.Length/3)
+	h.strike(ctx)
 	err := <-written
+	h.result.Set("packets_per_s", float64(h.packets()-packets)/float64(h.Hubs)/h.Length.Seconds())
 	h.reportHubs(before, costsOf(ctx, f), unlinked)
 	h.reportTraffic(traffic)
 	machine().report(h.result)
@@ -198,7 +221,17 @@ func (h *hubLoadRun) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if h.Revive {
+		f.Replicas = hubs
+		h.setLastHubDark(false)
+		h.problems.Add(hubs[h.Hubs-1].Start(ctx))
+	}
 	h.converge(ctx)
+	if h.Revive {
+		usage, _ := hubs[h.Hubs-1].Usage() // a crash is reported anyway
+		h.result.Set("revived_cpu_s", usage.CPU.Seconds())
+		h.result.Set("revived_rss_mb", megabytes(usage.Peak))
+	}
 	stop()
 	playing.Wait()
 	h.reportDelays()
@@ -232,13 +265,39 @@ func (h *hubLoadRun) linkPhones(ctx context.Context, playing *sync.WaitGroup) er
 	})
 }
 
-func (h *hubLoadRun) killLastHub() {
+// strike makes the faults that were asked for, and waits until any stall or squeeze is over.
+func (h *hubLoadRun) strike(ctx context.Context) {
 	f, last := h.fixture, h.Hubs-1
-	if f.link != nil {
-		f.link.SetDark(last, true)
+	if h.Kill {
+		h.setLastHubDark(true)
+		f.Replicas[last].Kill()
+		f.Replicas = f.Replicas[:last]
 	}
-	f.Replicas[last].Kill()
-	f.Replicas = f.Replicas[:last]
+	_ = cluster.Each(f.Replicas, h.Hubs, func(i int, hub *cluster.Replica) error {
+		if h.Stall > 0 {
+			hub.Pause(ctx, h.Stall)
+		}
+		if h.Squeeze > 0 {
+			f.link.SetRates(i, link.Profile{Up: h.SqueezeRate, Down: h.SqueezeRate})
+			cluster.Sleep(ctx, h.Squeeze)
+			f.link.SetRates(i, hubLine)
+		}
+		return nil
+	})
+}
+
+func (h *hubLoadRun) setLastHubDark(isDark bool) {
+	if link := h.fixture.link; link != nil {
+		link.SetDark(h.Hubs-1, isDark)
+	}
+}
+
+// packets counts those that the lab's link has been given, acknowledgements included. Each is to or from a hub.
+func (h *hubLoadRun) packets() int64 {
+	if h.fixture.link == nil {
+		return 0
+	}
+	return h.fixture.link.Stats().Packets
 }
 
 // write makes each planned write when it is due.
@@ -340,6 +399,12 @@ func (h *hubLoadRun) reportDelays() {
 	h.result.Set("p50_ms", all.Quantile(0.5))
 	h.result.Set("p99_ms", all.Quantile(0.99))
 	h.result.Set("max_ms", all.Quantile(1))
+	sampled := Latencies{BySecond: h.bySecond}
+	h.result.Set("p99_by_second_ms", whole(sampled.windows(1, 0.99)))
+	if fault := h.Stall + h.Squeeze; fault > 0 {
+		sampled.BySecond = h.bySecond[min(int((h.Length/3+fault)/time.Second), len(h.bySecond)):]
+		h.result.Set("recover_s", sampled.recovery())
+	}
 }
 
 // verify holds the hubs' tables to the oracle.

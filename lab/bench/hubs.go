@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 
@@ -127,7 +128,7 @@ func (s *Summary) reportHubs(r *Result) {
 		return
 	}
 	hubs, mostLinks, leaves, leafLinks, unlinked := s.LyingHubs, 0, 0, 0, 0
-	admitted, duplicates := 0, 0
+	admitted, duplicates, fewestLinks := 0, 0, math.MaxInt
 	var moved, days float64
 	for _, replica := range s.replicas {
 		if replica.Unreachable {
@@ -137,6 +138,9 @@ func (s *Summary) reportHubs(r *Result) {
 		switch {
 		case replica.State.Follows == flood.AllGroups:
 			hubs, mostLinks = hubs+1, max(mostLinks, replica.Links)
+			if steady(replica) {
+				fewestLinks = min(fewestLinks, replica.Links)
+			}
 		case replica.Unreachable && replica.Links == 0:
 			leaves, unlinked = leaves+1, unlinked+1
 		case replica.Unreachable:
@@ -148,6 +152,7 @@ func (s *Summary) reportHubs(r *Result) {
 	r.Set("dying_hubs", s.DyingHubs)
 	r.Set("hub_links", s.HubLinks)
 	r.Set("most_peers_of_a_hub", mostLinks)
+	r.Set("fewest_peers_of_a_hub", min(fewestLinks, mostLinks))
 	r.Set("unreachable", leaves)
 	r.Set("unreachable_mean_peers", figure(float64(leafLinks)/float64(max(leaves, 1))))
 	if s.Rate == 0 {

@@ -55,6 +55,7 @@ type Record struct {
 	Metrics                 map[string]float64 // the replicas' own, when the load ended: the mean of each
 	Link                    *link.Stats
 	InterfaceBytes          int64 // a node's share of what came from other machines while costs were read, if known
+	Packets                 int64 // to and from other machines during the measured load, if known
 	Problems                check.Problems
 }
 

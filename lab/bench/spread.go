@@ -85,6 +85,8 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 		until, cancel := context.WithDeadline(ctx, r.Began)
 		if err := r.AwaitLinks(until); err != nil {
 			slog.Warn("not every link was up at the start", "err", err)
+		} else {
+			slog.Info("every link is up", "to_spare", time.Until(r.Began).Round(time.Second))
 		}
 		cancel()
 	}
@@ -126,8 +128,9 @@ func (r *Run) layOut(ctx context.Context, s Spread) error {
 	}
 	r.connect()
 	r.network = cluster.InterfaceTo(netip.AddrPortFrom(ips[(s.Index+1)%len(ips)], uint16(s.Port)).String())
-	// A machine's own name may stand for its loopback, or for an address that is not on it.
-	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil {
+	// A machine's own name may stand for its loopback, or for an address that is not on it. Otherwise the nodes listen
+	// only there: a hub on every interface would sign the address that reaches furthest, which the other machines may have no way to.
+	if _, err := netip.ParseAddr(s.Hosts[s.Index]); err != nil && !cluster.IsOnAnInterface(ips[s.Index]) {
 		for i, machine := range r.layout.Placement {
 			if machine == s.Index {
 				r.nodes[i].Listen = fmt.Sprint("0.0.0.0:", ports[i])

@@ -496,6 +496,8 @@ func (s *Summary) reportMachines(r *Result) {
 	if n := s.records[0].Machines; n > 0 {
 		r.Set("mean_machine_idle_percent", 100*s.mean(func(m *machine) float64 { return m.Load.IdleShare }))
 		r.Set("machines", n)
+		most := slices.MaxFunc(s.records, func(a, b *Record) int { return cmp.Compare(a.Packets, b.Packets) })
+		r.Set("most_packets_per_s", rounded(float64(most.Packets)/s.Length.Seconds()))
 		r.Set("machines_restarted", restarted)
 		r.Set("greatest_clock_offset_ms", milliseconds(skew))
 	}

@@ -132,7 +132,7 @@ func (r *Run) tellProgress(second int, before, now reading) {
 		byReach[r.writer.Plan[i].Reach]++
 	}
 	// Merges count as positions too, so the backlogs are slightly low.
-	least, most := math.MaxInt, 0
+	least, most := all, 0
 	for i, replica := range r.Replicas {
 		due := all
 		if replica.Follows != flood.AllGroups {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -174,7 +175,13 @@ func InterfaceTo(addr string) Interface {
 		return ""
 	}
 	defer conn.Close()
-	local := conn.LocalAddr().(*net.UDPAddr).IP
+	return interfaceWith(conn.LocalAddr().(*net.UDPAddr).IP)
+}
+
+// IsOnAnInterface reports whether an address is this machine's, and is not its loopback.
+func IsOnAnInterface(ip netip.Addr) bool { return interfaceWith(ip.AsSlice()) != "" }
+
+func interfaceWith(local net.IP) Interface {
 	interfaces, _ := net.Interfaces()
 	for _, i := range interfaces {
 		addrs, _ := i.Addrs()
@@ -188,11 +195,19 @@ func InterfaceTo(addr string) Interface {
 }
 
 // Received counts the bytes that the interface has received, or gives zero.
-func (i Interface) Received() int64 {
+func (i Interface) Received() int64 { return int64(i.counters().RxBytes) }
+
+// Packets counts those that have crossed the interface either way, or gives zero.
+func (i Interface) Packets() int64 {
+	counters := i.counters()
+	return int64(counters.RxPackets + counters.TxPackets)
+}
+
+func (i Interface) counters() procfs.NetDevLine {
 	self, err := procfs.Self()
 	if err != nil || i == "" {
-		return 0
+		return procfs.NetDevLine{}
 	}
 	counters, _ := self.NetDev()
-	return int64(counters[string(i)].RxBytes)
+	return counters[string(i)]
 }

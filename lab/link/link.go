@@ -91,7 +91,7 @@ func Start(p Profile, devices int) (*Link, error) {
 	return l, nil
 }
 
-// SetRates gives one device another profile's rates. Call it before the device sends or is sent anything.
+// SetRates gives one device another profile's rates.
 func (l *Link) SetRates(device int, p Profile) {
 	l.devices[device].up.setRate(p.Up)
 	l.devices[device].down.setRate(p.Down)
@@ -163,7 +163,7 @@ func (l *Link) device(b []byte) (d *device, known bool) {
 // A pipe is a rate limit with a drop-tail queue. It holds no packets, only the
 // time at which the last one will have left, so that workers can share it.
 type pipe struct {
-	nsPerByte float64
+	psPerByte atomic.Int64
 	busyUntil atomic.Int64
 }
 
@@ -174,18 +174,19 @@ const (
 	queueBytes = 64 << 10
 )
 
-func (p *pipe) setRate(bitsPerSecond float64) { p.nsPerByte = 8e9 / bitsPerSecond }
+func (p *pipe) setRate(bitsPerSecond float64) { p.psPerByte.Store(int64(8e12 / bitsPerSecond)) }
 
 // pass returns when a packet that comes now leaves, or false if it is dropped.
 func (p *pipe) pass(now time.Duration, size int) (time.Duration, bool) {
-	longest := max(queueTime, time.Duration(queueBytes*p.nsPerByte))
+	nsPerByte := float64(p.psPerByte.Load()) / 1000
+	longest := max(queueTime, time.Duration(queueBytes*nsPerByte))
 	for {
 		busy := p.busyUntil.Load()
 		begins := max(now, time.Duration(busy))
 		if begins-now > longest {
 			return 0, false
 		}
-		leaves := begins + time.Duration(float64(size)*p.nsPerByte)
+		leaves := begins + time.Duration(float64(size)*nsPerByte)
 		if p.busyUntil.CompareAndSwap(busy, int64(leaves)) {
 			return leaves, true
 		}
