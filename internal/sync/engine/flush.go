@@ -42,6 +42,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	for _, l := range e.visited {
 		l.visit(func() { l.review(now) })
 		l.share.Wants = l.wantsBacklog(now)
+		l.share.IsOneOfMany = l.partial && len(e.links) > limit.StepLinks
 		l.share.Suspect = l.share.Wants && l.isSuspect()
 	}
 	e.uplink.Review(now)
@@ -69,7 +70,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 			e.wakeBy(now.Add(tick)) // others may be asked for what it owed
 		}
 	}
-	e.endTurns()
+	e.endTurns(now)
 	e.reviewCadence(now)
 	canAdmit := e.history.Accepting() && e.pool.Ready() > 0
 	if canAdmit || e.pool.Waiting() || e.feeds.Horizon() < e.observed {

@@ -85,13 +85,33 @@ func (l *link) holdBackLazily(now time.Time, manner *feed.Manner) (due bool) {
 	return now.Sub(l.listedAt) >= limit.HubListDelay
 }
 
-// restsOnStandby reports whether the peer has another hub push it everything, and has been sent a frame too lately to be told more.
-func (l *link) restsOnStandby(now time.Time) bool {
-	due := l.out.sentAt.Add(limit.StandbyListDelay)
-	if !l.feed.IsStandby() || !l.feed.Levelled() || l.out.size() > 0 || l.feed.Owes() || !due.After(now) || l.owesOwnWrite() {
+// newsGap is the least time from any frame on the link to one that has only news of its list. Each frame costs both ends a packet
+// and its acknowledgement, however little it has, and a hub's line runs out of packets before it runs out of bytes.
+func (l *link) newsGap(now time.Time) (gap time.Duration) {
+	isBusyHub := l.partial && l.engine.restsLinks()
+	switch {
+	case l.feed.IsReserve():
+		gap = limit.ReserveListDelay
+	case l.feed.IsStandby():
+		gap = limit.StandbyListDelay
+	case isBusyHub && l.feed.IsSole():
+		gap = limit.SolePushGap
+	case isBusyHub:
+		gap = limit.HubPushGap
+	}
+	if isBusyHub && l.engine.uplink.Full(now) {
+		gap *= limit.FullLineStretch
+	}
+	return gap
+}
+
+// holdsNews reports whether the peer has been sent a frame too lately to be told more, and no other frame is going.
+func (l *link) holdsNews(now time.Time) bool {
+	due := l.out.sentAt.Add(l.newsGap(now))
+	if !l.feed.Levelled() || l.out.size() > 0 || l.feed.Owes() || !due.After(now) || l.owesOwnWrite() {
 		return false
 	}
-	if l.feed.CanScan() {
+	if l.feed.HasNews() {
 		l.engine.wakeBy(due)
 	}
 	return true

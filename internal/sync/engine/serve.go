@@ -125,7 +125,7 @@ func (l *link) serve(now time.Time, queued int) {
 		l.count(true)
 	}
 
-	heldBack := l.isLeafTo(now) && l.feed.Levelled() || l.restsOnStandby(now) // each sets its own deadline
+	heldBack := l.isLeafTo(now) && l.feed.Levelled() || l.holdsNews(now) // each sets its own deadline
 	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
 	isAsked := l.owesAncestors() || l.wantLost != nil || l.confirm != nil || l.offered != nil
 	if !hasEntries && !l.feed.Owes() && !isAsked {
@@ -182,7 +182,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	manner := feed.Manner{Leaf: l.isLeafTo(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
 	manner.Feeder = l.list.IsFeeder()
 	manner.MayPush = manner.MayPush || l.feed.IsFeeding() // All that follows a gap in that stream would wait for a pull.
-	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.restsOnStandby(now) {
+	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.holdsNews(now) {
 		return
 	}
 

@@ -8,7 +8,7 @@ import (
 
 // A hub's steps must be short, since every operation waits for one at each hub on its way. But a hub cannot look at thousands of
 // links in each. So while it is busy, the link to a follower of a few groups rests between turns. Its turn comes when a frame has come,
-// when it has asked to be woken, or when its list has news and has been silent for limit.HubPushGap. All else that may concern the link
+// when it has asked to be woken, or when its list has news and has been silent for its newsGap. All else that may concern the link
 // waits for limit.StandbyListDelay at most. See journal/a-hub-at-peak.md.
 
 // turn is a link's part in that.
@@ -56,7 +56,7 @@ func (l *link) visit(f func()) {
 }
 
 // endTurns lets the visited links rest that can, and has the pool and the reader pass them over meanwhile.
-func (e *Engine) endTurns() {
+func (e *Engine) endTurns(now time.Time) {
 	restsLinks, working := e.restsLinks(), 0
 	for _, l := range e.visited {
 		if e.byNumber[l.number] != l {
@@ -72,10 +72,7 @@ func (e *Engine) endTurns() {
 		}
 		l.source.Rest()
 		l.list.Rest()
-		l.newsAt = l.out.sentAt.Add(limit.HubPushGap)
-		if l.feed.IsStandby() {
-			l.newsAt = l.dueAt
-		}
+		l.newsAt = l.out.sentAt.Add(l.newsGap(now))
 		e.wakeBy(l.dueAt)
 	}
 	e.pool.PassOverResting()

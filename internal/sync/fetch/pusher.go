@@ -12,7 +12,7 @@ import (
 // This file deals the pushes of a reader that relies on its hubs.
 //
 // Every hub has every operation about as soon as the others do, so one is enough. That hub is the pusher, and pushes all that
-// it lists. The others stand by: they list seldom and push nothing. What a standby has listed and the pusher has not brought
+// it lists. The others stand by: they push nothing, the better one lists seldom, and the rest, the reserves, more seldom still. What a standby has listed and the pusher has not brought
 // within a grace is pulled, and counts as a lapse of the pusher's. The hub with the fewest lapses is the pusher.
 // While writes are few, second copies cost nothing, and every hub pushes. See journal/a-hub-at-peak.md.
 
@@ -38,26 +38,31 @@ func (r *Reader) dealToHubs(now time.Time, hubs []*List) {
 	if now.Sub(r.busyAt) < limit.HubCopiesRest {
 		r.pusher = r.choosePusher(last, hubs)
 	}
+	slices.SortFunc(hubs, compareHubs)
+	hasStandby := false
 	for _, l := range hubs {
 		// The last pusher goes on for one more deal, since the next will not push what it has listed already.
 		if r.pusher == nil || l == r.pusher || l == last {
 			l.pushes = wire.Pushes{Stripe: wire.Stripe{Width: wire.Circle}}
 		} else {
-			l.pushes = wire.Pushes{Standby: true}
+			l.pushes = wire.Pushes{Standby: true, Reserve: hasStandby}
+			hasStandby = true
 		}
 	}
 }
 
+// compareHubs puts the hub with the fewest lapses first. The salts break a tie, and so spread the readers evenly over the hubs.
+func compareHubs(a, b *List) int {
+	return cmp.Or(cmp.Compare(a.lapses, b.lapses), cmp.Compare(a.salt[0], b.salt[0]))
+}
+
 // choosePusher squares the share that was late, so that a hub which withholds falls far behind one that has lost a packet.
-// The salts break a tie, and so spread the readers evenly over the hubs.
 func (r *Reader) choosePusher(last *List, hubs []*List) *List {
 	if last != nil && r.lateOps > 0 {
 		share := float64(r.lateOps) / float64(max(r.dealtOps, r.lateOps))
 		last.lapses += share * share
 	}
-	best := slices.MinFunc(hubs, func(a, b *List) int {
-		return cmp.Or(cmp.Compare(a.lapses, b.lapses), cmp.Compare(a.salt[0], b.salt[0]))
-	})
+	best := slices.MinFunc(hubs, compareHubs)
 	if slices.Contains(hubs, last) && last.lapses < best.lapses+lapseMargin {
 		return last
 	}

@@ -66,6 +66,9 @@ type ping struct {
 
 // A Link is one link's state.
 type Link struct {
+	// IsOneOfMany is set by the owner on a hub's link to one of its many followers.
+	IsOneOfMany bool
+
 	sent, received int64 // the bytes sent on it, and those for which there is a receipt
 	delivered      meter
 	quickest       time.Duration // of its round trips, or zero before the first
@@ -225,7 +228,11 @@ func (u *Uplink) watchQueue(now time.Time) {
 
 // NeedsReceipt reports whether a link has been sent enough since its last ping to have another.
 func (l *Link) NeedsReceipt() bool {
-	return l.sent-l.pinged >= max(pingBytes, (l.sent-l.received)/8) && len(l.unanswered) < mostOpen
+	enough := int64(pingBytes)
+	if l.IsOneOfMany && !l.Wants { // Any link's receipt moves the window for live traffic.
+		enough = limit.HubPingBytes
+	}
+	return l.sent-l.pinged >= max(enough, (l.sent-l.received)/8) && len(l.unanswered) < mostOpen
 }
 
 // WantsPing reports whether a link should be sent a ping at the end of a step. A ping is added to a frame that is going anyway, and

@@ -16,6 +16,8 @@ type Pushes struct {
 	Strained bool
 	// Plain says that the reader's processor is scarcer than its line, so a backlog is not worth packing.
 	Plain bool
+	// Reserve says that yet another link stands by. A Standby sender then lists more seldom still.
+	Reserve bool
 }
 
 // Circle is the number of places on the circle of ids. An id's place is its last byte, modulo Circle.
@@ -34,7 +36,7 @@ func NthStripe(n, count, copies int) Stripe {
 func (s Stripe) Has(id *op.ID) bool { return (id[len(id)-1]-s.First)%Circle < s.Width }
 
 // Young is encoded between the stripe's First and its Width, and the other flags above them.
-const youngBit, hintsBit, standbyBit, strainedBit, plainBit = Circle, 1 << 16, 1 << 17, 1 << 18, 1 << 19
+const youngBit, hintsBit, standbyBit, strainedBit, plainBit, reserveBit = Circle, 1 << 16, 1 << 17, 1 << 18, 1 << 19, 1 << 20
 
 func (p Pushes) append(b []byte) []byte {
 	n := uint64(p.Stripe.Width)<<8 | uint64(p.Stripe.First)
@@ -53,12 +55,15 @@ func (p Pushes) append(b []byte) []byte {
 	if p.Plain {
 		n |= plainBit
 	}
+	if p.Reserve {
+		n |= reserveBit
+	}
 	return codec.AppendInt(b, n)
 }
 
 func (p *Pushes) read(r *codec.Reader) {
-	n := r.AtMost(2*plainBit-1, "the pushes that are asked for")
+	n := r.AtMost(2*reserveBit-1, "the pushes that are asked for")
 	p.Stripe = Stripe{First: uint8(n % Circle), Width: uint8(n >> 8)}
 	p.Young, p.Hints, p.Standby = n&youngBit != 0, n&hintsBit != 0, n&standbyBit != 0
-	p.Strained, p.Plain = n&strainedBit != 0, n&plainBit != 0
+	p.Strained, p.Plain, p.Reserve = n&strainedBit != 0, n&plainBit != 0, n&reserveBit != 0
 }
