@@ -110,7 +110,8 @@ func TestAPhoneAndItsStandbysTradeFewFrames(t *testing.T) {
 	counts := []int{lists[n.hubs[0]], lists[n.hubs[1]], lists[n.hubs[2]]}
 	slices.Sort(counts)
 	atMost(t, "a standby's lists a second", float64(counts[1])/length.Seconds(), 4)
-	atMost(t, "the phone's messages to a hub a second", float64(fromReader)/3/length.Seconds(), 2)
+	atMost(t, "the reserve's", float64(counts[0])/length.Seconds(), 1.5)
+	atMost(t, "the phone's messages to a hub a second", float64(fromReader)/3/length.Seconds(), 1.2)
 }
 
 func TestAPhoneLeavesAPusherThatWithholds(t *testing.T) {
@@ -177,7 +178,7 @@ func TestABusyHubLooksAtAPhoneOnlyInItsTurn(t *testing.T) {
 	steps, visits := hub.Steps, hub.Visits
 	n.Run(length / 2)
 	atMost(t, "the share of its links that a step looks at", float64(hub.Visits-visits)/float64((hub.Steps-steps)*len(n.phones)), 0.2)
-	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.HubPushGap+3*syncnet.Step)
+	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.SolePushGap+3*syncnet.Step)
 
 	n.Run(15 * time.Second)
 	for _, phone := range n.phones {
@@ -267,4 +268,37 @@ func TestHubsPushToEachOtherThoughEachHearsEveryAuthor(t *testing.T) {
 	n := newHubNet(t, simnet.FieldPath, limit.StepLinks+2)
 	n.load(50, 3*time.Second)
 	atMost(t, "p99 to the hubs", p99(load(n.Net, 50, 12*time.Second, n.phones, n.hubs)), 2*roundTrip)
+}
+
+func TestABusyHubTradesFewFramesWithAPhoneOfALargeGroup(t *testing.T) {
+	t.Parallel()
+	const length = 4 * time.Second
+	n, _ := crowdedHub(t)
+	hub, reader, writers := n.hubs[0], n.phones[0], n.phones[1:]
+	load(n.Net, 200, time.Second, writers, nil)
+	frames, pongs := reader.Frames, 0
+	hub.Spy = func(from *replica, m wire.Message) {
+		if _, is := m.(*wire.Pong); is && from == reader {
+			pongs++
+		}
+	}
+	load(n.Net, 200, length, writers, nil)
+	atMost(t, "frames to the phone a second", float64(reader.Frames-frames)/length.Seconds(), 11)
+	atMost(t, "its receipts a second", float64(pongs)/length.Seconds(), 2)
+}
+
+// A phone that is not pushed a write pulls it, which takes the full line two more packets.
+func TestAHubWhoseLineIsFullGoesOnPushing(t *testing.T) {
+	t.Parallel()
+	n, _ := crowdedHub(t)
+	hub := n.hubs[0]
+	load(n.Net, 100, time.Second, n.phones, nil)
+	line := hub.Line
+	hub.Line.Up /= 20
+	load(n.Net, 100, 3*time.Second, n.phones, nil)
+	hub.Line = line
+	load(n.Net, 100, 3*time.Second, n.phones, nil)
+	pulled, admitted := total("pulled", n.phones), total("admitted", n.phones)
+	load(n.Net, 100, 2*time.Second, n.phones, nil)
+	atMost(t, "the share that is pulled afterwards", float64(total("pulled", n.phones)-pulled)/float64(total("admitted", n.phones)-admitted), 0.05)
 }

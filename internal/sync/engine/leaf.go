@@ -93,6 +93,9 @@ func (l *link) holdBack(now time.Time, manner *feed.Manner) (due bool) {
 		return own != 0 || now.Sub(l.listedAt) >= limit.LeafDelay/2
 	}
 	manner.UpTo = max(own, e.leafHorizon(now))
+	if l.isToHub() { // A neighbour that has hubs of its own has reached them by then, and no relay is there to be asked first.
+		manner.UpTo = max(own, min(e.young.LastBefore(now.Add(-limit.LeafDelay)), e.observed))
+	}
 	return own != 0 || now.Sub(l.listedAt) >= limit.LeafDelay
 }
 

@@ -15,24 +15,35 @@ type Link uint16
 // lowLinks is how many links a set holds in place. Only a hub has more.
 const lowLinks = 3 * 64
 
-// Links is a set of links. The zero Links is empty, and a copy is independent of its original.
+// Links is a set of links. The zero Links is empty. A copy shares memory with its original, so Clone one that either side will change.
 // A replica has two for each recent operation, so the links that few replicas have take no room until they are used.
 type Links struct {
 	_   [0]func() // Compare with Equal.
 	low [lowLinks / 64]uint64
-	// high is nil if the set has no link from lowLinks on. Copies share it, so it is replaced and never changed.
+	// high is nil if the set has no link from lowLinks on.
 	high *highLinks
 }
 
 type highLinks [(MaxLinks - lowLinks + 63) / 64]uint64
 
+// Clone returns a set that changes apart from s.
+func (s Links) Clone() Links {
+	if s.high != nil {
+		s.high = new(*s.high)
+	}
+	return s
+}
+
 // Add puts a link in the set.
 func (s *Links) Add(l Link) {
 	if l < lowLinks {
 		s.low[l/64] |= 1 << (l % 64)
-	} else if !s.Has(l) {
-		s.flipHigh(l)
+		return
 	}
+	if s.high == nil {
+		s.high = new(highLinks)
+	}
+	s.high[(l-lowLinks)/64] |= 1 << (l % 64)
 }
 
 // Remove takes a link out of the set.
@@ -40,19 +51,10 @@ func (s *Links) Remove(l Link) {
 	if l < lowLinks {
 		s.low[l/64] &^= 1 << (l % 64)
 	} else if s.Has(l) {
-		s.flipHigh(l)
-	}
-}
-
-func (s *Links) flipHigh(l Link) {
-	high := new(highLinks)
-	if s.high != nil {
-		*high = *s.high
-	}
-	high[(l-lowLinks)/64] ^= 1 << (l % 64)
-	s.high = high
-	if *high == (highLinks{}) {
-		s.high = nil
+		word := &s.high[(l-lowLinks)/64]
+		if *word &^= 1 << (l % 64); *word == 0 && *s.high == (highLinks{}) {
+			s.high = nil
+		}
 	}
 }
 
@@ -99,18 +101,17 @@ func (h *highLinks) within(other *highLinks) bool {
 	return true
 }
 
-// Union is the links in either set.
+// Union is a new set, of the links in either.
 func (s Links) Union(other Links) Links {
+	if s.high == nil {
+		s, other = other, s
+	}
+	s = s.Clone()
 	s.low = [...]uint64{s.low[0] | other.low[0], s.low[1] | other.low[1], s.low[2] | other.low[2]}
-	switch {
-	case s.high == nil:
-		s.high = other.high
-	case other.high != nil:
-		both := *s.high
+	if other.high != nil {
 		for i, word := range other.high {
-			both[i] |= word
+			s.high[i] |= word
 		}
-		s.high = &both
 	}
 	return s
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestLinksBehaveAsSetsAndCopiesAreIndependent(t *testing.T) {
+func TestLinksBehaveAsSetsAndClonesAreIndependent(t *testing.T) {
 	some := []Link{0, 63, lowLinks - 1, lowLinks, lowLinks + 64, MaxLinks - 1}
 	r := rand.New(rand.NewPCG(1, 2))
 	var sets [2]Links
@@ -15,7 +15,7 @@ func TestLinksBehaveAsSetsAndCopiesAreIndependent(t *testing.T) {
 		i, l := r.IntN(2), some[r.IntN(len(some))]
 		switch r.IntN(10) {
 		case 0:
-			sets[i], models[i] = sets[1-i], maps.Clone(models[1-i])
+			sets[i], models[i] = sets[1-i].Clone(), maps.Clone(models[1-i])
 		case 1:
 			sets[i] = sets[i].Union(sets[1-i])
 			maps.Copy(models[i], models[1-i])
