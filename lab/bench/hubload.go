@@ -225,6 +225,7 @@ func (h *hubLoadRun) play(ctx context.Context) error {
 		f.Replicas = hubs
 		h.setLastHubDark(false)
 		h.problems.Add(hubs[h.Hubs-1].Start(ctx))
+		defer f.profile(ctx, hubs[h.Hubs-1], revivalProfile)() // in place of the first hub's
 	}
 	h.converge(ctx)
 	if h.Revive {
@@ -237,6 +238,9 @@ func (h *hubLoadRun) play(ctx context.Context) error {
 	h.reportDelays()
 	return context.Cause(ctx)
 }
+
+// revivalProfile is for how long a hub that has started again is profiled.
+const revivalProfile = 10 * time.Second
 
 // phonesMemory is what the lab may take under load before it collects garbage.
 const phonesMemory = 10 << 30
