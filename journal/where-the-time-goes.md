@@ -155,3 +155,5 @@ One machine has no tunnels, so this takes 26.
 
 **The question.** A model of the design gives a median of 300 ms at 1,000 replicas, and the real one is 644. Which rule of feedback makes the difference?
 Variants take turns of 10 s within one run of 300 on 24 machines, so that all meet the same hosts.
+
+**The second question.** In that run the tail was the writes that were made on slow machines, and were not pushed. Is that gone, and do feeders or longer saves help the machines whose hosts take their time?
