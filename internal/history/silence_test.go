@@ -77,7 +77,12 @@ func TestAnAuthorWhoWritesOnIsNotSilent(t *testing.T) {
 }
 
 // stayInBacklog has the replica count as taking a crowd's backlog for the rest of the test.
-func (c crowd) stayInBacklog() { c.History.crowd.seen = c.now.Add(time.Hour) }
+func (c crowd) stayInBacklog() {
+	c.History.crowd.seen, c.breadth.sponsors = c.now.Add(time.Hour), map[op.Key]bool{}
+	for n := range crowdSponsors {
+		c.breadth.sponsors[op.Key{byte(n)}] = true
+	}
+}
 
 // The replica admits a hundred operations a second, and so far fewer than crowdAuthors in any authorSilence.
 func TestASlowReplicaStillTellsACrowd(t *testing.T) {
