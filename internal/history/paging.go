@@ -130,10 +130,10 @@ func (h *History) pagesTogether(part pageRef, next []Index) pageRef {
 	return part
 }
 
-// stopPaging brings everything back into memory, and empties the file. It is for after a failed save: the
-// next needs all the operations at once, and on a full disk it needs the file's space too.
+// stopPaging brings everything back into memory and empties the file, unless that would take too much memory.
+// It is for after a failed save, since on a full disk the next needs the file's space.
 func (h *History) stopPaging() {
-	if h.pageIn(slices.Collect(h.window.unstagedAfter(0))) == nil {
+	if h.window.paged.count <= limit.WindowOps && h.pageIn(slices.Collect(h.window.unstagedAfter(0))) == nil {
 		h.pager.empty()
 	}
 }

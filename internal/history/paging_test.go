@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
 // holdBack has a writer build on a write that is held, and so on nothing that shows, so many times.
@@ -166,6 +167,40 @@ func TestTheScratchFileGivesWayToTheLogOnAFullDisk(t *testing.T) {
 	c.wantSaved(0, true, c.Len())
 	if ops, bytes := c.Waiting(); ops != 0 || bytes != 0 || c.window.paged.count != 0 {
 		t.Errorf("%d operations of %d bytes are left", ops, bytes)
+	}
+}
+
+func TestAFailedSaveLeavesALongBacklogPagedOut(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c := newCrowd(t, op.Key{})
+	c.stayInBacklog()
+	writes := c.holdBack(limit.WindowOps + limit.PagedInOps + pagedCount)
+	const bytesEach = 2 << 10 // of those that the failed save has paged in
+	_, before := c.Waiting()
+	c.Hurry(c.Len())
+	for slice := 0; slice == 0 || c.Stuck(); slice++ {
+		c.replica.FS.SetLimit(0)
+		isToFail := slice == 0 || slice == 2
+		if isToFail {
+			c.replica.FS.SetLimit(c.replica.FS.Used() + 1)
+		}
+		if _, err := c.StageUpTo(c.now, limit.WindowOps); err != nil {
+			t.Fatal(err)
+		}
+		_, err := c.replica.Commit(c.now.UnixMilli())
+		c.Settle()
+		if (err != nil) != isToFail {
+			t.Fatalf("save %d ended with %v", slice, err)
+		}
+		if _, bytes := c.Waiting(); slice == 0 && bytes > before+limit.PagedInOps*bytesEach {
+			t.Fatalf("%d bytes wait after a failed save, and %d did before", bytes, before)
+		}
+	}
+	for _, v := range writes {
+		if !c.IsSaved(c.Find(v.Op().ID)) {
+			t.Fatalf("%s is not saved", v.Op().ID.Short())
+		}
 	}
 }
 

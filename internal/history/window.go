@@ -283,15 +283,22 @@ func (w *window) noteStaged(o *waiting) {
 	w.staged = slices.Insert(w.staged, at, o)
 }
 
-// unstageAll makes every operation an unstaged one, of which nothing has been decided. None may be paged out.
+// unstageAll makes every operation an unstaged one, of which nothing has been decided.
 func (w *window) unstageAll() {
 	w.staged, w.costly, w.unstaged, w.choice = nil, nil, 0, choice{}
 	for n := range w.marks {
 		w.marks[n] = marks{inGroup: w.marks[n].inGroup}
 	}
-	for o := range w.resident {
-		o.pos = 0
-		w.release(o)
+	for n, o := range w.slots {
+		if o == nil {
+			continue
+		}
+		if o != pagedOut {
+			o.pos = 0
+		}
+		i := w.base + 1 + Index(n)
+		w.marksOf(i).unstaged |= bitOf(i)
+		w.unstaged++
 	}
 }
 

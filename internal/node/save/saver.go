@@ -133,10 +133,15 @@ func (s *Saver) Append(stage Stage) error {
 // saveAgain saves what the last save lost, if anything. The peers know of that, and it may be
 // this device's own, so it must be in the log before another write. The caller holds the save lock.
 func (s *Saver) saveAgain() error {
-	if !s.isStuck {
-		return nil
+	for s.isStuck {
+		if err := s.commit(func(time.Time) error { return nil }); err != nil {
+			return err
+		}
+		if s.Life.Err() != nil {
+			return context.Cause(s.Life)
+		}
 	}
-	return s.commit(func(time.Time) error { return nil })
+	return nil
 }
 
 // HasWriters reports whether a local write holds the save lock or waits for it.
