@@ -56,9 +56,10 @@ func (r *Reader) judgeRoutes() {
 	r.unstriped, r.unknown = 0, 0
 }
 
-// takesFewStripes reports whether the reader has no time for more than two copies, and cannot have those by routes.
+// takesFewStripes reports whether the reader has no time for more than two copies. One that only just keeps up takes
+// the usual ones, since two stripes leave most operations to be pulled, which costs as much. See journal/following-a-feeder.md.
 func (r *Reader) takesFewStripes() bool {
-	return r.line.Short && (r.hasTooManyAuthors || r.IsHub || r.line.Strained)
+	return r.line.Short && (r.IsHub || r.line.Strained)
 }
 
 // IsRouting reports whether NoteAdmitted has any use for an operation's name.
