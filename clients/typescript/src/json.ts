@@ -58,6 +58,20 @@ function encodeParam(param: unknown): string {
   return encode(param);
 }
 
+const halfOfPair = /\p{Cs}/u;
+
+/** Whether JSON.stringify, which is several times as fast as `encode`, would write a value rightly. */
+function isPlain(v: unknown): boolean {
+  if (typeof v === "string") return !halfOfPair.test(v);
+  if (typeof v === "number") return Number.isInteger(v) ? Number.isSafeInteger(v) : Number.isFinite(v);
+  if (typeof v !== "object" || v === null) return v === null || typeof v === "boolean";
+  if (Array.isArray(v)) {
+    for (const item of v) if (!isPlain(item)) return false; // Unlike `every`, this sees a hole.
+    return true;
+  }
+  return Object.getPrototypeOf(v) === Object.prototype && Object.entries(v).every(([name, field]) => isPlain(name) && (field === undefined || isPlain(field)));
+}
+
 /** Like JSON.stringify, but it refuses whatever would arrive changed. */
 export function encode(v: unknown): string {
   if (v === null || typeof v === "boolean") return String(v);
@@ -67,7 +81,7 @@ export function encode(v: unknown): string {
     return String(v);
   }
   if (typeof v === "string") {
-    if (/\p{Cs}/u.test(v)) throw bad("a string holds half of a surrogate pair");
+    if (halfOfPair.test(v)) throw bad("a string holds half of a surrogate pair");
     return JSON.stringify(v);
   }
   if (v instanceof Real) return Number.isFinite(v.real) ? String(v) : encodeReal(v.real);
@@ -78,6 +92,7 @@ export function encode(v: unknown): string {
     return JSON.stringify(v);
   }
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
+  if (isPlain(v)) return JSON.stringify(v);
   return encodeEach(v, (field, name) => name === "params" && field instanceof Object ? encodeEach(field, encodeParam) : encode(field));
 }
 

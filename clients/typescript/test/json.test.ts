@@ -25,6 +25,12 @@ test("what would arrive changed is refused", () => {
   }
 });
 
+test("a list or an object keeps the type of each number, and hides no hole", () => {
+  assert.equal(encode({ params: [1, 0.5, 1e-7, "a", null, true], after: undefined }), '{"params":[1,0.5,1e-7,"a",null,true]}');
+  assert.equal(encode({ params: [2 ** 53, Infinity] }), '{"params":[9.007199254740992e+15,9e999]}');
+  for (const value of [Array(1), { "\ud800": 1 }, { params: [new Date(0)] }]) assert.throws(() => encode(value), { code: "bad_request" });
+});
+
 test("an invalid date is refused, and not sent as null", () => {
   assert.throws(() => encode({ since: new Date("14:00") }), { code: "bad_request" });
   assert.equal(encode(new Date(0)), '"1970-01-01T00:00:00.000Z"');

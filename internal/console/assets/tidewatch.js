@@ -76,6 +76,17 @@ function encodeParam(param) {
   if (param instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
   return encode(param);
 }
+var halfOfPair = /\p{Cs}/u;
+function isPlain(v) {
+  if (typeof v === "string") return !halfOfPair.test(v);
+  if (typeof v === "number") return Number.isInteger(v) ? Number.isSafeInteger(v) : Number.isFinite(v);
+  if (typeof v !== "object" || v === null) return v === null || typeof v === "boolean";
+  if (Array.isArray(v)) {
+    for (const item of v) if (!isPlain(item)) return false;
+    return true;
+  }
+  return Object.getPrototypeOf(v) === Object.prototype && Object.entries(v).every(([name, field]) => isPlain(name) && (field === void 0 || isPlain(field)));
+}
 function encode(v) {
   if (v === null || typeof v === "boolean") return String(v);
   if (typeof v === "number") return Number.isSafeInteger(v) ? String(v) : encodeReal(v);
@@ -84,7 +95,7 @@ function encode(v) {
     return String(v);
   }
   if (typeof v === "string") {
-    if (/\p{Cs}/u.test(v)) throw bad("a string holds half of a surrogate pair");
+    if (halfOfPair.test(v)) throw bad("a string holds half of a surrogate pair");
     return JSON.stringify(v);
   }
   if (v instanceof Real) return Number.isFinite(v.real) ? String(v) : encodeReal(v.real);
@@ -95,6 +106,7 @@ function encode(v) {
     return JSON.stringify(v);
   }
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
+  if (isPlain(v)) return JSON.stringify(v);
   return encodeEach(v, (field, name) => name === "params" && field instanceof Object ? encodeEach(field, encodeParam) : encode(field));
 }
 function encodeEach(v, encodeOne) {
