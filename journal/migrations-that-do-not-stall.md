@@ -52,7 +52,7 @@ A stand-in does not know its state hash, and at first the status gave zeros. Two
 
 ## What is left
 
-- A changed constraint closes its tables for about 40 µs a row. Judging only the suspects and the rows that fail would end most of that.
+- Dropping a foreign key that has `SET NULL`, or adding a `UNIQUE` later than its column, still judges every row again, with the table closed. So does any change of constraints after a restart during its rebuild.
 - A transaction that has read or written rows scans under the write lock.
 - Streams of rows pause during a rebuild.
 - A crash during a rebuild may give rows other local rowids.
@@ -69,3 +69,10 @@ The scan is repeated without the lock until a run is short. Only if over 131,072
 
 A transaction that holds the write lock, and has only changed the schema, has shown its client nothing. So when a change needs a scan, the transaction gives up the lock, scans, takes the lock again and repeats its statements.
 One that has read or written rows keeps the lock, as in SQLite: `BEGIN IMMEDIATE` promises that what it has read stays true.
+
+## A change of constraints keeps its rows
+
+**The problem.** `alter_check` on ten million rows held up no other table, but kept its own closed for 1,081 s. The table was emptied and filled again in the order of the merge states' hashes, so each row cost random reads and writes in every index.
+
+A row that is no [suspect](removed-on-purpose.md) has one life and shows. A dropped constraint cannot alter such a row, nor can one on a column that it lacks. So the table now stays, and the fold judges again only the suspects, and the rows that fail a new filter, which one scan finds.
+Their children follow as they do when any parent hides or shows.

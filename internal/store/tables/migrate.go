@@ -28,7 +28,7 @@ const (
 // Adding and renaming rewrite no rows, and a table that loses a column is copied. But a concurrent schema
 // change can put a column in the middle, and a past view may have one back. Such a table is
 // filled again from the merge state, which keeps all that was ever written. If a table's
-// foreign keys, UNIQUE constraints or filters differ, so may the rows that show, there and below.
+// foreign keys, UNIQUE constraints or filters differ, so may the rows that show, there and below: see also reviewed.go.
 func (f *fold) adopt(c *schema.Catalog, d direction) {
 	if f.catalog != nil && f.catalog.Hash() == c.Hash() {
 		return
@@ -39,6 +39,7 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 	}
 	f.db.forget()
 	m, former := f.planMigration(c, d), f.tables
+	f.spareRows(&m, c, d)
 	f.describe(c)
 	for _, t := range f.tables {
 		if m.rejudged[t.layout] {
@@ -77,6 +78,11 @@ func (f *fold) adopt(c *schema.Catalog, d direction) {
 		}
 	}
 	f.eachStoredRow(m.rejudged, f.rejudge)
+	for _, t := range f.tables {
+		if filters, isReviewed := m.reviewed[t.layout]; isReviewed && !m.rejudged[t.layout] {
+			f.review(t, filters)
+		}
+	}
 }
 
 // unhash takes out of the hash what a migration takes out of one of the former catalog's tables, which SQLite still has.
@@ -146,6 +152,8 @@ type migration struct {
 	refilled map[*layout]bool // a column has come back
 	rejudged map[*layout]bool // other rows may show
 	rehash   bool             // the hash has values that it should not, or lacks some
+	// reviewed has the tables of which only a few rows may show or hide, with their new filters. See spareRows.
+	reviewed map[*layout][]schema.Filter
 }
 
 func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
@@ -161,24 +169,31 @@ func (f *fold) planMigration(c *schema.Catalog, d direction) migration {
 		case !wasThere || !l.judgesAlike(t) || f.differsInGrounds(l, grounds):
 			m.rejudged[l] = true
 		default:
-			columns := columnIDs(t)
-			isLost := func(id [16]byte) bool { return !slices.Contains(columns, id) }
-			isBack := func(id [16]byte) bool { return !slices.Contains(l.Columns, id) && slices.Contains(l.Slots, id) }
-			m.refilled[l] = slices.ContainsFunc(columns, isBack)
-			m.rehash = m.rehash || m.refilled[l] || d == forwards && slices.ContainsFunc(l.Columns, isLost)
+			m.compareColumns(l, t, d)
 		}
 	}
 	return m
 }
 
+// compareColumns notes what it takes to give the rows that show the columns of the next catalog's table.
+func (m *migration) compareColumns(l *layout, t *schema.Table, d direction) {
+	columns := columnIDs(t)
+	isLost := func(id [16]byte) bool { return !slices.Contains(columns, id) }
+	isBack := func(id [16]byte) bool { return !slices.Contains(l.Columns, id) && slices.Contains(l.Slots, id) }
+	m.refilled[l] = slices.ContainsFunc(columns, isBack)
+	m.rehash = m.rehash || m.refilled[l] || d == forwards && slices.ContainsFunc(l.Columns, isLost)
+}
+
 // judgesAlike reports whether a table's constraints in the next catalog treat the stored rows as they have been treated.
 // A foreign key with a new column that starts as NULL points at nothing yet.
 func (l *layout) judgesAlike(next *schema.Table) bool {
-	isUnset := func(n int) bool {
-		return next.Columns[n].Cell >= 0 && !slices.Contains(l.Slots, [16]byte(next.Columns[n].ID)) && next.Columns[n].Default.Type() == op.TypeNull
-	}
-	keys := slices.DeleteFunc(slices.Clone(next.ForeignKeys), func(fk schema.ForeignKey) bool { return isUnset(fk.Columns[0]) })
+	keys := slices.DeleteFunc(slices.Clone(next.ForeignKeys), func(fk schema.ForeignKey) bool { return l.isUnset(next.Columns[fk.Columns[0]]) })
 	return slices.Equal(l.Constraints, constraintIDsWith(next, keys))
+}
+
+// isUnset reports whether a column is new, and NULL in every stored row.
+func (l *layout) isUnset(c *schema.Column) bool {
+	return c.Cell >= 0 && !slices.Contains(l.Slots, [16]byte(c.ID)) && c.Default.Type() == op.TypeNull
 }
 
 // differsInGrounds reports whether the ground of one of a table's partings comes or goes, given those of the next catalog.
@@ -214,10 +229,7 @@ func constraintIDs(t *schema.Table) [][16]byte { return constraintIDsWith(t, t.F
 
 func constraintIDsWith(t *schema.Table, foreignKeys []schema.ForeignKey) (ids [][16]byte) {
 	for _, fk := range foreignKeys {
-		ids = append(ids, fk.ID, fk.Parent)
-		for _, n := range fk.Columns {
-			ids = append(ids, t.Columns[n].ID)
-		}
+		ids = appendKeyIDs(ids, t, fk)
 	}
 	for _, u := range t.Uniques {
 		ids = append(ids, u.ID)
@@ -226,6 +238,14 @@ func constraintIDsWith(t *schema.Table, foreignKeys []schema.ForeignKey) (ids []
 		if ids = append(ids, filter.ID); t.HasBonds() {
 			ids = append(ids, [16]byte(binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(filter.Ground))[:16]))
 		}
+	}
+	return ids
+}
+
+func appendKeyIDs(ids [][16]byte, t *schema.Table, fk schema.ForeignKey) [][16]byte {
+	ids = append(ids, fk.ID, fk.Parent)
+	for _, n := range fk.Columns {
+		ids = append(ids, t.Columns[n].ID)
 	}
 	return ids
 }
