@@ -84,7 +84,10 @@ func (s *Session) Commits() int { return s.commits }
 // or was into a table whose key is not generated.
 func (s *Session) LastInsertID() (int64, error) {
 	id, err := s.tally.RowID()
-	return id, wrap(err)
+	if err != nil { // This follows most statements of a driver, so it does not search for the code.
+		return 0, &Error{ErrSyntax, err.Error(), err}
+	}
+	return id, nil
 }
 
 // Close rolls back any open transaction.

@@ -1,13 +1,13 @@
 package hrana
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -46,42 +46,61 @@ func appendFields(b []byte, v op.Value) []byte {
 	return append(b, `"null"`...)
 }
 
+// UnmarshalJSONFrom takes the fields in any order. It reads them itself, since reflection took a tenth of the time of an insert.
 func (v *value) UnmarshalJSONFrom(d *jsontext.Decoder) error {
-	var in spelling
-	if err := json.UnmarshalDecode(d, &in); err != nil {
+	opening, err := d.ReadToken()
+	if err != nil || opening.Kind() != '{' {
+		return cmp.Or(err, errors.New("a value must be an object"))
+	}
+	kind, plain, encoded := make([]byte, 0, 16), make([]byte, 0, 128), []byte(nil)
+	for d.PeekKind() != '}' {
+		name, err := d.ReadToken()
+		if err != nil {
+			return err
+		}
+		field := name.String()
+		raw, err := d.ReadValue()
+		switch {
+		case err != nil || raw.Kind() == 'n':
+		case field == "type":
+			kind, err = jsontext.AppendUnquote(kind[:0], raw)
+		case field == "value":
+			plain = append(plain[:0], raw...)
+		case field == "base64":
+			encoded, err = jsontext.AppendUnquote(nil, raw)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := d.ReadToken(); err != nil {
 		return err
 	}
-	read, err := in.read()
+	read, err := valueOf(kind, plain, encoded)
 	*v = value(read)
 	return err
 }
 
-// A spelling is the fields of a value, which may come in any order.
-type spelling struct {
-	Type   string         `json:"type"`
-	Value  jsontext.Value `json:"value"`
-	Base64 string         `json:"base64"`
-}
-
-func (in *spelling) read() (v op.Value, _ error) {
-	switch in.Type {
+// valueOf takes a value's type, the JSON of its field "value", and its field "base64".
+func valueOf(kind, plain, encoded []byte) (v op.Value, _ error) {
+	switch string(kind) {
 	case "null":
 		return v, nil
 	case "integer":
-		i, err := strconv.ParseInt(strings.Trim(string(in.Value), `"`), 10, 64)
+		i, err := strconv.ParseInt(string(bytes.Trim(plain, `"`)), 10, 64)
 		return op.Int(i), err
 	case "float":
-		f, err := strconv.ParseFloat(string(in.Value), 64)
+		f, err := strconv.ParseFloat(string(plain), 64)
 		return op.Real(f), err
 	case "text":
-		if in.Value.Kind() != '"' {
+		if !bytes.HasPrefix(plain, []byte{'"'}) {
 			return v, errors.New("the value of a text must be a string")
 		}
-		err := v.UnmarshalJSON(in.Value)
-		return v, err
+		text, err := jsontext.AppendUnquote(make([]byte, 0, 128), plain)
+		return op.Text(string(text)), err
 	case "blob":
-		blob, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(in.Base64, "="))
+		blob, err := base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(encoded, "="))
 		return op.Blob(blob), err
 	}
-	return v, fmt.Errorf("there is no value of the type %.40q", in.Type)
+	return v, fmt.Errorf("there is no value of the type %.40q", string(kind))
 }
