@@ -17,12 +17,15 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/lab/check"
 	"tidewatch.example/tidewatch/lab/cluster"
+	"tidewatch.example/tidewatch/lab/flood"
 )
 
 // Decisions has volunteers claim tasks from one decider and its witness.
 type Decisions struct {
 	Common
 	Nodes int
+	// BehindNAT has the decider and the volunteers link only to three hubs: the appointer, the witness and the coordinator.
+	BehindNAT bool
 	// If Waiting is set, so many claims are saved before the decider is appointed. Otherwise claims are made at Rate, for Length.
 	Waiting int
 	Rate    float64
@@ -50,7 +53,7 @@ func (d Decisions) Run(ctx context.Context) (*Result, error) {
 	defer fixture.Close()
 	ctx, cancel := context.WithTimeout(ctx, guardLimit)
 	defer cancel()
-	replicas, err := fixture.Add(nil, fixture.Network(d.Nodes)...)
+	replicas, err := fixture.Add(nil, d.network(fixture)...)
 	if err == nil {
 		err = d.found(ctx, replicas)
 	}
@@ -66,6 +69,7 @@ func (d Decisions) Run(ctx context.Context) (*Result, error) {
 	defer cluster.Hurry()()
 	r, problems := d.result("decisions"), check.Problems{}
 	r.Set("nodes", d.Nodes)
+	r.Set("behind_nat", d.BehindNAT)
 	r.Set("pair_is_linked", slices.Contains(replicas[deciderNode].Peers, witnessNode))
 	measure := d.timeAnswers
 	if d.Waiting > 0 {
@@ -78,6 +82,26 @@ func (d Decisions) Run(ctx context.Context) (*Result, error) {
 	r.Set("calls", calls)
 	problems.Add(checkClaims(ctx, replicas, calls, tasks, r))
 	return r.Judge(problems), nil
+}
+
+func (d Decisions) isHub(node int) bool {
+	return d.BehindNAT && node < FirstVolunteer && node != deciderNode
+}
+
+func (d Decisions) network(fixture *Fixture) []cluster.Node {
+	if !d.BehindNAT {
+		return fixture.Network(d.Nodes)
+	}
+	nodes, groupOf, isUnreachable := make([]cluster.Node, d.Nodes), make([]int, d.Nodes), make([]bool, d.Nodes)
+	for i := range nodes {
+		if nodes[i], isUnreachable[i] = fixture.Node(i), !d.isHub(i); d.isHub(i) {
+			groupOf[i] = flood.AllGroups
+		} else if fixture.link != nil {
+			fixture.link.RefuseCalls(i)
+		}
+	}
+	connect(nodes, cluster.GroupTopology(d.rng(streamTopology), groupOf, isUnreachable, nil))
+	return nodes
 }
 
 // found makes the database and its grants offline.
@@ -97,7 +121,11 @@ func (d Decisions) found(ctx context.Context, replicas []*cluster.Replica) (err 
 		}
 		err = errors.Join(err, db.Ready(ctx))
 		for _, to := range grantees {
-			_, refusal := db.Grant(ctx, tidewatch.Grant{Key: to.Signer.Key(), Role: role, Scope: decidedGroup})
+			grant := tidewatch.Grant{Key: to.Signer.Key(), Role: role, Scope: decidedGroup}
+			if d.isHub(to.Index) {
+				grant.Scope = "*"
+			}
+			_, refusal := db.Grant(ctx, grant)
 			err = errors.Join(err, refusal)
 		}
 		if len(grantees) > 0 {

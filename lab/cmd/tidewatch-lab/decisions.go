@@ -17,6 +17,7 @@ func decisionsCommand() *cobra.Command {
 	d := bench.Decisions{Length: time.Minute}
 	flags := r.cmd.Flags()
 	flags.IntVar(&d.Nodes, "nodes", 12, "replicas: a lead, a decider, a witness, a coordinator, and volunteers who call")
+	flags.BoolVar(&d.BehindNAT, "nat", false, "link the decider and the volunteers only to three hubs, of which one witnesses")
 	flags.Float64Var(&d.Rate, "rate", 20, "calls a second, in all")
 	flags.Var((*seconds)(&d.Length), "seconds", "how long to measure")
 	flags.IntVar(&d.Waiting, "waiting", 0, "instead, save so many calls before the decider is appointed, and time it through those")
