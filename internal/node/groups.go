@@ -97,9 +97,8 @@ func (n *Node) reviewGroups(peers []engine.PeerStatus, position history.Pos) (do
 		return true
 	}
 	peers = upgraded(peers)
-	isFed := func(group string) bool {
-		return isVouchedIn(group, peers) && n.floor.IsSynced(group)
-	}
+	isVouched := vouchedGroups(peers)
+	isFed := func(group string) bool { return isVouched(group) && n.floor.IsSynced(group) }
 	if len(w.arriving) == 0 {
 		w.arriving = slices.DeleteFunc(slices.Clone(was.unsynced), func(group string) bool { return !isFed(group) })
 		w.showing = milestone{}
@@ -159,6 +158,22 @@ func isVouchedIn(group string, peers []engine.PeerStatus) bool {
 	return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool {
 		return isCaughtUp(p) && p.CaughtUpIn.Has(group) && !p.WaitsIn.Has(group)
 	})
+}
+
+// vouchedGroups is isVouchedIn for many groups. A hub that has yet to catch up with another would ask thousands of peers about each.
+func vouchedGroups(peers []engine.PeerStatus) func(group string) bool {
+	var hubs []engine.PeerStatus
+	byFollowers := map[string]bool{}
+	for i := range peers {
+		if p := &peers[i]; p.CaughtUpIn.All {
+			hubs = append(hubs, *p)
+		} else {
+			for _, group := range p.CaughtUpIn.Groups {
+				byFollowers[group] = byFollowers[group] || isVouchedIn(group, peers[i:i+1])
+			}
+		}
+	}
+	return func(group string) bool { return byFollowers[group] || isVouchedIn(group, hubs) }
 }
 
 // reviewLingering has a narrowed replica sync another group for as long as its own writes there have reached

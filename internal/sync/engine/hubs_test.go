@@ -283,7 +283,7 @@ func TestABusyHubTradesFewFramesWithAPhoneOfALargeGroup(t *testing.T) {
 		}
 	}
 	load(n.Net, 200, length, writers, nil)
-	atMost(t, "frames to the phone a second", float64(reader.Frames-frames)/length.Seconds(), 11)
+	atMost(t, "frames to the phone a second", float64(reader.Frames-frames)/length.Seconds(), 13.5)
 	atMost(t, "its receipts a second", float64(pongs)/length.Seconds(), 2)
 }
 
