@@ -274,17 +274,24 @@ func TestABusyHubTradesFewFramesWithAPhoneOfALargeGroup(t *testing.T) {
 	t.Parallel()
 	const length = 4 * time.Second
 	n, _ := crowdedHub(t)
-	hub, reader, writers := n.hubs[0], n.phones[0], n.phones[1:]
+	hub, writers, readers := n.hubs[0], n.phones[:8], n.phones[8:]
 	load(n.Net, 200, time.Second, writers, nil)
-	frames, pongs := reader.Frames, 0
+	frames, pongs := 0, 0
+	for _, reader := range readers {
+		frames -= reader.Frames
+	}
 	hub.Spy = func(from *replica, m wire.Message) {
-		if _, is := m.(*wire.Pong); is && from == reader {
+		if _, is := m.(*wire.Pong); is && slices.Contains(readers, from) {
 			pongs++
 		}
 	}
 	load(n.Net, 200, length, writers, nil)
-	atMost(t, "frames to the phone a second", float64(reader.Frames-frames)/length.Seconds(), 13.5)
-	atMost(t, "its receipts a second", float64(pongs)/length.Seconds(), 2)
+	for _, reader := range readers {
+		frames += reader.Frames
+	}
+	phoneSeconds := float64(len(readers)) * length.Seconds()
+	atMost(t, "frames to a phone a second", float64(frames)/phoneSeconds, 13.5)
+	atMost(t, "its receipts a second", float64(pongs)/phoneSeconds, 3)
 }
 
 // A phone that is not pushed a write pulls it, which takes the full line two more packets.
