@@ -39,7 +39,12 @@ func (n *Node) step() *transport.Mesh {
 	n.history.NoteRunning(start)
 	heard := n.receive(start)
 	n.giveWay()
-	more := n.admit(start, start.Add(limit.Step))
+	admitting := start
+	if n.pacer.IsSlow() && n.engine.HasUnsentWrite() { // The whole network waits for the write, and only this replica for the rest.
+		n.send(time.Now())
+		admitting = time.Now()
+	}
+	more := n.admit(admitting, admitting.Add(limit.Step))
 	n.giveWay()
 	n.speculator.reviewCostly()
 	now := time.Now()

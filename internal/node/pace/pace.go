@@ -139,6 +139,9 @@ func (p *Pacer) IsStrained(now time.Time) bool {
 	return now.Before(p.behindEnds) || now.Before(p.shortEnds)
 }
 
+// IsSlow reports whether the last step took so long that a local write is worth a round of frames of its own.
+func (p *Pacer) IsSlow() bool { return p.took > 2*limit.Step }
+
 // Patience is the longest that a local write's SQL keeps the step's lock.
 func (p *Pacer) Patience() time.Duration { return max(limit.Step, p.took) / 2 }
 

@@ -62,7 +62,14 @@ func (l *link) opensBacklog() bool {
 // or if other links have long left them no room as live traffic.
 func (l *link) listsBacklog(now time.Time) bool {
 	isStarved := !l.crowdedOutAt.IsZero() && now.Sub(l.crowdedOutAt) > limit.LivePatience
-	return isStarved || l.feed.Backlog() > limit.LiveEntries
+	return isStarved || l.feed.Backlog() > limit.LiveEntries && !l.holdsUpOwnWrite()
+}
+
+// holdsUpOwnWrite reports whether this device's last write is waiting behind what a slow step or two have admitted.
+// The whole network waits for that write, so those entries must not wait for the upload slot.
+func (l *link) holdsUpOwnWrite() bool {
+	e := l.engine
+	return e.isShort() && l.feed.Levelled() && l.feed.Backlog() <= wire.FirstWindow && !l.feed.HasListed(e.lastWritten)
 }
 
 // isSuspect reports whether the peer's key is revoked, or has forked in the root or in its first group.
@@ -180,7 +187,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.crowdedOutAt = now
 	}
 	manner := feed.Manner{Leaf: l.isLeafTo(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
-	manner.Feeder = l.list.IsFeeder()
+	manner.Feeder, manner.Slow = l.list.IsFeeder(), e.isShort()
 	manner.MayPush = manner.MayPush || l.feed.IsFeeding() // All that follows a gap in that stream would wait for a pull.
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.holdsNews(now) {
 		return

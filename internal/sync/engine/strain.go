@@ -53,6 +53,9 @@ func (l *link) isWorthPacking() bool {
 	return l.share.Wants && !l.engine.reader.IsSaturated && !l.feed.WantsPlain()
 }
 
+// HasUnsentWrite reports whether a local write has been saved since the last Flush.
+func (e *Engine) HasUnsentWrite() bool { return e.written != 0 || e.history.Len() > e.observed }
+
 // owesOwnWrite reports whether a strained reader has yet to be told of this device's last write. It may be the device's only peer.
 func (l *link) owesOwnWrite() bool {
 	return l.feed.IsStrained() && !l.feed.HasListed(l.engine.lastWritten)

@@ -170,7 +170,7 @@ func (u *Uplink) liveWindow(now time.Time) int64 {
 	if len(u.links) > limit.StepLinks && !u.Narrow(now) {
 		least = int64(len(u.links)) * limit.HubLinkBytes
 	}
-	return max(least, 4*u.delivered.inRoundTrip(now, u.roundTrip))
+	return max(least, 4*u.delivered.inRoundTrip(now, u.roundTrip+u.StepDelay))
 }
 
 // LiveRoom is how many bytes of young operations and their entries may be sent now, on any links.
