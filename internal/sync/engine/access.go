@@ -74,6 +74,9 @@ func (e *Engine) reviewAccess() {
 	e.sought = scopeOf(slices.DeleteFunc(slices.Clone(follows.Groups), isHandedOver), follows.All)
 	before := e.own
 	e.own = e.permitFor(e.history.Access(e.config.Key, limit.Rules, nil))
+	if !e.own.scope.Equal(before.scope) {
+		e.reader.ForgetRoutes()
+	}
 	// A device that knew of no grant has been taking every group.
 	gained := before.allowed() && !covers(before.scope, e.own.scope)
 	e.groupDigests, e.credentials = map[string][32]byte{}, nil
@@ -121,6 +124,7 @@ func (l *link) judge() {
 	l.permit = e.permitFor(access)
 	l.permit.lost = lost
 	l.partial = access.Member && !covers(l.permit.scope, e.own.scope)
+	l.list.ReadsAll = access.Member && access.Until == 0 && !l.partial
 	l.followsAll = access.Member && access.All
 	l.source.Trusted = (access.Member || access.IsAwaited) && !l.account.Lied
 	if !l.permit.sameAs(before) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
@@ -77,6 +78,29 @@ func TestAReaderLeavesUpstreamsThatStopPushing(t *testing.T) {
 	pulled = n.reader.Metric("pulled")
 	n.load(time.Second)
 	atMost(t, "pulls afterwards", n.reader.Metric("pulled")-pulled, 0)
+}
+
+func TestRoutesAreToldOnlyToPeersThatMayReadTheirAuthors(t *testing.T) {
+	t.Parallel()
+	n := newRoutedNet(t)
+	stranger, outsider, revoked := n.Add(), n.Add(), n.far[0]
+	n.reader.Allow(stranger.Author.Key(), history.Access{Reason: "who are you?"})
+	n.reader.Allow(outsider.Author.Key(), history.Access{Member: true, Groups: []string{"north"}})
+	n.reader.Allow(revoked.Author.Key(), history.Access{Until: n.reader.Len(), Reason: "revoked"})
+	told := map[*replica]int{}
+	n.reader.Tamper = func(to *replica, m wire.Message) []wire.Message {
+		if routes, isRoutes := m.(*wire.Routes); isRoutes {
+			told[to] += len(routes.Changes)
+		}
+		return []wire.Message{m}
+	}
+	n.Link(n.reader, stranger, outsider)
+	n.author.Author = syncnet.NewAuthor("a second author")
+	n.load(3 * time.Second)
+	if told[n.near[0]] == 0 {
+		t.Fatal("no route was sent, so this proves nothing")
+	}
+	atMost(t, "routes that were told to the others", told[stranger]+told[outsider]+told[revoked], 0)
 }
 
 func TestASmallNetworkPushesAroundAMissingLink(t *testing.T) {

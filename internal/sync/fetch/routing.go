@@ -38,7 +38,7 @@ func (r *Reader) dealRoutes(lists []*List) {
 	r.hadYoung, r.routed = hasYoung, r.routed[:0]
 	var pushers missing.Links
 	for _, l := range lists {
-		if isWorthwhile && !r.IsHub && !l.Partial {
+		if isWorthwhile && !r.IsHub && !l.Partial && l.ReadsAll {
 			r.routed = append(r.routed, l.link)
 			if !l.idle || r.HearsAuthors {
 				pushers.Add(l.link)
@@ -94,5 +94,13 @@ func (l *List) noteCopy(entry uint64, hops uint8) {
 	}
 }
 
+// ForgetRoutes is for a reader whose scope has changed. Its routes may name authors in groups that its peers may not read.
+func (r *Reader) ForgetRoutes() { r.routes.Reset() }
+
 // AppendRoutes appends the changes to the routes that the sender has yet to hear of.
-func (l *List) AppendRoutes(frame []byte) []byte { return l.reader.routes.Append(frame, l.link) }
+func (l *List) AppendRoutes(frame []byte) []byte {
+	if !l.ReadsAll {
+		return frame
+	}
+	return l.reader.routes.Append(frame, l.link)
+}

@@ -83,6 +83,12 @@ func (t *Table) SetLinks(links []missing.Link, pushers missing.Links) {
 	}
 }
 
+// Reset forgets every route.
+func (t *Table) Reset() {
+	t.SetLinks(nil, missing.Links{})
+	*t = Table{leavers: t.leavers}
+}
+
 // Remove is for a link that has closed, since another will get its number.
 func (t *Table) Remove(link missing.Link) {
 	t.links = slices.DeleteFunc(t.links, func(p *peer) bool { return p.link == link })
