@@ -102,3 +102,17 @@ This section was written afterwards, from the commits. Neither change was measur
 At 753c946, three joins of 12 million on a quiet machine ran at 26,302, 28,189 and 28,951 operations a second, in 249 MB, and restarted in a second. The bar of 50,000 is missed.
 An operation takes 86 µs of processor time, so the join keeps only about two and a half of its eight cores busy. The first protocol reached 80,000 at c1085e8, on a machine that may not have been the same.
 We have not profiled this commit. The steps above that took work off the step's goroutine were written for that protocol, and are the first thing to look at again.
+
+## A joiner's first write
+
+**The problem.** After a join of a million operations over the field's link, the joiner's first write took 12 s and 28 s to reach its source, in two runs on a busy machine. The second write took 0.08 s.
+A trace showed why. The joiner's own list names all that it admits, and so all that it has just fetched. That list ran at 20,000 entries a second, was half a million behind when the join ended, and the write came last on it.
+
+| option | |
+| --- | --- |
+| Leave out what the reader has itself listed, as a leaf does | That is known only of young operations. Not built |
+| Have the reader give up a list from which it pulls nothing | Every replica that is behind would then reopen lists, and [guess wrongly where](recovery.md). Not built |
+| **The joiner sends `Again`, once, when it has caught up with a long backlog and its own list is unused** | Chosen. The source then finds the list's end in three round trips |
+
+In `TestAJoinersFirstWriteDoesNotWaitForItsListOfTheBacklog` the write took 11.6 s without that, and takes under 2 with it. The real join, run again, gave 0.28 s.
+**Left:** the entries that are sent during the join are still wasted, at 8 bytes each. A device that rejoins, and whose own list has not reached its end yet, does not skip.

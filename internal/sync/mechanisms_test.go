@@ -206,6 +206,8 @@ var mechanisms = []mechanism{
 		"engine/reading.go", "if l.source.WrongStart {", "if false {"},
 	{"a backlog ends with the heads", "engine", "TestWhatAGuessMissesIsFound",
 		"feed/feed.go", "f.heads = append(f.heads, head)", "_ = head"},
+	{"a joiner skips the rest of its list of what it has fetched", "engine", "TestAJoinersFirstWriteDoesNotWaitForItsListOfTheBacklog",
+		"engine/flush.go", "\tl.skipEcho()\n", ""},
 	{"quiet replicas compare their heads", "engine", "TestQuietReplicasThatDifferOpenTheirListsAgain",
 		"engine/reading.go", "if sums[0] != sums[1] &&", "if false &&"},
 	{"a list that passed an entry over is opened again", "engine", "TestWhatWasPassedOverIsFetchedOnceItIsWanted",

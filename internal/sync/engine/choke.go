@@ -95,6 +95,23 @@ func (l *link) followChoking() {
 	}
 }
 
+// skipEcho has the peer open its list afresh once this device has fetched a long backlog from it. That list only names
+// what the peer has just sent, and may have fallen far behind. This device's first write would wait for all the rest. See journal/join.md.
+func (l *link) skipEcho() {
+	if !l.list.CaughtUp() {
+		l.isJoining = l.isJoining || l.list.Long()
+		return
+	}
+	if !l.isJoining {
+		return
+	}
+	l.isJoining = false
+	isUnused := l.feed.Levelled() && !l.feed.InDemand() && !l.feed.Owes() && !l.feed.IsStrained()
+	if isUnused && l.feed.Backlog() > limit.LongBacklog/4 {
+		l.sendAgain()
+	}
+}
+
 // wakeDormantList opens a list again that its sender has let stand still, unless enough others
 // are moving. It takes the one that has been silent for longest.
 func (e *Engine) wakeDormantList(now time.Time) {

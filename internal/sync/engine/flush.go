@@ -100,6 +100,7 @@ func (l *link) review(now time.Time) {
 	l.readsInDebt, inDebt = l.inDebt(now)
 	l.reviewUnproved(now, inDebt)
 	l.followChoking()
+	l.skipEcho()
 	// An unchoked list that is being opened afresh would only repeat what is held.
 	l.resuming = l.resuming && l.opener.Opening()
 	mustWait := inDebt || l.list.Choked() || l.resuming

@@ -47,7 +47,10 @@ type reading struct {
 	credentialsDue bool              // its list or our grants have changed since we last looked for any to show
 	shown          map[[32]byte]bool // the digests of those that it has been shown
 
-	resuming bool      // it has been unchoked, and is being opened afresh
+	resuming bool // it has been unchoked, and is being opened afresh
+	// isJoining says that the list has had a long backlog, and has yet to catch up with that.
+	isJoining bool
+
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
 	heardAt  time.Time // when the list last started, or brought entries
 
