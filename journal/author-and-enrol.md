@@ -25,3 +25,17 @@
 - **The tests of authoring** are still in the ledger's test package, whose histories they share. `ledgertest.Replica` embeds both types.
 
 Part of the fall is methods that only changed their receiver within the package. Those types say who may call what, but they own no state.
+
+## What a grant costs after many others
+
+One device made 2,000 grants, one to a request. These are the milliseconds of processor time for each, on a busy machine:
+
+| | among the first 500 | among the last 500 |
+| --- | --- | --- |
+| each to another key, with its revocation | 1.0 | 1.0 |
+| all to one key, each with a revocation | 7.5 | 74 |
+| all to the granter's own key | 6.0 | 35 |
+
+So the cost does not grow with the grants that a device has made to others. It grows with the grants that **one key** has had.
+**Wrong guess: that `IsHeir` and `MadeGrants` are the cause.** `MadeGrants` is 6% of the profile of the last two rows, and `acceptedGrants` 9%. The rest is spread over planning, validating, settling and showing, and a revocation names each of its key's grants.
+An index for those two calls would leave the growth as it is, so none was built.

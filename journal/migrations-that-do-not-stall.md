@@ -43,8 +43,26 @@ With `bench migrate`. The slowest write to another table, in ms:
 | `foreign_key` | 234 | 286 |
 | `alter_check`, stopped after 390 s, before it ended | 425 | 594 |
 
-The rows for ten million are from one run, on a machine with a load of 100 to 260. **It missed the bar for `drop_column`, and the cause was not found.** The suspects are the checkpoint after the adoption, and the shared disk. It has not been run on a quiet machine.
-`drop_foreign_key` and `unique_index` were not timed again after the last change.
+The rows for ten million are from one run, on a machine with a load of 100 to 260. **It missed the bar for `drop_column`.**
+
+Three more runs on ten million rows, on a disk and a machine that others shared, with loads of 50 to 270, did not repeat that. The slowest write until it showed, in ms:
+
+| | first | second | third, with the two changes below | seconds for the change, in the third |
+| --- | --- | --- | --- | --- |
+| `create_index` | 401 | 364 | 161 | 26 |
+| `drop_index` | 187 | 136 | 224 | 1 |
+| `drop_column` | 413 | 208 | 379 | 55 |
+| `expression_index` | | 164 | 268 | 57 |
+| `foreign_key` | | 110 | 67 | 12 |
+| `full_text` | | 318 | 127 | 91 |
+| `drop_full_text` | | 212 | 563 | 2 |
+| `alter_check` | | 384 | 87 | 14, and 1,081 in the second |
+| `drop_foreign_key` | | stopped | 278 | 1 |
+| `drop_table` | | | 504 | 60 |
+
+`unique_index` was left out of all three. These builds dumped their stacks whenever a write took 350 ms. The dump of the first run found the write in its own fsync, and no lock held by the rebuild.
+**So the likely cause is the disk's queue, and that is not proved.** A rebuild left all that it had written to one sync. In a small experiment on that disk, a 600-byte fsync beside 800 MB took up to 266 and 75 ms, and 79 and 39 ms if the large file was synced every 16 MB.
+A branch now does that. The runs above are too noisy to show a gain from it.
 
 ## A wrong turn
 

@@ -47,3 +47,16 @@ Authenticity only grows with what a replica holds, and never depends on which co
 ## What it would gain
 
 Less than the census says. A backlog is sent in causal order, where chains interleave, so a window ends many runs early. Replay a recorded backlog with the window and the bound of 64 before building anything.
+
+## Why it was not built
+
+It may be built only once an independent attack has shown that no honest replicas can disagree, and that nothing unsigned can show. There has been no such attack. Reading the design against the code raised three more doubts, and none has an answer yet:
+
+- **An operation that needs no signature of its own can be spoilt for its relay.** A replica that holds only the voucher's proof cannot give an operation to a peer by `PullFull`, `Ancestors` or `Lost`, which each carry single operations. All three, the export file and the repair would need the chains of step 5. If one is missed, an honest replica holds what it cannot pass on, and its own later writes never show elsewhere.
+- **A proof of a fork is an operation, whose validity must follow from its bytes.** A replica that took both branches on vouchers could not make a proof in today's form. So the bound on a key's branches would depend on how each replica had come by them.
+- **The log's record has the signature in its bytes,** and a checksum over those. A mark in its place is a new format, which every reader of old folders would have to keep apart.
+
+So it changes what is valid, the log, the wire and the export together, and a fault in it would split the network for good. What it buys is a first download of about one minute in place of two and a quarter, once for each phone.
+**The first download therefore stays at about 27 MB, against a bar of 22.** Signatures alone are 13.6 MB of that, and [the best packing that was tried](packing-a-backlog.md) would give 25.
+
+The next step is the replay that is asked for above, and then the attack.
