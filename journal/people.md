@@ -25,5 +25,4 @@ A device is a person's if it has the identity by a grant that a granter could re
 - A move cancels the old group's work that has not reached the mover, as any revocation does. A grant that ends in the future would spare that, and needs a rule.
 - A later grant to one device is not given to the others. In a new scope, a second device needs `--replaces` to keep its identity.
 - Values that only a role may read, such as medical notes, are not begun. Every member of a group can still read all of that group's values.
-- The console still has its own `api.js`. It tells `1.0` from `1` and keeps a number's digits, which the TypeScript client does not, so the client needs that first.
 - The console and the volunteers' app offer none of this, and list a person once for each device.

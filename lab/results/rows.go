@@ -114,8 +114,9 @@ var Rows = []Row{
 		ofBaseline("apply_ms", 0.5), report("undo_ms"), report("read_p99_ms"), report("write_max_ms")}},
 	{Name: "migrate", Title: "Writes to another table, while one of ten million rows changes in every way", Args: "migrate --rows 10000000", Bars: []Bar{
 		most("write_max_ms", 1000), most("shown_max_ms", 1000), report("restart_ms"), report("create_index_s"), report("drop_column_s"), report("alter_check_s")}},
-	{Name: "decisions", Title: "A claim gets its witnessed answer", Args: "decisions --nodes 8", Bars: []Bar{most("p50_ms", 250), most("p99_ms", 600)}},
-	{Name: "decisions-relayed", Title: "The same, where some devices have no link to each other", Args: "decisions", Bars: []Bar{most("p50_ms", 250), most("p99_ms", 600)}},
+	{Name: "decisions", Title: "A claim gets its witnessed answer", Args: "decisions --nodes 8 --seconds 25", Bars: []Bar{most("p50_ms", 250), most("p99_ms", 600)}},
+	{Name: "decisions-relayed", Title: "The same, where some devices have no link to each other", Args: "decisions --seconds 25", Bars: []Bar{most("p50_ms", 250), most("p99_ms", 600)}},
+	{Name: "decisions-nat", Title: "The same behind NAT, with a hub as the witness", Args: "decisions --nat --seconds 25", Bars: []Bar{most("p50_ms", 250), most("p99_ms", 600)}},
 	{Name: "decisions-waiting", Title: "One decider clears 40,000 claims", Args: "decisions --waiting 40000", Bars: []Bar{
 		{Field: "calls_per_s", Limit: 1000, AtLeast: true}, report("decider_cpu_us_per_call")}},
 	{Name: "calls", Title: "What the users of one replica wait for", Args: "calls --rows 100000 --parts rows,past,live", Bars: []Bar{
