@@ -169,7 +169,7 @@ func (w *overwriteWatch) hasSeen(log *oplog.Reader, p oplog.Pos, own *ownChange)
 	if hasSeen, isKnown := w.trail.hasSeen(p, own.Pos); isKnown {
 		return hasSeen
 	}
-	witnessed := w.trail.latestAmong([]oplog.Pos{p})
+	witnessed := w.trail.latestAt(p)
 	if witness := w.changeUpTo(witnessed); witness != nil && witness.Pos == witnessed && witness.follows(own) {
 		return true
 	}

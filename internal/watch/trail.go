@@ -19,7 +19,6 @@ type trail struct {
 	spreads   []spread
 	forgotten oplog.Pos
 	lastOwn   oplog.Pos
-	spare     []oplog.Pos
 }
 
 // A spread has the first and the last position at which a trail has some operation of this device's as the latest.
@@ -32,20 +31,33 @@ const longestTrail = 1 << 17
 
 // read adds the operation at a position of the log.
 func (t *trail) read(p oplog.Pos, record *oplog.Skimmed, isOwn bool) {
-	const few = 4 // Unless the device has written lately, these have seen all that there is to see.
-	parents, ok := record.LatestParents(t.spare, few)
-	if first, last := t.beyond(t.latestAmong(parents)); ok && first <= last {
-		parents, ok = record.AppendParentsWithin(parents, first, last)
+	parents := record.Descend()
+	if parent, ok := t.bestInformed(parents.Next); ok {
+		t.add(p, parent, isOwn)
 	}
-	if t.spare = parents; ok {
-		t.add(p, parents, isOwn)
+}
+
+// bestInformed finds the parent that had seen the latest of this device's operations, or zero. It asks only
+// for the parents that could have seen more than the best so far, and reports whether those make sense.
+func (t *trail) bestInformed(nextParent func(highest oplog.Pos) (oplog.Pos, bool)) (best oplog.Pos, ok bool) {
+	var seen oplog.Pos
+	for first, last := t.beyond(seen); first <= last; {
+		parent, ok := nextParent(last)
+		if parent < first {
+			return best, ok
+		}
+		if latest := t.latestAt(parent); latest > seen {
+			best, seen = parent, latest
+			first, last = t.beyond(seen)
+		}
 	}
+	return best, true
 }
 
 // beyond bounds the positions that have seen a later operation of this device's than own. First is above last if there are none.
 func (t *trail) beyond(own oplog.Pos) (first, last oplog.Pos) {
 	if own < t.forgotten {
-		return t.first, t.end()
+		return max(t.first, 1), t.end()
 	}
 	first = t.end() + 1
 	for _, s := range slices.Backward(t.spreads) {
@@ -83,19 +95,12 @@ func (t *trail) latestAt(p oplog.Pos) oplog.Pos {
 	return 0
 }
 
-func (t *trail) latestAmong(parents []oplog.Pos) (latest oplog.Pos) {
-	for _, parent := range parents {
-		latest = max(latest, t.latestAt(parent))
-	}
-	return latest
-}
-
-// add takes in an operation, by some of its parents that include the one that had seen most. The trail begins again there, unless it can go on.
-func (t *trail) add(p oplog.Pos, parents []oplog.Pos, isOwn bool) {
+// add takes in an operation, by its best-informed parent. The trail begins again there, unless it can go on.
+func (t *trail) add(p oplog.Pos, parent oplog.Pos, isOwn bool) {
 	if p != t.end() {
 		*t = trail{first: p}
 	}
-	latest := t.latestAmong(parents)
+	latest := t.latestAt(parent)
 	if isOwn {
 		if t.lastOwn != 0 && latest != t.lastOwn {
 			t.first, t.latest = p, nil

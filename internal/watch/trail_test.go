@@ -35,21 +35,22 @@ func TestATrailAgreesWithTheParents(t *testing.T) {
 				own = append(own, p)
 			}
 			if rng.IntN(500) > 0 {
-				first, last := tr.beyond(tr.latestAmong(parents[:min(len(parents), 1)])) // as read leaves parents out
-				read := slices.Clone(parents[:min(len(parents), 1)])
-				for _, parent := range parents {
-					if first <= parent && parent <= last {
-						read = append(read, parent)
+				slices.Sort(parents)
+				best, _ := tr.bestInformed(func(highest oplog.Pos) (next oplog.Pos, _ bool) {
+					parents = slices.DeleteFunc(parents, func(parent oplog.Pos) bool { return parent > highest })
+					if last := len(parents) - 1; last >= 0 {
+						next, parents = parents[last], parents[:last]
 					}
-				}
-				tr.add(p, read, isOwn)
+					return next, true
+				})
+				tr.add(p, best, isOwn)
 			}
 			if len(own) > 0 { // as a search might find
 				if earlier := own[rng.IntN(len(own))]; pasts[p].Bit(int(earlier)) == 1 {
 					tr.note(p, earlier)
 				}
 			}
-			if witness := tr.latestAmong([]oplog.Pos{p}); witness != 0 && pasts[p].Bit(int(witness)) == 0 {
+			if witness := tr.latestAt(p); witness != 0 && pasts[p].Bit(int(witness)) == 0 {
 				t.Fatalf("seed %d: the trail says that %d has seen %d", seed, p, witness)
 			}
 			for _, earlier := range own {
@@ -72,11 +73,11 @@ func TestALongTrailKeepsItsLaterHalf(t *testing.T) {
 	const early, late, end = 5, longestTrail - 10, longestTrail + 100
 	var tr trail
 	for p := oplog.Pos(1); p <= end; p++ {
-		parents := []oplog.Pos{p - 1}
+		parent := p - 1
 		if p == end {
-			parents[0] = late - 1
+			parent = late - 1
 		}
-		tr.add(p, parents, p == early || p == late)
+		tr.add(p, parent, p == early || p == late)
 	}
 	if _, isKnown := tr.hasSeen(end, early); isKnown || len(tr.latest) >= longestTrail {
 		t.Errorf("the trail still covers %d operations", len(tr.latest))

@@ -39,6 +39,7 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 	sought := log.Entry(earlier)
 	group := log.PartitionOf(sought.Author)
 	visited, hasLeapt := map[word]uint64{}, map[Author]bool{}
+	var frames frameReader
 	// spent is the operations of a word that need no visit.
 	spent := func(w word) uint64 {
 		if ops, found := visited[w]; found {
@@ -67,7 +68,7 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		if e.Depth <= sought.Depth || isOutsideGroup {
 			continue
 		}
-		record, err := log.readInto(a.spare, p)
+		record, err := log.peekWith(&frames, a.spare, p)
 		if err != nil {
 			return false
 		}

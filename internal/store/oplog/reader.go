@@ -237,15 +237,12 @@ func (r *Reader) frameOf(p Pos) (int64, error) {
 var frameBuffers = sync.Pool{New: func() any { return new([frameBytes]byte) }}
 
 // Read returns the record at p.
-func (r *Reader) Read(p Pos) (Record, error) { return r.readInto(nil, p) }
-
-// readInto uses the memory of spare for the Parents.
-func (r *Reader) readInto(spare []Pos, p Pos) (Record, error) {
+func (r *Reader) Read(p Pos) (Record, error) {
 	s, err := r.SkimAt(p)
 	if err != nil {
 		return Record{}, err
 	}
-	return r.withParents(spare, &s)
+	return r.withParents(nil, &s)
 }
 
 // SkimAt is Read for a caller that needs few of the parents, or none. At the peak rate they are most of a Read's cost.
@@ -269,25 +266,27 @@ func (r *Reader) SkimAt(p Pos) (Skimmed, error) {
 
 // Peek is Read for one who goes through the log in order, and is done with each
 // record before the next call. It uses the memory of spare for the Parents.
-func (l *Log) Peek(spare []Pos, p Pos) (Record, error) {
-	offset, err := l.frameOf(p)
+func (l *Log) Peek(spare []Pos, p Pos) (Record, error) { return l.peekWith(&l.peeked, spare, p) }
+
+// peekWith is Peek in the memory of a frameReader, which may have read an earlier state of the same log.
+func (r *Reader) peekWith(from *frameReader, spare []Pos, p Pos) (Record, error) {
+	offset, err := r.frameOf(p)
 	if err != nil {
 		return Record{}, err
 	}
-	from := &l.peeked
-	from.file, from.end, from.until, from.spare = l.log, l.end, offset+frameBytes, from.window[:0]
-	f, err := l.frame(from, offset)
+	from.file, from.end, from.until, from.spare = r.log, r.end, offset+frameBytes, from.window[:0]
+	f, err := r.frame(from, offset)
 	if err != nil || cap(from.window) > maxReadAhead {
 		from.window, from.spare = nil, nil
 	}
 	if err != nil {
-		return Record{}, l.fail(err)
+		return Record{}, r.fail(err)
 	}
-	s, err := l.skim(f.record(p), p, f)
+	s, err := r.skim(f.record(p), p, f)
 	if err != nil {
 		return Record{}, err
 	}
-	return l.withParents(spare, &s)
+	return r.withParents(spare, &s)
 }
 
 func (r *Reader) skim(b []byte, p Pos, f frame) (Skimmed, error) {

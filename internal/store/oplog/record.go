@@ -154,26 +154,8 @@ func (s *Skimmed) LatestParents(spare []Pos, most int) (_ []Pos, ok bool) {
 	return spare[:count], decodeParents(spare[:count], s.gaps, s.pos)
 }
 
-// AppendParentsWithin appends, descending, the parents from lowest up to highest. It reports what LatestParents does.
-// A parent that is higher costs a tenth as much as one that is appended, and a lower one nothing.
-func (s *Skimmed) AppendParentsWithin(parents []Pos, lowest, highest Pos) (_ []Pos, ok bool) {
-	r := gapReader{gaps: s.gaps, left: s.ParentCount, last: s.pos}
-	for r.left > 0 && r.last > lowest {
-		if r.last > highest {
-			r.skipAbove(highest)
-		}
-		if r.left == 0 {
-			break
-		}
-		switch p := r.next(); {
-		case p == 0:
-			return parents, false
-		case lowest <= p && p <= highest:
-			parents = append(parents, p)
-		}
-	}
-	return parents, true
-}
+// Descend begins above the record's latest parent.
+func (s *Skimmed) Descend() Descent { return Descent{gaps: s.gaps, left: s.ParentCount, last: s.pos} }
 
 // assemble rebuilds the operation, given the ids of positions. It shares no
 // memory with r.
