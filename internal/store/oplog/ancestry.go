@@ -8,8 +8,9 @@ import "slices"
 // So a yes takes a few reads however old that operation is. A no reads what is concurrent with it, and is remembered.
 // A search that has read a good share of what lies between the two gives way to one pass over all of that, in order.
 type Ancestry struct {
-	lacks map[wordAndChain]lack
-	spare []Pos // for the parents of the operation that is being visited
+	lacks  map[wordAndChain]lack
+	spare  []Pos // for the parents of the operation that is being visited
+	frames frameReader
 }
 
 // A word is 64 adjacent positions, named by the first. A search may meet millions, and has a bit for each.
@@ -39,7 +40,7 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 	sought := log.Entry(earlier)
 	group := log.PartitionOf(sought.Author)
 	visited, hasLeapt := map[word]uint64{}, map[Author]bool{}
-	var frames frameReader
+	a.frames.window = a.frames.window[:0] // Only the memory serves again.
 	// spent is the operations of a word that need no visit.
 	spent := func(w word) uint64 {
 		if ops, found := visited[w]; found {
@@ -68,7 +69,7 @@ func (a *Ancestry) HasSeen(log *Reader, later, earlier Pos) bool {
 		if e.Depth <= sought.Depth || isOutsideGroup {
 			continue
 		}
-		record, err := log.peekWith(&frames, a.spare, p)
+		record, err := log.peekWith(&a.frames, a.spare, p)
 		if err != nil {
 			return false
 		}

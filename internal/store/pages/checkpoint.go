@@ -39,6 +39,7 @@ func (s *Store) Checkpoint(snap *Snapshot) error {
 	if snap.store != s || snap.parent != nil {
 		return errors.New("checkpoint: not a snapshot that this store published")
 	}
+	s.spare.replace(nil)
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	if snap.epoch < s.saved.epoch || snap.epoch == s.saved.epoch && s.compactEnd.Load() == 0 {

@@ -41,6 +41,7 @@ var ErrDamaged = errors.New("the page store is damaged")
 type Store struct {
 	slots  *slots
 	writer *Conn
+	spare  spare
 	warmth warmth
 	// patchedBytes is the size beyond which pages are written as patches. In a smaller
 	// database most pages change several times before the system writes them out, so
@@ -121,6 +122,7 @@ func Remove(fsys disk.FS, name string) error {
 func (s *Store) Close() error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
+	s.spare.close()
 	var err error
 	if s.writer != nil {
 		err = s.writer.Close()

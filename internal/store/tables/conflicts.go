@@ -56,7 +56,7 @@ func Examine(ctx context.Context, s *State, log *oplog.Reader, ids []conflict.ID
 	for _, id := range ids {
 		isAsked[id] = true
 	}
-	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+	err := onBriefFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		source, kinds, restsOn := newConflictSource(f), map[conflict.ID]conflict.Kind{}, map[string][]string{}
 		source.seen = known
 		for i, id := range ids {

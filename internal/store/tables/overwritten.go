@@ -42,7 +42,7 @@ type Loss struct {
 // S must come from Flush. It is safe on any goroutine.
 func Losses(ctx context.Context, s *State, log *oplog.Reader, changes []conflict.Spot, isNews func(Pos) bool, known KnownPasts) ([]Loss, error) {
 	losses := make([]Loss, len(changes))
-	err := onFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
+	err := onBriefFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		source := newConflictSource(f)
 		source.seen = known
 		byRow := map[string][]int{}

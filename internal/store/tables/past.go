@@ -19,10 +19,7 @@ var ErrUnflushed = errors.New("the state did not come from Flush")
 
 // onFork runs work on a private copy of a flushed state.
 func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *pages.Conn)) error {
-	if !s.flushed {
-		return ErrUnflushed
-	}
-	if err := s.standIn.refuseIfClosed(); err != nil {
+	if err := s.refuseUnlessForkable(); err != nil {
 		return err
 	}
 	conn, err := s.Snapshot.Store().NewLargerConn(s.Catalog.FullTextHeapBytes())
@@ -30,6 +27,43 @@ func onFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *
 		return err
 	}
 	defer conn.Close()
+	return forkOn(ctx, conn, s, log, work)
+}
+
+// onBriefFork is onFork for a question that is short and frequent. It may use the connection of the last.
+func onBriefFork(ctx context.Context, s *State, log *oplog.Reader, work func(*fold, *pages.Conn)) error {
+	if hasTemporaryTriggers := s.Catalog != nil && len(s.Catalog.FullTexts) > 0; hasTemporaryTriggers {
+		return onFork(ctx, s, log, work)
+	}
+	if err := s.refuseUnlessForkable(); err != nil {
+		return err
+	}
+	store := s.Snapshot.Store()
+	conn, err := store.BorrowConn()
+	if err != nil {
+		return err
+	}
+	isSound := false
+	defer func() {
+		if isSound {
+			store.ReturnConn(conn)
+		} else {
+			_ = conn.Close() // The work's own error says more.
+		}
+	}()
+	err = forkOn(ctx, conn, s, log, work)
+	isSound = err == nil
+	return err
+}
+
+func (s *State) refuseUnlessForkable() error {
+	if !s.flushed {
+		return ErrUnflushed
+	}
+	return s.standIn.refuseIfClosed()
+}
+
+func forkOn(ctx context.Context, conn *pages.Conn, s *State, log *oplog.Reader, work func(*fold, *pages.Conn)) error {
 	if err := conn.Attach(s.Snapshot); err != nil {
 		return err
 	}
