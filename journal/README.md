@@ -147,6 +147,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [runtime-settings.md](runtime-settings.md): threads and garbage
 - [what-is-left-of-the-cost.md](what-is-left-of-the-cost.md): where an operation's time and a replica's memory go, and what did not help
 - [the-path-stage-by-stage.md](the-path-stage-by-stage.md): each stage beside its limit, cheaper signatures in large batches, and why the cost did not fall to 0.6
+- [no-stage-to-remove.md](no-stage-to-remove.md): a second try at that cost, what it gained, a dozen ideas that gained nothing, and where the misses are
 - [from-admit-to-the-log.md](from-admit-to-the-log.md): parents as words of a bitmap, one record for each chain, and overlapping cache misses
 - [memory-at-12-million.md](memory-at-12-million.md): where a replica's memory is, what grows, and what a backlog leaves behind
 - [outside-the-heap.md](outside-the-heap.md): large arrays in mappings that the collector frees, what makes peaks, and signatures in assembly

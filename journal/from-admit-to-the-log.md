@@ -46,7 +46,7 @@ A cache of each author's grant and sponsor in the ledger was reckoned at 1.5 µs
 it reads the records of 16 operations in short loops, so that their misses overlap. Go has no prefetch, so these are real reads that `runtime.KeepAlive` preserves.
 
 **The log keeps each top's entry and its next three jumps.** An entry's jump is its prev's jump's jump for half of all operations, and that entry is old. Keeping three leaves a read for about one operation in sixteen.
-They are filled on each chain's first write after a start. Loading them at the start would flatter a short benchmark by 2.4 µs, and cost every start the same reads.
+They are filled on each chain's first write after a start. Loading them at the start would flatter a short benchmark by 2.4 µs, and cost every start the same reads. [The checkpoint has since been given them](no-stage-to-remove.md), which takes no reads.
 
 **Finding an operation by its seq** used a slice for each author: 4.4 MB of heap with the other tables, and an allocation now and then. Now each operation has the distance to the one below, and only a long climb is remembered.
 

@@ -4,7 +4,7 @@
 
 A replica on a sixth of a core can keep up at peak only if an operation takes 80 µs. The bars were 0.6 of caf34bae's processor time and 128 MB in `crowd` at 12 million, and twice its speed in a join.
 **The processor's bar is missed by far.** Neither 12 million nor a join was run again after these changes, but nothing below is large enough to meet those bars either.
-At 12 million a replica took 155 and 181 MB on the way, on a loaded machine. The plan was to rebuild the path around batches in flat memory. The profile below did not support that, so it was not built, and what follows is a row of smaller changes.
+At 12 million a replica took 155 and 181 MB on the way, on a loaded machine. The plan was to rebuild the path around batches in flat memory. The profile below did not support that, so it was not built, and what follows is a row of smaller changes. [A second try](no-stage-to-remove.md) has the later figures.
 
 Each build ran with its own lab, all three at once and with one seed, on a machine that other work overloaded four times. The run was `crowd --history 1000000 --authors 40000 --seconds 20`, once, and was `ok`.
 It took 164 µs an operation at caf34bae, 178 at 9044cead, and 158 with these changes and those of the same hours to steps, saves and links.
@@ -42,7 +42,7 @@ and among 760,000 rows few writes meet until there are tens of thousands. So onl
 | [Pippenger's method](../internal/core/sigbatch/buckets.go) from 256 signatures on, in batches of up to 2,048 | 17.6 µs at any size | 14.3 at 500, 11.9 at 2,000 | `BenchmarkCrowd` with 40,000 keys and no hints, the least of 15 |
 | The change stream reads a record without its parents | 2.5 µs and 3.1 KB of garbage | 0.2 µs and none | `perf`, and a heap profile |
 | Its trail passes on what a search has found of the device's older writes, and looks at four parents first | 10.7 µs | 2.1 | `perf`, one run each with other seeds. It depends on what the device had written |
-| **Taken out again,** since five seeds of the slow model's crowded histories then showed a wrong count, for a cause that was not found. A row's history was filtered as it was read. A stream's first question about conflicts had listed every write of the busiest rows | 1.7 GB of garbage at 12 million, and a peak of 181 MB where the level was 155 | only the inserts, deletes and constrained updates are kept | a heap profile, before only |
+| **Taken out again,** since five seeds of the slow model's crowded histories then showed a wrong count, for a cause that was [found later](no-stage-to-remove.md). A row's history was filtered as it was read. A stream's first question about conflicts had listed every write of the busiest rows | 1.7 GB of garbage at 12 million, and a peak of 181 MB where the level was 155 | only the inserts, deletes and constrained updates are kept | a heap profile, before only |
 | The table of grants is asked only once how it is stored. Rules 4 gave it an index that only SQLite can write, and that answer was not remembered | 4% of the first half of a join | once | `perf`, before only |
 | The latest costs of accounts are sorted only for a reader, and the large layers lie outside the heap | 0.5 µs and 600 bytes live; 4.3 MB of heap | 180 bytes; 0.4 MB | heap profiles |
 | An operation keeps only its rest, so a record's memory is used again. Its parents are checked as they are sorted | 590 bytes, and a pass of 0.5 µs | about 170 bytes | a heap profile before, and the sizes |
