@@ -29,6 +29,7 @@ type Pacer struct {
 	givenWay time.Duration
 	// The replica counts as short, and as behind, until these times.
 	shortEnds, behindEnds time.Time
+	shortMemory           time.Duration // how long being short outlasts its signs
 	saturation            saturation
 }
 
@@ -66,6 +67,8 @@ const (
 	shortShare = 0.6
 	// strainMemory is how long a strain outlasts its signs, which the strain itself may remove.
 	strainMemory = 5 * time.Second
+	// longestStrainMemory is the same for a replica that is short again whenever that time has passed.
+	longestStrainMemory = 80 * time.Second
 )
 
 // GaveWay leaves a wait for local writes out of the step in progress.
@@ -123,7 +126,10 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 		p.behindEnds = now.Add(strainMemory)
 	}
 	if p.share > shortShare || p.IsSaturated() {
-		p.shortEnds = now.Add(strainMemory)
+		if !now.Before(p.shortEnds) {
+			p.beginSpell(now)
+		}
+		p.shortEnds = now.Add(p.shortMemory)
 	}
 	switch {
 	case now.Before(p.behindEnds):
@@ -132,6 +138,16 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 		return engine.Short
 	}
 	return engine.Easy
+}
+
+// beginSpell is for a replica that has just become short. If it was short lately, then being short is what
+// gave it room, and each try without that puts it a second behind. So it waits longer until the next try.
+func (p *Pacer) beginSpell(now time.Time) {
+	if now.Sub(p.shortEnds) > strainMemory {
+		p.shortMemory = strainMemory
+	} else {
+		p.shortMemory = min(4*p.shortMemory, longestStrainMemory)
+	}
 }
 
 // IsStrained reports whether the last Strain still holds, and was not Easy.

@@ -28,3 +28,27 @@ func TestAReplicaWhoseStepsAllWorkThroughABacklogIsShortUntilItHasRoom(t *testin
 		}
 	}
 }
+
+func TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger(t *testing.T) {
+	const gap = 100 * time.Millisecond
+	var p Pacer
+	now := time.Unix(1, 0)
+	step := func(load float64) engine.Strain {
+		now = now.Add(gap)
+		p.NoteLoad(now.Add(-scale(gap, load)), now)
+		return p.Strain(now, false)
+	}
+	spell := func() time.Duration {
+		for step(1) == engine.Easy {
+		}
+		began := now
+		for step(0) != engine.Easy {
+		}
+		return now.Sub(began)
+	}
+	first, second := spell(), spell()
+	now = now.Add(time.Minute)
+	if later := spell(); second < 3*first || later > 2*first {
+		t.Errorf("it was short for %v, then at once for %v, and a minute later for %v", first, second, later)
+	}
+}

@@ -25,6 +25,7 @@ func (e *Engine) chokeLists(now time.Time) {
 		l.list.WithoutRelay = l.isStranded(now)
 		seeksMore := !l.seeks.Equal(e.sought) // No other list can stand in for this one.
 		l.list.Partial = l.partial || l.isProbing() || seeksMore
+		l.list.IsStrained = l.greeted() && l.feed.IsStrained()
 		l.list.MayFeed = l.greeted() && l.permit.member && !l.partial && !seeksMore && !l.feed.IsStrained()
 		l.list.Interleaved = l.list.Behind() < worthReading
 	}

@@ -85,6 +85,14 @@ func TestAShortReplicaIsNotFedByAPeerThatIsShortToo(t *testing.T) {
 	atMost(t, "pushes from that peer", n.pushes[first], 0)
 }
 
+func TestAShortReplicaTakesNoFeederWhileHalfOfItsPeersAreShortToo(t *testing.T) {
+	t.Parallel()
+	n := newFedNet(t)
+	refuseToFeed(slices.DeleteFunc(slices.Clone(n.linked), func(r *replica) bool { return r == n.feeder() })[:len(n.linked)/2])
+	n.load(2 * time.Second)
+	atMost(t, "links that stand by", n.short.Metric("standby_links"), 0)
+}
+
 func TestAShortReplicaLeavesAFeederThatWithholds(t *testing.T) {
 	t.Parallel()
 	lies := map[string]func(wire.Message) bool{

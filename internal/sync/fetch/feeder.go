@@ -43,7 +43,7 @@ func (r *Reader) dealToFeeder(now time.Time) bool {
 		r.judgeFeeder(now, last)
 	}
 	hasCopies := len(r.lists) > limit.Stripes && !r.HearsAuthors && !r.line.Thrifty && !r.line.Narrow
-	if r.line.Short && hasCopies && !now.Before(r.restsUntil) {
+	if r.line.Short && hasCopies && !now.Before(r.restsUntil) && !r.areMostStrained() {
 		r.feeder = r.chooseFeeder(now, last)
 	}
 	r.fedOps, r.unfedOps = 0, 0
@@ -61,6 +61,18 @@ func (r *Reader) dealToFeeder(now time.Time) bool {
 		}
 	}
 	return true
+}
+
+// areMostStrained reports whether half of the peers are strained too. Each of the others would then have many
+// to feed, and be strained in its turn, so that the whole network kept changing its feeders. Routes cost less than that.
+func (r *Reader) areMostStrained() bool {
+	strained := 0
+	for _, l := range r.lists {
+		if l.IsStrained {
+			strained++
+		}
+	}
+	return 2*strained >= len(r.lists)
 }
 
 // chooseFeeder prefers the peer that has lately brought most, among those with equally few lapses.
