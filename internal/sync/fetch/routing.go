@@ -67,12 +67,11 @@ func (r *Reader) IsRouting() bool { return len(r.routed) > 0 }
 
 // NoteAdmitted takes in an operation that has come that many hops, and that those links had listed.
 func (r *Reader) NoteAdmitted(name *wire.Name, id *op.ID, hops uint8, listed missing.Links) {
-	wasPulled := hops == push.Pulled
 	if r.HearsAuthors {
-		r.routes.Bypass(name.Origin(), wasPulled, hops == 1, listed)
+		r.routes.Bypass(name.Origin(), hops == push.Pulled, hops == 1, listed)
 		return
 	}
-	switch state := r.routes.Admitted(name.Origin(), wasPulled, listed); {
+	switch state := r.routes.Admitted(name.Origin(), push.IsAstray(hops), listed); {
 	case state == routes.Unknown:
 		r.unknown++
 	case state == routes.Routed && !wire.IsScout(id):

@@ -87,7 +87,7 @@ func TestARelayPushesOnlyWhatItsReaderWants(t *testing.T) {
 	}
 	const pulled, young = 100, 101
 	tracker.Add(now, young, 1, missing.Links{})
-	for wish, want := range map[Wish][2]uint8{{}: {0, 0}, {Young: true}: {0, 2}, {InStripe: true}: {mostHops + 1, 2}} {
+	for wish, want := range map[Wish][2]uint8{{}: {0, 0}, {Young: true}: {0, 2}, {InStripe: true}: {mostHops + 1, 2}, {InStripe: true, Young: true, Spared: true}: {mostHops + 1, 0}} {
 		if got := [2]uint8{tracker.Decide(now, pulled, 0, wish), tracker.Decide(now, young, 0, wish)}; got != want {
 			t.Errorf("%+v gets the hop counts %v, want %v", wish, got, want)
 		}

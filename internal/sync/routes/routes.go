@@ -164,7 +164,8 @@ const (
 	Routed
 )
 
-// Admitted notes an operation that those links had listed. It returns the state in which the operation found its origin.
+// Admitted notes an operation that those links had listed. WasPulled says that this reader or an earlier one has had to pull it.
+// It returns the state in which the operation found its origin.
 func (t *Table) Admitted(origin wire.Origin, wasPulled bool, listed missing.Links) State {
 	r, found := t.findOrAdd(origin), Watched
 	if r == nil {
