@@ -53,8 +53,15 @@ The owner's word is in the URL's query, and not in the holdings, since those com
 **None failed without the three checks on vouching,** since each end's check hides the lack of the other's. Those have a test each, in `clearance_test.go`.
 
 - **A role called `intern` made a column of integers,** since SQLite looks for `INT` in a type's name. From rules 4 on, such a type is text.
+- **`wipe` left the files of such values behind, and `encrypt` refused their folder.** A pattern lists the names that a replica owns, and these names are longer. I had listed the ways out of a device, and not the ways of deleting.
+  The phones' test of `wipe` found it, after the feature had landed. The book of contacts had [the same fault](who-is-out-of-touch.md#what-failed).
 - **The list of erased values had records of one length.** A confidential handle is 16 bytes longer, so the reader now steps by 16 over what it cannot read. Old lists read as before.
 - **Each session of a hub had every link described again after each grant.** With 2,000 links that was four million look-ups under the step's lock. One description now serves all the sessions. This was found by reading.
+
+## What it costs
+
+In Go, the best of five: storing and reading 200 bytes takes 0.06 and 0.02 ms, and 32 MiB 66 and 31 ms. `contents()` of 5,000 rows takes 0.12 s. Each is within the noise of the same for a plain value, and the other interfaces add only a parameter.
+A database that has never had such a column looks up no clearance.
 
 ## What is left
 

@@ -18,7 +18,7 @@ func TestAPhoneKeepsAPhotoInAnEncryptedFolder(t *testing.T) {
 		}
 	}
 	must(0, mobile.Encrypt(dir, first))
-	must(mobile.Found(dir, "CREATE TABLE photos (id INTEGER PRIMARY KEY, photo ERASABLE TEXT);"))
+	must(mobile.Found(dir, "CREATE TABLE photos (id INTEGER PRIMARY KEY, photo ERASABLE TEXT, note ERASABLE TEXT FOR founder);"))
 	must(0, mobile.ChangeSecret(dir, first, second))
 	mobile.ForgetSecret(dir)
 	_, err := mobile.Open(dir, &mobile.Options{Paused: true})
@@ -33,6 +33,8 @@ func TestAPhoneKeepsAPhotoInAnEncryptedFolder(t *testing.T) {
 	if info := must(r.ValueInfo(handle)); !strings.Contains(info, `"shared":false`) || !bytes.Equal(must(r.GetValue(handle, 60_000)), photo) {
 		t.Errorf("the photo has changed, or stands so: %s", info)
 	}
+	note := must(r.PutValueFor("", "founder", []byte("insulin")))
+	must(r.Call("POST", "/v1/execute", `{"statements": [{"sql": "INSERT INTO photos (note) VALUES ('`+note+`')"}]}`))
 	if released := must(r.ReleaseValues("", 60_000)); released != `{"released":0,"kept":0}` {
 		t.Errorf("a release gives %s", released)
 	}
@@ -46,6 +48,6 @@ func TestAPhoneKeepsAPhotoInAnEncryptedFolder(t *testing.T) {
 	expectCode("constraint", r.Wipe(heir, false, true, 60_000))
 	must(0, r.Wipe("", true, true, 60_000))
 	if _, err := os.Stat(dir); err == nil {
-		t.Error("the folder is still there")
+		t.Error("the folder is still there, with", must(os.ReadDir(dir)))
 	}
 }

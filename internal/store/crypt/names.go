@@ -20,7 +20,7 @@ var (
 		`first-received(\.copy)?|requests(\.copy|\.dropped|\.results(\.\d+)?)?`,
 		`(invites|joined|peers|successions|reissue|catching-up|request-warnings)\.json`,
 		`sql-history(\.[A-Z2-7]{26})?`,
-		`erasure(\.list(\.[0-9a-f]{64})?|\.copy)?|[0-9a-f]{64}\.[0-9a-f]{16}\.\d+(\.part)?`,
+		`erasure(\.list(\.[0-9a-f]{64})?|\.copy)?|[0-9a-f]{64}\.[0-9a-f]{16}\.\d+(\.[0-9a-f]{32})?(\.part)?`,
 	)
 	// plainFiles matches those that are never encrypted. They hold marks, and the addresses of a running process.
 	plainFiles = wholeNames(`encryption(\.copy)?|lock|listen|origin(-stamp|-pulse|-tickets|-closed)?|api-(addr|run|spare)|\.DS_Store`)

@@ -242,3 +242,19 @@ func TestAColumnTakesOnlyValuesForItsRoleAndKeepsThatRole(t *testing.T) {
 		t.Error("the schema is printed as", printed)
 	}
 }
+
+func TestEncryptingAndWipingReachConfidentialValues(t *testing.T) {
+	c := newCampWith(t, tidewatch.ValueOptions{}, clinic)
+	d, handle := c.appoint(c.enrol("north", 0), "intern", "north"), c.hub.chart("ana", []byte(diagnosis))
+	d.awaitValue(handle)
+	must(0, d.Close())
+	must(0, tidewatch.Encrypt(d.dir, bytes.Repeat([]byte{1}, 32)))
+	if files := d.filesWith(diagnosis); len(files) > 0 {
+		t.Error("the value is in", files)
+	}
+	d.restart(tidewatch.Options{Offline: true})
+	d.expect(handle, []byte(diagnosis))
+	if must(0, d.Wipe(t.Context(), tidewatch.Wipe{HandOver: tidewatch.HandOver{AbandonValues: true}, AbandonWrites: true})); d.has(handle) {
+		t.Error("the wipe has left the value")
+	}
+}
