@@ -455,6 +455,17 @@ test("a photo reaches another replica, and is never served as a page", async (t)
   assert.equal((await failureOf(a.db.evictValue(handle))).code, "constraint");
 });
 
+test("a value for a role is read only with that role, and exported only on request", async (t) => {
+  const a = await Replica.found(t, schema.replace("photo BLOB", "photo ERASABLE TEXT FOR founder")), b = await a.enrol();
+  const handle = await b.db.putValue("insulin", { role: "founder" });
+  const { op } = await b.db.execute("INSERT INTO items (org, id, photo) VALUES ('north', 1, ?)", [handle]);
+  await a.db.query("SELECT 1", [], { after: op! });
+  assert.equal(await (await a.db.getValue(handle)).text(), "insulin");
+  assert.equal((await failureOf(b.db.getValue(handle))).code, "forbidden");
+  assert.equal((await failureOf(a.db.exportOps())).code, "forbidden");
+  assert.match(await (await a.db.exportOps({ confidential: true })).text(), /insulin/);
+});
+
 test("a leaver hands its photos over before it is wiped", async (t) => {
   const a = await Replica.found(t, schema.replace("photo BLOB", "photo ERASABLE TEXT")), b = await a.enrol();
   const { key } = await b.db.status(), keeper = (await a.db.status()).key, handle = await b.db.putValue("a photo");
