@@ -31,7 +31,22 @@ One run each, on a busy machine, with 40,000 members. The first three are `Bench
 | one group | 0.1 s |
 | `devices --contacts`, for everyone | 1.0 s |
 
-The cost to a hub of 2,000 links was not measured. It reads each link once under the step's lock, every two minutes.
+Later, each of 40,000 named members in 600 groups had a contact. The first three are `BenchmarkContacts`, and the rest are three runs each, at a load average of about 70.
+
+| | |
+| --- | --- |
+| one device's contact, in Go | 12 ms |
+| one group | 27 ms |
+| all members | 0.19 s |
+| a query like the console's list of groups, by the command | 0.5 to 0.9 s |
+| `devices GROUP --contacts` | 1.1 to 1.2 s |
+| `devices --contacts` | 2.3 to 2.9 s, where `devices` alone takes 1.8 to 2.1 |
+
+The contacts are about 3% of the last. The rest is SQLite's, in `tidewatch_grants` and the sorts. Reading the grants without that view saved 28%, and was not kept, since it would be a second copy of the view.
+
+**A hub of 2,000 links** notes them under the step's lock. In `bench hubs --hubs 2 --rate 200`, with a build that did so every 2 s and printed the time, that took 2.3 ms at best, a median of 3.6 ms, and 28 ms at worst on the busy machine.
+Every two minutes, that is 0.003% of the lock's time. But each query and each other hub's question did it too, so an asker could have held the lock for most of the time. With 64 links or more, one noting now stands for a hundred times as long as it took.
+No test has that many links.
 
 ## What failed
 

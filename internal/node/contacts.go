@@ -33,6 +33,8 @@ const (
 	gatherGap = time.Second
 	// hubsAtOnce is how many hubs are asked side by side.
 	hubsAtOnce = 32
+	// Once manyLinks have been noted, that stands for notingRest times as long as it took, up to a second. So no asker can keep the step waiting.
+	manyLinks, notingRest = 64, 100
 )
 
 // ownBuild names this module's version, also where an app has linked it in, and the platform.
@@ -54,6 +56,8 @@ var ownBuild = sync.OnceValue(func() string {
 type contactKeeper struct {
 	node *Node
 	book contacts.Book
+	// notedUntil is when the open links are next worth noting. The step's lock guards it.
+	notedUntil time.Time
 
 	gathering sync.Mutex // guards gathered, and is held while the hubs are asked
 	gathered  time.Time
@@ -88,8 +92,14 @@ func (k *contactKeeper) noteOpenLinks() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := time.Now()
+	if now.Before(k.notedUntil) && n.life.Err() == nil {
+		return
+	}
 	for id := range n.links {
 		k.noteLink(now, id)
+	}
+	if len(n.links) >= manyLinks {
+		k.notedUntil = now.Add(min(notingRest*time.Since(now), time.Second))
 	}
 }
 
@@ -176,17 +186,23 @@ func (k *contactKeeper) read() sandbox.Contacts {
 	k.forgetFormerHubs()
 	view := &contactView{sightings: k.book.Latest()}
 	view.sightings[n.key] = contacts.Sighting{Contact: contacts.Contact{AtMs: time.Now().UnixMilli(), Build: ownBuild()}}
-	_, _ = locked(n, func() (struct{}, error) {
+	byChain, _ := locked(n, func() ([]oplog.Pos, error) {
 		log := n.replica.Log
-		view.log, view.lastWrites = log.Snapshot(), make(map[op.Key]oplog.Pos, log.Authors())
-		for chain := range oplog.Author(log.Authors()) {
-			for _, tip := range log.Tips(chain) {
-				key := log.KeyOf(chain)
-				view.lastWrites[key] = max(view.lastWrites[key], tip)
+		view.log = log.Snapshot()
+		last := make([]oplog.Pos, log.Authors())
+		for chain := range last {
+			for _, tip := range log.Tips(oplog.Author(chain)) {
+				last[chain] = max(last[chain], tip)
 			}
 		}
-		return struct{}{}, nil
+		return last, nil
 	})
+	view.lastWrites = make(map[op.Key]oplog.Pos, len(byChain))
+	for chain, last := range byChain {
+		if key := view.log.KeyOf(oplog.Author(chain)); last != 0 {
+			view.lastWrites[key] = max(view.lastWrites[key], last)
+		}
+	}
 	return view
 }
 
