@@ -12,7 +12,7 @@ test("a person is found, invited again and moved, and has been in touch", async 
   assert.ok((await hub.db.invite({ as: key, name: "laptop" })).ticket);
 
   const move = { key, from: "north", to: "south" };
-  assert.deepEqual((await hub.db.dryRun({ move })).grants.map((g) => `${g.scope} ${g.status}`), ["north revoked", "south renewed"]);
+  assert.deepEqual((await hub.db.dryRun({ move })).grants.map((g) => `${g.scope} ${g.status}`), ["north revoked", "south live"]);
   await hub.db.move(move);
   assert.equal((await failureOf(hub.db.move(move))).code, "not_found");
 

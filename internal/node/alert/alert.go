@@ -276,7 +276,7 @@ func (s *survey) checkForks() {
 func (s *survey) checkOwnWork() {
 	if stranded := s.ledger.Roster().StrandedOps(s.self); stranded > 0 {
 		s.add(CancelledWork, s.self, "tidewatch log --author %s --status cancelled",
-			"has been revoked, which has cancelled %d of its changes. They will not be sent. If they are honest, export them to a file, "+
+			"has lost a role, which has cancelled %d of its changes. They will not be sent. If they are honest, export them to a file, "+
 				"which a superior can import and keep by moving the cut", stranded)
 	}
 }

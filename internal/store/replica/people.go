@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -69,7 +70,7 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 		return plan{}, err
 	}
 	for _, g := range grants {
-		p.renewed = append(p.renewed, apitype.GrantState{Grant: g, Granter: r.Signer.Key(), Status: statusRenewed})
+		p.renewed = append(p.renewed, apitype.GrantState{Grant: g, Granter: r.Signer.Key(), Status: string(authority.Live)})
 	}
 	warnings := []string{p.warning}
 	for _, device := range moving {
