@@ -32,9 +32,26 @@ Each of the fold's hooks was then taken out in turn. Without the one in `clearHa
 
 I wrote an escape for NUL in the mirror, since PostgreSQL cannot store one and a single member could then have stopped the mirror. The test could not write such a text: the engine refuses it.
 
+## Each interface
+
+The time to the first mark, on a busy server with the folder in memory. A row has four columns, and 47 bytes of JSON.
+
+| | 2 rows | 1,000,000 rows |
+| --- | --- | --- |
+| Go | 0.1 to 2 ms | 1.4 to 1.5 s |
+| HTTP, by `curl` | 60 ms, with the shell | 1.7 s |
+| TypeScript | 9 to 65 ms | 1.6 to 1.8 s |
+| the command | 30 ms | 1.7 to 1.8 s |
+| the mirror, at first | | 12.0 s |
+| the mirror, filling a new table by `COPY` | | 7.4 s |
+| the mirror, also making the key's index last | | 6.4 s |
+
+So the mirror was the worst gap, and most of its time was PostgreSQL's upserts. Each of its figures is one run. It still decodes a page and waits for PostgreSQL in turn, and doing both at once might save a third.
+
+**While no stream is open,** `changedRows.note` had none of the 1,402 samples that `Tables.Advance` took in a profile of `BenchmarkFlood`, which folds a million operations. So it costs under 0.3% of the fold, and nothing else of the stream runs.
+
 ## What is left
 
-- The first copy has not been profiled, so it is not known whether PostgreSQL or the stream limits it. [The guide](../docs/warehouse.md#how-fast) has the one measurement.
 - Adding or renaming a column sends the whole table again. Any other change of the schema has every chosen table read twice.
 - A reader that was away while the device lost a group is refused. The bookmark would have to list the groups.
 - Each stream reads its rows for itself, so ten readers cost ten times one.
