@@ -64,6 +64,9 @@ Three more runs on ten million rows, on a disk and a machine that others shared,
 **So the likely cause is the disk's queue, and that is not proved.** A rebuild left all that it had written to one sync. In a small experiment on that disk, a 600-byte fsync beside 800 MB took up to 266 and 75 ms, and 79 and 39 ms if the large file was synced every 16 MB.
 A branch now does that. The runs above are too noisy to show a gain from it.
 
+**A second cause showed in the dump of the third run,** during `drop_table`. The checkpoint after the adoption let go of every page that the old table had had, and published that, under the lock of saves. A dropped column frees as many.
+A checkpoint now lets go of at most 16,384 pages, and asks for another. So a large table's room comes back over some minutes. This has not been timed on ten million rows.
+
 ## A wrong turn
 
 A stand-in does not know its state hash, and at first the status gave zeros. Two replicas with different rows then showed equal hashes. It now gives a hash of the heads, which equals no true hash.

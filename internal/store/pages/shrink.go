@@ -3,20 +3,26 @@ package pages
 // A file gives room back in two checkpoints. The first frees the slots of all that has been deleted. If most of
 // the file is then free, the writer moves the last pages to the first free slots, and the second cuts off the tail.
 
+// mostForgotten is how many free pages one Tidy lets go of. Writes wait meanwhile, and a large table that is dropped frees a million.
+const mostForgotten = 16384
+
 // Tidy prepares for a checkpoint: it lets go of the content of SQLite's free pages, and moves pages
 // if the store IsSparse. It belongs to the writer's goroutine, and SQLite must have no transaction open.
 func (s *Store) Tidy() error {
 	f := s.writer.file
 	p := f.editing()
 	free, err := p.editor.FreePages()
-	for _, number := range free {
-		n := ofSQLite(number - 1)
+	forgotten := 0
+	for ; len(free) > 0 && forgotten < mostForgotten; free = free[1:] {
+		n := ofSQLite(free[0] - 1)
 		if fr := p.peek(n); fr.buf != nil || fr.slot != 0 {
-			p.forget(number)
+			p.forget(free[0])
 			f.committed.set(s.slots, n, frame{})
+			forgotten++
 		}
 	}
-	if err != nil || !s.IsSparse() {
+	s.isUntidy.Store(len(free) > 0)
+	if err != nil || len(free) > 0 || !s.IsSparse() {
 		return err
 	}
 	used, _ := s.slots.extent()
@@ -27,7 +33,7 @@ func (s *Store) Tidy() error {
 // IsSparse reports whether another checkpoint, after Tidy, may make the file much shorter.
 func (s *Store) IsSparse() bool {
 	used, length := s.slots.extent()
-	return length > 3*used+spareSlots && !s.isStuck.Load()
+	return s.isUntidy.Load() || length > 3*used+spareSlots && !s.isStuck.Load()
 }
 
 // moveDown has pages written again that use a slot from end on.

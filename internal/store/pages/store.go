@@ -63,6 +63,7 @@ type Store struct {
 	// compactEnd is the slot at which the file could end, if Tidy has found it sparse since the last checkpoint, or else 0.
 	compactEnd atomic.Uint32
 	hasMoved   atomic.Bool // Tidy has moved pages for the next checkpoint
+	isUntidy   atomic.Bool // the last Tidy left some free pages for the next
 	isStuck    atomic.Bool // for the last checkpoint it found none to move, so an old snapshot holds the last slots
 }
 
