@@ -46,7 +46,7 @@ A prototype in Python, beside unchanged replicas of caf34bae, chose the design. 
 | `--nat`, for 25 s, where an answer takes four hops | f51c63b5 | 222, 229, 217 | 389, 371, 402 |
 
 The bars are 250 and 600. Relayed answers missed them while a relay in a small network pushed nothing, so that a hop of 50 ms became a list and a pull, of 200.
-Now a reader that has had to pull an author's operation asks two relays to push that author's (0053d908), which needed nothing in this package. Those two commits differ by more than that change.
+Now a reader that has had to pull an author's operation asks two relays to push that author's (by 0053d908), which needed nothing in this package. Those two commits differ by more than that change.
 Each median is now within 30 ms of its hops' time on the lines. The p99 is about 200 ms more, which would be one lost packet's wait, though that was not measured apart. The three runs of f51c63b5 shared the machine, which was 90% idle.
 
 With `--waiting 40000`, a decider with an allowance cleared 1,113, 1,110 and 1,115 calls a second at c6a3c0a9, and 1,116, 1,117 and 1,121 at f51c63b5, where the prototype cleared 214. The limit is not the decider, which spends about 0.5 ms on a call, half of that in SQLite.
@@ -100,7 +100,8 @@ No symmetry was used: the two superiors differ, since one made the first appoint
 ## What to do next
 
 1. Nothing measures answers while the hubs carry the peak, or with the decider and the witness both behind NAT, where an answer takes six hops.
-2. A decider, a witness or an appointer reads its whole log at each start, from the first schema with procedures. Decoding took 4.9 s of processor time for a million operations on a crowded machine. It is spread over all cores, and is nothing in one group, but a checkpoint of the audit would spare a hub it.
+2. A decider, a witness or an appointer reads its whole log at each start, from the first schema with procedures. That took 2.0 µs of processor time for each ordinary operation, and takes 1.0 now that their values are not decoded (three runs each, in turn, over 256,000 on a crowded machine). Half of the rest is reading the log.
+   It is spread over all cores, and is nothing in one group. But a hub of two cores with 12 million operations would need about 6 s before it witnesses, which a checkpoint of the audit would spare it.
    The audit also keeps about 130 bytes for each operation of decisions, and reads a group again when a revocation cancels any of its calls.
 3. A handover that is cut short blocks other superiors until they force. A second phase, as in Paxos, would let them take it over.
 4. `tidewatch schema` prints the expansion, and not the procedures. The volunteers' app cannot appoint.

@@ -25,7 +25,7 @@ type audit struct {
 	mayHaveRevoked bool
 
 	touches []touch // in the order of the log
-	layouts layouts
+	scratch scratch
 }
 
 // A touch says that an operation, live or not, bears on a group.
@@ -41,14 +41,14 @@ func (a *audit) group(name string) *group {
 	return a.groups[name]
 }
 
-func (a *audit) reader(s *replica.Snapshot) reader { return reader{s, a.layout.ID, &a.layouts} }
+func (a *audit) reader(s *replica.Snapshot) reader { return reader{s, a.layout.ID, &a.scratch} }
 
 // advance reads on to a snapshot. If that fails, the next call begins again.
 func (a *audit) advance(ctx context.Context, s *replica.Snapshot) error {
 	view := s.View()
-	l := a.layouts.of(view.Catalog)
+	l := a.scratch.layouts.of(view.Catalog)
 	if l == nil || a.layout == nil || l.ID != a.layout.ID {
-		*a = audit{groups: map[string]*group{}, layouts: a.layouts}
+		*a = audit{groups: map[string]*group{}, scratch: a.scratch}
 	}
 	if a.layout = l; l == nil {
 		return nil

@@ -34,7 +34,13 @@ func (known *layouts) of(c *schema.Catalog) *procedure.Layout {
 type reader struct {
 	snapshot *replica.Snapshot
 	id       schema.TableID // see procedure.Layout.ID
-	layouts  *layouts
+	scratch  *scratch
+}
+
+// A scratch is what one goroutine keeps from one operation to the next.
+type scratch struct {
+	layouts layouts
+	changes []op.RawChange
 }
 
 // A reading is what one operation means to an audit.
@@ -54,7 +60,7 @@ func (r reader) readFrom(ctx context.Context, from replica.Pos, visit func(readi
 		stretches := make([][]reading, min(runtime.GOMAXPROCS(0), int((end-from)/stretch+1)))
 		var others errgroup.Group
 		for i := 1; i < len(stretches); i++ {
-			other, first := reader{r.snapshot, r.id, new(layouts)}, from+replica.Pos(i)*stretch
+			other, first := reader{r.snapshot, r.id, new(scratch)}, from+replica.Pos(i)*stretch
 			others.Go(func() error { return other.readStretch(first, &stretches[i]) })
 		}
 		if err := cmp.Or(r.readStretch(from, &stretches[0]), others.Wait(), ctx.Err()); err != nil {
@@ -87,9 +93,14 @@ func (r reader) read(p replica.Pos, record oplog.Record) (found reading, _ error
 	if err != nil {
 		return found, err
 	}
-	l := r.layouts.of(catalog)
+	l := r.scratch.layouts.of(catalog)
 	if l == nil || l.ID != r.id {
 		return found, nil
+	}
+	// Most operations write only ordinary tables, which shows without decoding a value.
+	_, changes, err := op.AppendSplit(r.scratch.changes[:0], record.Seq, record.Rest)
+	if r.scratch.changes = changes; err != nil || len(changes) > 0 && !mayBearOn(catalog, l, changes) {
+		return found, err
 	}
 	_, body, err := op.ReadBody(record.Seq, record.Rest)
 	if err != nil {
@@ -100,6 +111,15 @@ func (r reader) read(p replica.Pos, record oplog.Record) (found reading, _ error
 		found.signed = signed{p, log.ID(p), log.KeyOf(record.Author)}
 	}
 	return found, nil
+}
+
+func mayBearOn(catalog *schema.Catalog, l *procedure.Layout, changes []op.RawChange) bool {
+	for i := range changes {
+		if table := catalog.TableByNumber(changes[i].Table); l.Decided(table) != nil || procedure.IsOwnTable(table.Name) {
+			return true
+		}
+	}
+	return false
 }
 
 // A row is a change to one of package procedure's tables, or to a decided table.
