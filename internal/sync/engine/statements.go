@@ -25,6 +25,9 @@ const restateGap = 200 * time.Millisecond
 // other doubts, up to mostDoubtsGap, until one says that the doubts have ended.
 const mostDoubtsGap = 8 * time.Second
 
+// A hub that is behind has doubts from thousands of followers, and would tell them all of each change. So its followers together
+// are sent no more than limit.HubStatements unasked. See journal/sixty-hubs.md.
+
 // telling is a sender's part.
 type telling struct {
 	isAsked        bool // The reader has asked anew since the last statement.
@@ -120,14 +123,20 @@ func (l *link) sendRestate() {
 
 func (l *link) onStatement(m *wire.Statement) {
 	l.statementsSeen++
-	ids := len(m.Parts)
-	for _, p := range m.Parts {
-		ids += len(p.Heads) + len(p.Lacks)
-	}
+	ids := idsIn(m.Statement)
 	l.earned += ids * len(op.ID{})
 	l.source.Waste += 1 + ids/idsPerWaste
 	l.statement, l.unheeded, l.statedUpTo = m.Statement, slices.Clone(m.Parts), 0
 	l.engine.news = true
+}
+
+// idsIn counts each part as an id too.
+func idsIn(s coverage.Statement) int {
+	ids := len(s.Parts)
+	for _, p := range s.Parts {
+		ids += len(p.Heads) + len(p.Lacks)
+	}
+	return ids
 }
 
 // idsPerWaste is how many ids of a statement cost as much to look up as one operation does to check.
@@ -146,7 +155,11 @@ func (l *link) restate(now time.Time, queued int) {
 	if !l.isAsked && l.statedRevision == e.revision || !l.getsStatements() {
 		return
 	}
-	switch due := l.statedAt.Add(restateGap); {
+	due := l.statedAt.Add(restateGap)
+	if paidAt := e.statements.PaidAt(limit.HubStatements); l.share.IsOneOfMany && paidAt.After(now) {
+		due = now.Add(limit.StandbyListDelay)
+	}
+	switch {
 	case due.After(now) && !l.isAsked:
 		e.wakeBy(due)
 	case queued >= limit.SendQueueBytes:
@@ -164,6 +177,9 @@ func (l *link) stateNews(now time.Time) {
 	isOnlyDoubts := state.HasOnlyOtherDoubtsThan(l.told)
 	readerWaits := l.believed.Waits || !l.believed.WaitsIn.IsRoot()
 	l.statedAt = now
+	if l.share.IsOneOfMany { // To find that it has no news takes about as long as to send it.
+		e.statements.Spend(now, limit.HubStatements, float64(idsIn(state)*len(op.ID{})))
+	}
 	switch {
 	case isOnlyDoubts && now.Sub(l.toldAt) < l.doubtsGap:
 		e.wakeBy(now.Add(restateGap))

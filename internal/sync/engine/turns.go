@@ -9,7 +9,10 @@ import (
 // A hub's steps must be short, since every operation waits for one at each hub on its way. But a hub cannot look at thousands of
 // links in each. So while it is busy, the link to a follower of a few groups rests between turns. Its turn comes when a frame has come,
 // when it has asked to be woken, or when its list has news and has been silent for its newsGap. All else that may concern the link
-// waits for limit.StandbyListDelay at most. See journal/a-hub-at-peak.md.
+// waits for limit.StandbyListDelay at most.
+//
+// When the hub or its line is overloaded, every link has something under way. A step that looked at them all would keep the hub from
+// admitting and saving, and so put it further behind. So a step has at most limit.HubTurns, and the other followers wait in line. See journal/a-hub-at-peak.md.
 
 // turn is a link's part in that.
 type turn struct {
@@ -28,12 +31,15 @@ func (e *Engine) restsLinks() bool {
 	return len(e.links) > limit.StepLinks && e.traffic.rate >= restingRate
 }
 
-// chooseTurns lists in e.visited the links that this Flush looks at.
+// chooseTurns lists in e.visited the links that this Flush looks at. It begins with the first follower that the last had no turn for.
 func (e *Engine) chooseTurns(now time.Time) {
 	clear(e.visited)
 	e.visited = e.visited[:0]
-	restsLinks := e.restsLinks()
-	for _, l := range e.links {
+	restsLinks, first, left := e.restsLinks(), e.nextTurn, limit.HubTurns
+	e.nextTurn = 0
+	for n := range e.links {
+		at := (first + n) % len(e.links)
+		l := e.links[at]
 		if restsLinks && l.dueAt.After(now) {
 			if l.newsAt.Before(l.dueAt) && l.feed.HasNews() {
 				l.dueAt = l.newsAt
@@ -43,8 +49,24 @@ func (e *Engine) chooseTurns(now time.Time) {
 				continue
 			}
 		}
+		if restsLinks && l.partial && l.greeted() && l.closing == nil {
+			if left--; left == -1 {
+				e.nextTurn = at
+				e.wakeBy(now)
+			}
+			if left < 0 {
+				l.list.Rest()
+				continue
+			}
+		}
+		if !l.list.IsIdle() { // It may have waited in line.
+			l.list.Wake()
+		}
 		l.dueAt = now.Add(limit.StandbyListDelay)
 		e.visited = append(e.visited, l)
+	}
+	if left < 0 {
+		e.reader.PassOverResting()
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 // hubChoice is the Reader's part in that.
 type hubChoice struct {
 	pusher *List // nil unless the other hubs stand by
+	// doAllHubsPush is set if the last deal had hubs, and chose no pusher among them.
+	doAllHubsPush bool
 	// busyAt is when operations last came too fast for every hub to push them.
 	busyAt time.Time
 	// Since the last deal, so many operations have been admitted, and so many have had to be pulled from a standby.
@@ -38,6 +40,7 @@ func (r *Reader) dealToHubs(now time.Time, hubs []*List) {
 	if now.Sub(r.busyAt) < limit.HubCopiesRest {
 		r.pusher = r.choosePusher(last, hubs)
 	}
+	r.doAllHubsPush = r.pusher == nil
 	slices.SortFunc(hubs, compareHubs)
 	hasStandby := false
 	for _, l := range hubs {
@@ -49,6 +52,11 @@ func (r *Reader) dealToHubs(now time.Time, hubs []*List) {
 			hasStandby = true
 		}
 	}
+}
+
+// hasTooManyCopies reports whether the next deal cannot wait. When a calm ends, all a hub's followers take three copies until then.
+func (r *Reader) hasTooManyCopies() bool {
+	return r.doAllHubsPush && r.total.ops >= limit.HubCopiesRate
 }
 
 // compareHubs puts the hub with the fewest lapses first. The salts break a tie, and so spread the readers evenly over the hubs.

@@ -9,7 +9,7 @@ func (l *List) IsIdle() bool {
 	return l.view != nil && l.Drained() && l.pipeline.owed.Len() == 0 && !l.choked
 }
 
-// Rest is for a List that is idle. PassOverResting must follow, before any other call.
+// Rest is for a List that is idle, or that must wait for its turn to ask. PassOverResting must follow, before any other call.
 // The List forgets its rate, which only the Reader's total goes on counting.
 func (l *List) Rest() {
 	r := l.reader

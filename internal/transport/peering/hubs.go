@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -148,6 +150,7 @@ func (c *chooser[A]) chooseHubs(options []*hubOption[A], isShort bool) (chosen [
 			halfPlaces[h.family] = 1
 		}
 	}
+	lots := lotsOf(options)
 	options = slices.DeleteFunc(options, func(h *hubOption[A]) bool { return !h.isAvailable() })
 	isPutOff := func(h *hubOption[A]) bool { return isShort && !h.isHeld && h.entry.failures > 0 }
 	choose := func(cost func(*hubOption[A]) []int) {
@@ -172,16 +175,41 @@ func (c *chooser[A]) chooseHubs(options []*hubOption[A], isShort bool) (chosen [
 		choose(func(h *hubOption[A]) []int { return []int{oneIf(!h.isGiven)} })
 	}
 	for place := range c.wanted - len(chosen) {
-		name := c.ranking.placeName(c.now, place)
+		name, distances := c.ranking.placeName(c.now, place), map[Family]int{}
+		for family, count := range lots {
+			distances[family] = family.distance(name, count)
+		}
 		choose(func(h *hubOption[A]) []int {
-			family := binary.BigEndian.AppendUint64(nil, uint64(h.family))
 			return []int{
 				oneIf(isPutOff(h)), halfPlaces[h.family], oneIf(!h.isSigned), networkPlaces[h.network],
-				distance(name, family), distance(name, h.key[:]),
+				distances[h.family], distance(name, h.key[:]),
 			}
 		})
 	}
 	return chosen
+}
+
+// lotsOf gives each family a lot in the draw for each of its signed hubs, so that a hub is as likely to be chosen whatever its family's
+// size. But a thief can mint hubs, so no family has more than twice the lots of the middle one.
+func lotsOf[A comparable](options []*hubOption[A]) map[Family]int {
+	lots := map[Family]int{}
+	for _, h := range options {
+		lots[h.family] += oneIf(h.isSigned)
+	}
+	counts := slices.Sorted(maps.Values(lots))
+	for family, count := range lots {
+		lots[family] = max(min(count, 2*counts[(len(counts)-1)/2]), 1)
+	}
+	return lots
+}
+
+// distance is that of the nearest of so many lots.
+func (f Family) distance(name string, lots int) int {
+	nearest := math.MaxInt
+	for lot := range lots {
+		nearest = min(nearest, distance(name, binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, uint64(f)), uint64(lot))))
+	}
+	return nearest
 }
 
 func oneIf(condition bool) int {

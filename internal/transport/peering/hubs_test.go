@@ -110,6 +110,28 @@ func TestLeavesSpreadEvenlyOverTheHubsAndComeBackToThem(t *testing.T) {
 	}
 }
 
+func TestAHubIsNoBusierForHavingAFamilyToItself(t *testing.T) {
+	const phones, hubCount, families = 3000, 60, 32
+	var all []op.Key
+	for i := range hubCount {
+		all = append(all, hubIn(i%families, i))
+	}
+	load := map[op.Key]int{}
+	for phone := range phones {
+		l := newLeaf(string(rune(phone)), all...)
+		l.run(time.Second)
+		for _, k := range l.peers() {
+			load[k]++
+		}
+	}
+	const mean = phones * HubPlaces / hubCount
+	for _, k := range all {
+		if load[k] < mean*2/3 || load[k] > mean*4/3 {
+			t.Errorf("a hub has %d links, and the mean is %d", load[k], mean)
+		}
+	}
+}
+
 func TestALeafChangesOneHubAtATimeAndNeverHasFewer(t *testing.T) {
 	l := newLeaf("secret", independentHubs(60)...)
 	const turns = 8
