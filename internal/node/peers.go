@@ -26,7 +26,8 @@ const peersFile = "peers.json"
 const lastSyncSaveGap = time.Minute
 
 // reviewGapPerLink keeps a hub's reviews of its peers to about a fiftieth of its time.
-const reviewGapPerLink = 150 * time.Microsecond
+// A review takes far longer while the hub is behind thousands of peers, so the gap is also at least reviewRest times the last review.
+const reviewGapPerLink, reviewRest = 150 * time.Microsecond, 20
 
 // savedPeers is what a replica remembers of its peers from one run to the next.
 type savedPeers struct {
@@ -48,6 +49,7 @@ type savedPeers struct {
 type peerWatch struct {
 	changed  bool // a link has come or gone
 	reviewed time.Time
+	took     time.Duration // by the last review
 
 	seen     map[op.Key]time.Time // when each member last had a link
 	keepers  map[op.Key]bool      // those of them that have acknowledged something, and so may have what a copy lacks
@@ -181,9 +183,11 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		return due
 	}
 	// A review looks at every link, and among thousands some link always has news.
-	if due := w.reviewed.Add(time.Duration(len(n.links)) * reviewGapPerLink); len(n.links) > limit.StepLinks && was.waited && now.Before(due) {
+	gap := max(time.Duration(len(n.links))*reviewGapPerLink, min(reviewRest*w.took, 2*time.Second))
+	if due := w.reviewed.Add(gap); len(n.links) > limit.StepLinks && was.waited && now.Before(due) {
 		return due
 	}
+	began := time.Now()
 	peers := n.linkedPeers()
 	w.changed, w.reviewed = false, now
 	n.noteAcks(now, peers)
@@ -202,7 +206,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		again = now
 	}
-	w.changed = w.changed || !again.IsZero()
+	w.changed, w.took = w.changed || !again.IsZero(), time.Since(began)
 	return again
 }
 

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/history"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
@@ -155,10 +158,12 @@ func TestAPhoneHandsItsHubsTheWritesOfANeighbourThatHasNone(t *testing.T) {
 }
 
 // crowdedHub is one hub of so many phones that it rests their links. The author writes in another group.
-func crowdedHub(t *testing.T) (n *hubNet, author *replica) {
+func crowdedHub(t *testing.T) (n *hubNet, author *replica) { return hubOf(t, limit.StepLinks+12) }
+
+func hubOf(t *testing.T, phones int) (n *hubNet, author *replica) {
 	n = &hubNet{Net: syncnet.New(t, syncnet.Lossless)}
 	n.hubs = add(n.Net, 1)
-	for range limit.StepLinks + 12 {
+	for range phones {
 		n.Link(n.addPhone(), n.hubs...)
 	}
 	author = n.Add()
@@ -308,4 +313,54 @@ func TestAHubWhoseLineIsFullGoesOnPushing(t *testing.T) {
 	pulled, admitted := total("pulled", n.phones), total("admitted", n.phones)
 	load(n.Net, 100, 2*time.Second, n.phones, nil)
 	atMost(t, "the share that is pulled afterwards", float64(total("pulled", n.phones)-pulled)/float64(total("admitted", n.phones)-admitted), 0.05)
+}
+
+func TestAHubThatEveryPhoneIsAheadOfTakesShortStepsAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	n, author := hubOf(t, limit.HubTurns+100)
+	hub := n.hubs[0]
+	n.Poisson(20, n.Now().Add(4*time.Second), func() { author.Write() })
+	n.Run(time.Second)
+	most, before := 0, hub.Visits
+	hub.Filter = func(_ time.Time, outputs []engine.Output) ([]engine.Output, time.Time) {
+		most, before = max(most, hub.Visits-before), hub.Visits
+		return outputs, time.Time{}
+	}
+	ahead := syncnet.Weave([]*syncnet.Author{syncnet.NewAuthor("ahead").In("north")}, 10)
+	for _, phone := range n.phones {
+		phone.Import(ahead...)
+	}
+	n.Spread(time.Second, ahead[len(ahead)-1], hub)
+	n.Spread(time.Second, n.phones[0].Write(), n.phones...)
+	atMost(t, "the links that a step looks at", most, limit.HubTurns+1)
+}
+
+func TestAHubRationsLargeStatementsAndTellsEveryPhoneInTheEnd(t *testing.T) {
+	t.Parallel()
+	const length, doubts = 2 * time.Second, 2000
+	n, _ := crowdedHub(t)
+	hub := n.hubs[0]
+	ids, told := 0, map[*replica]int{}
+	for _, phone := range n.phones {
+		phone.Spy = func(_ *replica, m wire.Message) {
+			if s, is := m.(*wire.Statement); is {
+				told[phone] = len(s.Parts[0].Lacks)
+				ids += told[phone]
+			}
+		}
+	}
+	hub.Statement = coverage.Statement{Parts: []coverage.Part{{Lacks: make([]op.ID, doubts)}}}
+	hub.Engine.Restate(1)
+	hub.Wake()
+	n.phones[0].Engine.AskForStatements()
+	n.Run(length)
+	atMost(t, "bytes of statements", float64((ids-doubts)*len(op.ID{})), limit.HubStatements.Burst+limit.HubStatements.PerSecond*length.Seconds())
+	n.Until(15*time.Second, "every phone is told", func() bool { return len(told) == len(n.phones) })
+}
+
+func TestPhonesSoonStopTakingThreeCopiesWhenACalmEnds(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, syncnet.Lossless, 12)
+	n.load(200, time.Second)
+	atMost(t, "second copies in the first second", float64(total("duplicates", n.phones))/float64(total("admitted", n.phones)), 0.5)
 }

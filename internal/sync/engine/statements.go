@@ -26,7 +26,9 @@ const restateGap = 200 * time.Millisecond
 const mostDoubtsGap = 8 * time.Second
 
 // A hub that is behind has doubts from thousands of followers, and would tell them all of each change. So its followers together
-// are sent no more than limit.HubStatements unasked. See journal/sixty-hubs.md.
+// are sent no more than limit.HubStatements. That leaves out the statement that opens a list, and any that was asked for and has no more
+// than fewIDs, so that no follower can keep another waiting by asking. See journal/sixty-hubs.md.
+const fewIDs = 256
 
 // telling is a sender's part.
 type telling struct {
@@ -155,19 +157,26 @@ func (l *link) restate(now time.Time, queued int) {
 	if !l.isAsked && l.statedRevision == e.revision || !l.getsStatements() {
 		return
 	}
-	due := l.statedAt.Add(restateGap)
-	if paidAt := e.statements.PaidAt(limit.HubStatements); l.share.IsOneOfMany && paidAt.After(now) {
-		due = now.Add(limit.StandbyListDelay)
-	}
-	switch {
+	isRationed := l.share.IsOneOfMany && e.statements.PaidAt(limit.HubStatements).After(now)
+	switch due := l.statedAt.Add(restateGap); {
 	case due.After(now) && !l.isAsked:
 		e.wakeBy(due)
 	case queued >= limit.SendQueueBytes:
 		e.wakeBy(now.Add(tick))
+	case isRationed && (!l.isAsked || idsIn(l.state()) > fewIDs):
+		e.wakeBy(now.Add(limit.StandbyListDelay))
 	case l.isAsked:
-		l.sendStatement(now)
+		if l.sendStatement(now); idsIn(l.told) > fewIDs {
+			l.chargeStatement(now, l.told)
+		}
 	default:
 		l.stateNews(now)
+	}
+}
+
+func (l *link) chargeStatement(now time.Time, s coverage.Statement) {
+	if l.share.IsOneOfMany {
+		l.engine.statements.Spend(now, limit.HubStatements, float64(idsIn(s)*len(op.ID{})))
 	}
 }
 
@@ -177,9 +186,7 @@ func (l *link) stateNews(now time.Time) {
 	isOnlyDoubts := state.HasOnlyOtherDoubtsThan(l.told)
 	readerWaits := l.believed.Waits || !l.believed.WaitsIn.IsRoot()
 	l.statedAt = now
-	if l.share.IsOneOfMany { // To find that it has no news takes about as long as to send it.
-		e.statements.Spend(now, limit.HubStatements, float64(idsIn(state)*len(op.ID{})))
-	}
+	l.chargeStatement(now, state) // To find that it has no news takes about as long as to send it.
 	switch {
 	case isOnlyDoubts && now.Sub(l.toldAt) < l.doubtsGap:
 		e.wakeBy(now.Add(restateGap))
