@@ -19,6 +19,8 @@ const (
 	// collect dozens of times a second.
 	busyGarbage          = 32 << 20
 	busyAbove, busyBelow = 0.7, 0.5
+	// A replica that is short of time may gather shortGarbage bytes. Its backlog doubles the heap that each collection marks.
+	shortGarbage = 64 << 20
 	// mostGCPercent keeps Go's least heap, which is 4 MB for each 100 percent, within workingHeap.
 	mostGCPercent = 400
 	percentStep   = 20
@@ -52,7 +54,9 @@ func (c *collector) suitable(cores float64, liveHeap func() uint64) int {
 	}
 	live := liveHeap() + 1
 	garbage := workingHeap - min(live, workingHeap)
-	if c.isBusy || isShort.Load() {
+	if isShort.Load() {
+		garbage = shortGarbage
+	} else if c.isBusy {
 		garbage = busyGarbage
 	}
 	percent := int(min(100*garbage/live, mostGCPercent))

@@ -91,9 +91,11 @@ func (r *Reader) chooseFeeder(now time.Time, last *List) *List {
 }
 
 // canFeed goes by what the sender has yet to list. What it has listed may be waiting for this replica's processor.
+// A backlog comes sooner by several links, unless that processor could take no more than one link brings.
 func (l *List) canFeed(now time.Time) bool {
-	isLive := l.view != nil && l.levelled && l.backlog <= limit.LiveEntries
-	return l.MayFeed && isLive && l.listsMost() && !l.Paused && !l.Doubted(now)
+	isLive := l.levelled && l.backlog <= limit.LiveEntries
+	isEnough := l.reader.IsSaturated && l.reader.total.ops < limit.FeederRate
+	return l.MayFeed && l.view != nil && (isLive || isEnough) && l.listsMost() && !l.Paused && !l.Doubted(now)
 }
 
 // listsMost reports whether half of what the replica has lately admitted was on the list.

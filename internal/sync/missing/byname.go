@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -32,7 +33,11 @@ type nameIndex struct {
 	count   int
 }
 
-const leastBuckets = 256
+const (
+	leastBuckets = 256
+	// leastWarmed is how many Ops there must be for them to have left the processor's caches.
+	leastWarmed = 512
+)
 
 // link returns the pointer to the Op with a key, or else the nil pointer that ends the key's bucket.
 func (x *nameIndex) link(k key) **Op {
@@ -48,6 +53,22 @@ func (x *nameIndex) find(k key) *Op {
 		return nil
 	}
 	return *x.link(k)
+}
+
+// warm warms what find will read for the names of some entries: see package flat.
+func (x *nameIndex) warm(entries []wire.Entry) {
+	if x.count < leastWarmed {
+		return
+	}
+	mask := uint64(len(x.buckets) - 1)
+	for i := range entries {
+		flat.Touch(&x.buckets[keyOf(entries[i].Name).hash()&mask])
+	}
+	for i := range entries {
+		if o := x.buckets[keyOf(entries[i].Name).hash()&mask]; o != nil {
+			flat.Touch(o)
+		}
+	}
 }
 
 // add takes an Op whose key no other has.

@@ -123,6 +123,12 @@ func (t *Table) Find(name wire.Name) *Op {
 	return t.byName.find(keyOf(name))
 }
 
+// Warm warms what Held.Get and Find will read for the names of some entries.
+func (t *Table) Warm(entries []wire.Entry) {
+	t.Held.Warm(entries)
+	t.byName.warm(entries)
+}
+
 // FindID returns the Op that was listed by that id or is Aside with it, or nil.
 func (t *Table) FindID(id op.ID) *Op { return t.byID[id] }
 
