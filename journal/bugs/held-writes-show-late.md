@@ -27,7 +27,7 @@ On a replica that keeps up, an operation also shows after half a second if a wri
 With 900 lagging writers, or a thief's 512 rotating keys and no claimed backlog, the longest wait is then under 0.57 s. With the thief it was over 3 s.
 
 **What is left.** With over 1,000 heads, or a claimed backlog, the first two cases wait for 8 s after their author's last write, where the tests ask for 2 s, and the third is unchanged. The writes of an author who never pauses can still wait for a minute.
-All can wait for five minutes on the peers of a liar who has over 2,048 keys, delivers most of their operations and claims a backlog. That was one minute, which [an honest backlog outlasts](peak-backlog.md).
+All can wait for five minutes on the peers of a liar who has over 2,048 keys, delivers most of their operations, claims a backlog, and has or relays the writes of eight sponsors (history/breadth.go). That was one minute, which [an honest backlog outlasts](peak-backlog.md).
 
 **Earlier tries.** [Room that is earned by waiting](../how-long-a-write-is-held.md) spared a replica that keeps up and has under 1,000 heads, within a quarter of a second, but widened the calm's frontier too. These were considered for the rest.
 - A shorter bound than a minute. A partition of 30 s holds honest writes for about as long, and to show them all makes each write need dozens of merges ([peak-backlog](peak-backlog.md)).

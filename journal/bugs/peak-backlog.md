@@ -12,14 +12,14 @@ Five loops also made an operation dearer as the backlog grew: see [draining-a-ba
 | a replica gives way | before | now |
 | --- | --- | --- |
 | when it holds | about 150,000 operations, at 600 bytes of heap each | about 500,000, at 190 bytes each with the resident ones |
-| when an operation of a crowd's backlog has waited | 1 minute | 5 minutes |
+| when an operation of a crowd's backlog has waited | 1 minute | 5 minutes, if the crowd has eight sponsors |
 | when it has stalled for 8 s, or admits under 256 operations a second | always | only if it admits under 32 new authors a second |
 
 **What is left.**
 - Replicas that write still miss the 60 s in which a surge should drain, and a partition of 30 s takes over 42 s to heal on busy machines.
 - Both bounds remain. We estimate that an operation waits for three times the network's lag, so a lag of over 100 s would have the same end as before. A cure needs someone to cover the held operations once, for everybody.
 - A replica that keeps up, while its hub is behind, does not count as behind. It shows the backlog's heads 8 s after their authors' last writes, and its own writes then need merges. No benchmark has such replicas. The hub could state its own lag.
-- A save that fails brings all that is held back into memory, at about 2 KB an operation.
+- A save that fails still shows all that is held, though no longer from memory: see [following-a-feeder.md](../following-a-feeder.md#two-bounds-that-came-back).
 - While writes outrun the processors, the backlog grows without bound. Only slowing the writers would bound that. A device's writes never wait for its peers, and a liar can claim a backlog.
 
 **Earlier tries.** A full window that showed whole chains only until it had room again showed 1,428 heads after 180,000 writes, in place of 10,000, and 4,843 after 300,000. That only softens the collapse.
