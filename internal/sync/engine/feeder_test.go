@@ -96,14 +96,8 @@ func TestAShortReplicaTakesNoFeederWhileHalfOfItsPeersAreShortToo(t *testing.T) 
 func TestAShortReplicaLeavesAFeederThatWithholds(t *testing.T) {
 	t.Parallel()
 	lies := map[string]func(wire.Message) bool{
-		"everything": func(wire.Message) bool { return true },
-		"the records that it lists": func(m wire.Message) bool {
-			switch m.(type) {
-			case *wire.Push, *wire.Answer, *wire.Skip:
-				return true
-			}
-			return false
-		},
+		"everything":                func(wire.Message) bool { return true },
+		"the records that it lists": isRecord,
 	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
@@ -117,6 +111,32 @@ func TestAShortReplicaLeavesAFeederThatWithholds(t *testing.T) {
 			atMost(t, "operations that the next feeder has not pushed", *written-n.pushes[n.feeder()], *written/5)
 		})
 	}
+}
+
+func TestAFeederDoesNotKeepASaturatedReplicaFromABacklog(t *testing.T) {
+	t.Parallel()
+	const count, cost = 12_000, 600 * time.Microsecond
+	backlog := syncnet.Weave(syncnet.Authors("crowd", 20), count)
+	drain := func(lie func(wire.Message) bool) time.Duration {
+		n := newFedNet(t)
+		n.short.Cost = cost
+		n.liar, n.lie = n.feeder(), lie
+		for _, r := range slices.Concat(n.linked, n.writers) {
+			r.Import(backlog...)
+		}
+		return n.Until(time.Minute, "the backlog has come", func() bool { return n.short.History.Has(backlog[count-1]) })
+	}
+	atMost(t, "the time", drain(func(wire.Message) bool { return false }), count*cost*5/4)
+	atMost(t, "the time if the feeder only lists", drain(isRecord), count*cost*5/4)
+}
+
+// isRecord reports whether a message pushes a record or answers a pull.
+func isRecord(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Push, *wire.Answer, *wire.Skip:
+		return true
+	}
+	return false
 }
 
 // refuseToFeed has some replicas say that they are strained, and do all else as before.

@@ -77,7 +77,7 @@ func (r *Reader) areMostStrained() bool {
 
 // chooseFeeder prefers the peer that has lately brought most, among those with equally few lapses.
 func (r *Reader) chooseFeeder(now time.Time, last *List) *List {
-	able := slices.DeleteFunc(slices.Clone(r.lists), func(l *List) bool { return !l.canFeed(now) })
+	able := slices.DeleteFunc(slices.Clone(r.lists), func(l *List) bool { return !l.canFeed(now) || l != last && !l.listsMost() })
 	if len(able) == 0 {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (r *Reader) chooseFeeder(now time.Time, last *List) *List {
 func (l *List) canFeed(now time.Time) bool {
 	isLive := l.levelled && l.backlog <= limit.LiveEntries
 	isEnough := l.reader.IsSaturated && l.reader.total.ops < limit.FeederRate
-	return l.MayFeed && l.view != nil && (isLive || isEnough) && l.listsMost() && !l.Paused && !l.Doubted(now)
+	return l.MayFeed && l.view != nil && (isLive || isEnough) && !l.Paused && !l.Doubted(now)
 }
 
 // listsMost reports whether half of what the replica has lately admitted was on the list.
@@ -115,12 +115,16 @@ func (r *Reader) judgeFeeder(now time.Time, feeder *List) {
 }
 
 // lapsesOf judges the feeder by the last deal. To be late with a quarter of the operations is a whole lapse, and a lost packet
-// counts for little. One withheld operation holds up all its descendants, so a head that the feeder keeps waiting counts too.
+// counts for little. One withheld operation holds up all its descendants, so a head that the feeder keeps waiting counts too,
+// as does a backlog that comes too slowly to keep the processor busy.
 func (r *Reader) lapsesOf(now time.Time, feeder *List) float64 {
 	const wholeLapseShare, stuckLapse = 0.25, 0.5
 	late := min(float64(r.unfedOps)/float64(max(r.fedOps, 1))/wholeLapseShare, 1)
-	if feeder.isStuck(now) {
+	switch {
+	case feeder.isStuck(now):
 		return late*late + stuckLapse
+	case feeder.awaitsHead() && feeder.Lag(now) > 2*limit.FeederGrace:
+		return late*late + stuckLapse/2
 	}
 	return late * late
 }
@@ -143,24 +147,24 @@ func (r *Reader) HasFeeder() bool { return r.feeder != nil }
 func (l *List) awaitsFeeder() bool { return l.reader.feeder != nil && l.pushes.Standby }
 
 // feederGrace is how long a standby leaves an entry to the feeder. While the feeder's own entries wait for this replica's
-// processor, a pull from elsewhere would only come out of order. But the feeder must be bringing what the standby lists.
+// processor, a pull from elsewhere would only come out of order. But the feeder must have listed what the standby waits for.
 func (l *List) feederGrace(now time.Time) time.Duration {
-	r := l.reader
-	head := r.feeder.HeadOp()
-	hasCome := head != nil && (head.Stage != missing.Lacking || head.Queued > 0)
-	if r.IsSaturated && hasCome && l.listsMost() {
+	r, head := l.reader, l.HeadOp()
+	if r.IsSaturated && head != nil && head.Listed.Has(r.feeder.link) && !r.feeder.isStuck(now) {
 		return limit.FeederGrace + r.feeder.Lag(now)
 	}
 	return limit.FeederGrace
 }
 
+// awaitsHead reports whether the list has a head, of which no copy is ready.
+func (l *List) awaitsHead() bool {
+	head := l.HeadOp()
+	return head != nil && head.Stage == missing.Lacking && head.Queued == 0
+}
+
 // isStuck reports whether the sender is keeping the list's head waiting: by not answering, or with a copy that lacks a parent.
 func (l *List) isStuck(now time.Time) bool {
-	head := l.HeadOp()
-	if head == nil || head.Stage != missing.Lacking || head.Queued > 0 {
-		return false
-	}
-	return head.Parked().Has(l.link) || l.pipeline.silence(now) > 2*limit.FeederGrace
+	return l.awaitsHead() && (l.HeadOp().Parked().Has(l.link) || l.pipeline.silence(now) > 2*limit.FeederGrace)
 }
 
 // feederRoom is how many bytes the feeder may push ahead of the reader's credit. That must last through
