@@ -32,7 +32,8 @@ const (
 	mostFeederLapses = 1
 	// mostFailures is enough deals to try three feeders. If all fail, no one peer has everything, as where the reader joins two networks.
 	mostFailures = 5
-	feederRest   = 30 * time.Second
+	// feederRest is how long the reader then does without. One that is saturated tries again sooner, since it may fall behind meanwhile.
+	feederRest, saturatedRest = 30 * time.Second, 3 * time.Second
 )
 
 // dealToFeeder is dealStripes for a reader that is short. It reports whether any peer can feed.
@@ -111,6 +112,9 @@ func (r *Reader) judgeFeeder(now time.Time, feeder *List) {
 	}
 	if r.failures == mostFailures {
 		r.failures, r.restsUntil = 0, now.Add(feederRest)
+		if r.IsSaturated {
+			r.restsUntil = now.Add(saturatedRest)
+		}
 	}
 }
 
