@@ -72,6 +72,8 @@ func (r *received) add(tag byte, fields wire.Reader) {
 		fallthrough
 	case tagLocate, tagCredentials, tagIDs:
 		r.named = r.named || fields.Uint() > 0
+	case tagRoutes:
+		r.named = r.named || fields.Uint()/2 > 0
 	case tagStart, tagCheckpoints, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted, tagSigned:
 		r.named = true
 	case tagWantLost, tagConfirm, tagOffer, tagStatement:

@@ -152,7 +152,7 @@ func wantLost(ids []wire.ID) wire.Buffer { return wire.Buffer{tagWantLost}.IDs(i
 // skip passes over the fields of a layout.
 func skip(r *wire.Reader, layout string) { walk(r, layout, func(ShortName) {}) }
 
-// A ShortName is a name as a replica sent it, with only the start of its chain's tag.
+// A ShortName is a name as a replica sent it, with only the start of its chain's tag. One with no Seq names a whole chain.
 type ShortName struct {
 	Prefix []byte
 	Seq    uint64
@@ -182,7 +182,7 @@ func walk(r *wire.Reader, layout string, visit func(ShortName)) {
 			}
 		case 'r':
 			for n := r.Uint() / 2; n > 0 && !r.Failed; n-- {
-				r.Take(originSize)
+				visit(ShortName{Prefix: r.Take(originSize)})
 				r.Uint()
 			}
 		case '[':
