@@ -541,3 +541,52 @@ The failures of time were run again, where they were, as controls on a quieter m
 - **Not tried:** a procedure's `UNDO`, thieves among deciders, the mirror into PostgreSQL, a hub that lies about contacts, separate machines and browsers. People and moves had one trial by hand.
 
 **Next:** run `check/all` whole on a machine that does nothing else. Have the status say when a restored folder has ended its wait, so that the judge need not guess. Time a repair on a starved machine, which has now missed 60 s three times.
+
+## Decisions, people, confidential values, and failures by chance
+
+**`check/all` at 2f309bff,** all at once and beside other work, at a load average of 100 to 300. Ten runs held. The other four were run again alone, with the same seeds, at a load of 60 to 80, and then held. A control that holds does not undo the failure.
+
+| run | what failed | why |
+| --- | --- | --- |
+| `eclipse` | An operation "did not reach every replica" | The checker. See below |
+| `floods` | 21,000 operations took over 30 s | Each replica got 3 s of processor in 34 s |
+| `values` | Three stories waited over 30 s for large values | The pacing of photos took a peer that was short of processor time for a full link. 2c1dd33f was written for that |
+| `phones -phones 120` | The story's own five minutes | A hub's restore alone took 55 s |
+
+**The new stories** found no changed answer, second winner, loss or leak. Three were seen to fail with a bug put in: an `UNDO` that gives back twice, leads who force their handovers, and a mirror that lacks some rows.
+
+| story | runs | what it had |
+| --- | --- | --- |
+| stolen callers, thieves among the deciders, rival leads, and the earlier story of faults | 15, at 2f309bff | 13,324 answered calls |
+| an office's routine | 3, at 2f309bff | 2,350 answered calls |
+| people, contacts and the mirror | 1 each, at 2f309bff | 118 states of PostgreSQL were compared |
+| confidential values | 5, at 11135bbc | 18 handles of two values, under every group and role |
+
+They are in `story.Long`, which CI does not play. They take up to a minute and a half each, and a story that has run only a few times may fail by chance.
+
+**Two short cuts were compared with the build before them,** by scripts that were not kept. `tidewatch_conflicts` was the same in both builds on about 120 states of random cascades.
+A CSV import that is tried on several cores refused duplicates that differ only in case, type or sign, and stopped when a grandparent was deleted in its midst.
+
+### Where the checker was wrong
+
+Each of these could have failed CI by chance. Running CI's own tests in a loop found one. Making one attack about fifty times as frequent found two more.
+
+| what it reported | the cause | the proof |
+| --- | --- | --- |
+| An early answer, with seed 3601 | The replica had ended its wait, and was stopped before it had answered a read. The judge took its next start for one of an old disk | Its refusals ceased to say "restored" at 152.4 s, and it saved two writes. Its answer has all that the peers had at the last start at which it was old, which the judge now demands |
+| An operation that was late by 30 s | The checker gave each lookup one second, and a lookup of 4,096 grants took longer every time | All three change streams had the operation within 4 s |
+| A live query with two rows of one key, on every replica | The client removed rows by a digest of 32 bits, and two rows had one digest | Both rows are in the record's reads |
+| Valid operations not shown, and a stranger told too much | The liar did not know the new message `Routes`, and read its fields as messages | Its list of tags had 52, and then nonsense. A short test now demands a layout for each tag in the protocol |
+| A restored replica that waited for ever | A liar's statement or acknowledgement also makes it a past peer, and the first fix knew only of `Keepers` | The same seed holds with the second fix |
+
+**Wrong guess:** I first blamed the eclipse's failure on the open bug about hasty liars, as earlier entries here have done, without reading the record. The liars had not even begun.
+
+**A leak that the parser's mistake led to.** `Routes` was sent on every link, and an origin is the start of a hash of an author and a group. So a stranger or an outsider could learn who was writing in which group. The check now counts an origin as a name.
+
+**The planted bugs.** All 15 patches were caught, at commits from 996b0be0 to bdaeafcd. `no-signature-check` now makes only the attacks on signatures, and so ends.
+
+### The manual
+
+The pages in docs/ went from 198 to 188 KB by deleting what another page, the protocol or the API's description already said. Nothing was moved. The outline's 130 KB was not reached:
+what is left is nearly all limits, reasons, formats and steps, each said once, for more features than the outline had.
+In a fresh clone, the README's two demos, its first test and its walk-through worked, and so did a program outside the checkout. Following members.md found that a name ceased to be trusted after a move, which 39d6d74f fixed.
