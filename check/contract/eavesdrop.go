@@ -352,7 +352,7 @@ func (x *leakIndex) find(t liar.Transcript) (found []*wire.Op) {
 	}
 	for _, op := range x.ops {
 		name := op.Name()
-		if slices.ContainsFunc(slices.Concat(bySeq[name.Seq], bySeq[0]), func(prefix []byte) bool { return bytes.HasPrefix(name.Tag[:], prefix) }) {
+		if slices.ContainsFunc(bySeq[name.Seq], func(prefix []byte) bool { return bytes.HasPrefix(name.Tag[:], prefix) }) {
 			found = append(found, op)
 		}
 	}
