@@ -210,6 +210,18 @@ func roleComesAndGoes(s *stage) {
 	heir.start("--peer", hub.Listen, "--peer", nurse.Listen)
 	heir.holds(secrets...)
 	hub.lacks(append(secrets, later)...)
+
+	// No file shows a value once the folder is wiped or encrypted, or the value's row has been gone for the wait.
+	s.eventually(func() { require(nurse.wipeTo(heir), "a reader has every value, and wipe is refused") })
+	nurse.lacks(secrets...)
+	heir.stop()
+	heir.encrypt()
+	heir.lacks(secrets...)
+	heir.start("--peer", hub.Listen)
+	heir.reads(secrets...)
+	author.start("--peer", hub.Listen, "--erase-after", "2s")
+	author.write(deleteEvacuee("small"), deleteEvacuee("large"))
+	author.eventually(func() { author.lacks(secrets...) })
 }
 
 func confidentialUnderLoad(s *stage) {
