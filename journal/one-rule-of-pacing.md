@@ -99,6 +99,8 @@ Behaviour did not change. **The job is half done.** The speculator is still in `
 
 ## What stands in the way
 
+[Routes](routes-by-pruning.md) have since dealt with the third, and found the second to be small.
+
 1. **The cost of an operation.** `overload --writers 40000 --nodes 20 --cores 0.2` needs under 100 µs. With all but the last change above it was still 3,000 to 7,000 operations behind after 30 s. `field --nodes 150` fills the machine, and 160 was not run. Measure again after each saving.
 2. **The journal's checkpoint** is the likeliest cause of a commit's p99 on a busy disk. Give the journal two laps, so that one is checkpointed while saves go to the other. A smaller step is to let only the peers' saves end a lap. A local write also still waits for the fsync of a peers' save that is under way.
 3. **A reader gives up on its stripes** once a quarter of its operations were pulled. Its pulls then race the pushes, which keeps that true: 22 to 48% of the steps among 128 replicas were in that state. Test that rule by itself.
