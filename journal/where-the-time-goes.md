@@ -151,6 +151,8 @@ So the calm has gained nothing at this size, and takes an eighth more bytes. Com
 **The question.** The run of 40,000 must put 167 phones on a machine, and four hubs behind one tunnel. Is there idle time left at that density, and where does the tail go?
 One machine has no tunnels, so this takes 26.
 
+**The second question.** That run collapsed, since four hubs filled their tunnel. With two hubs on a machine, is the p99 under 1 s, and does a dead hub catch up in 30 s? That takes 30 machines.
+
 ## 300 replicas, with variants in turn
 
 **The question.** A model of the design gives a median of 300 ms at 1,000 replicas, and the real one is 644. Which rule of feedback makes the difference?
