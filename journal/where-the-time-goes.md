@@ -153,6 +153,8 @@ One machine has no tunnels, so this takes 26.
 
 **The second question.** That run collapsed, since four hubs filled their tunnel. With two hubs on a machine, is the p99 under 1 s, and does a dead hub catch up in 30 s? That takes 30 machines.
 
+**The third question.** That collapsed too. Does it pass with one hub on each machine, now that an overload no longer feeds itself? That takes 29.
+
 ## 300 replicas, with variants in turn
 
 **The question.** A model of the design gives a median of 300 ms at 1,000 replicas, and the real one is 644. Which rule of feedback makes the difference?
