@@ -35,7 +35,7 @@ type floorKeeper struct {
 	revoked map[op.Key]bool
 	// readers is the other members by scope in that generation, or nil until Readers needs them.
 	readers map[string][]op.Key
-	// unopened is the groups to which the device is narrowed, and that nobody had opened by then.
+	// unopened is the groups to which the device is narrowed, and that nobody had opened by the last save.
 	unopened []string
 	heads    savedHeads
 	stated   statedParts
@@ -67,6 +67,7 @@ func newFloorKeeper(n *Node, r *repair) *floorKeeper {
 	k.recallOpenings()
 	n.noteGroups(n.replica.Ledger, nil)
 	k.refresh()
+	k.listUnopened()
 	k.noteLackedGroups()
 	n.replica.Ledger.SetFloor(k)
 	return k
@@ -222,6 +223,7 @@ func (k *floorKeeper) afterSave(batch ledger.Batch) {
 	}
 	if len(batch.Ops) > 0 {
 		k.refresh()
+		k.listUnopened()
 	}
 }
 
@@ -237,7 +239,6 @@ func (k *floorKeeper) refresh() {
 	}
 	k.following.Groups, k.following.IsHub = f.groups, f.All
 	k.following.Narrowing = l.Narrowed()
-	k.unopened = slices.DeleteFunc(slices.Clone(k.following.Narrowing), func(group string) bool { return k.IsOpened(group) || k.Holds(group) })
 	before := k.Revision()
 	if k.Refresh(k.following); k.Revision() != before {
 		k.noteLackedGroups()

@@ -24,6 +24,11 @@ type plannedOpenings struct {
 	Grants map[string]op.ID
 }
 
+// listUnopened must be called only while nothing is staged, since the ledger counts a group as open from when its grant is.
+func (k *floorKeeper) listUnopened() {
+	k.unopened = slices.DeleteFunc(slices.Clone(k.following.Narrowing), func(group string) bool { return k.IsOpened(group) || k.Holds(group) })
+}
+
 // openingsIn finds the groups that this device opens in a batch, if it follows them. Before is what the device followed until then.
 func (k *floorKeeper) openingsIn(batch ledger.Batch, before *following) map[string]op.ID {
 	opened := map[string]op.ID{}
