@@ -143,7 +143,9 @@ func (f *Floor) readWordsAndKeepers(r *codec.Reader) {
 	f.spent = Words(r.AtMost(uint64(Accepts|GivesUp), "the owner's words"))
 	for range r.Count(math.MaxInt32, len(op.Key{}), "the number of keepers") {
 		var k op.Key
-		r.Fill(k[:])
+		if r.Fill(k[:]); f.isKeeper(k) {
+			r.Failf("it lists a keeper twice")
+		}
 		f.keepers[k] = inquiry(r.AtMost(uint64(met), "an inquiry"))
 		f.meetings = append(f.meetings, k)
 	}

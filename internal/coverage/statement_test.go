@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"slices"
@@ -93,6 +94,9 @@ func FuzzDecode(f *testing.F) {
 	floor.MarkLost()
 	floor.Hear(superior, []coverage.Part{{Partition: "north", Heads: manyIDs(1, 2)}})
 	f.Add(floor.Encode())
+	one, other := op.Key{1, 1, 1}, op.Key{2, 2, 2}
+	floor.InheritKeepers([]op.Key{one, other})
+	f.Add(bytes.Replace(floor.Encode(), other[:], one[:], 1))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		first, err := coverage.Decode(aLog{}, encoded)
 		if err != nil {
