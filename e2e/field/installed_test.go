@@ -66,6 +66,12 @@ func TestTheAppIsInstalledJoinsByALinkAndStartsOffline(t *testing.T) {
 	phone.See("paste the invitation here")
 	join(link)
 	phone.See("That invitation has been used already")
+	// This ticket leads to a server that is no replica.
+	stranger := httptest.NewServer(http.NotFoundHandler())
+	defer stranger.Close()
+	join(laptop("invite", "volunteer", "north", "--link", site.URL, "--addr", stranger.Listener.Addr().String()))
+	phone.See("The device that invited you is out of reach")
+
 	// A message has put spaces round this link, and broken it into lines.
 	link = laptop("invite", "volunteer", "north", "--link", site.URL)
 	phone.Open(site.URL).Enter("Invitation", "  "+link[:len(link)-40]+"\n"+link[len(link)-40:]+" ")
