@@ -29,10 +29,10 @@ func (n *Node) Trial(ctx context.Context, try func(context.Context, *replica.Tri
 
 // ListChanges has the fold list the rows that change, from the next snapshot that is taken until ctx ends.
 func (n *Node) ListChanges(ctx context.Context) error {
-	context.AfterFunc(ctx, n.shown.Last().ListChanges())
-	_, err := call(ctx, n, func(ctx context.Context) (none struct{}, _ error) {
+	_, err := call(ctx, n, func(inCall context.Context) (none struct{}, _ error) {
+		context.AfterFunc(ctx, n.shown.Last().ListChanges())
 		saved, err := locked(n, func() (replica.Pos, error) { return n.replica.Log.Saved(), nil })
-		return none, cmp.Or(err, n.shown.Reach(ctx, saved)) // A step of the fold may have begun without the list.
+		return none, cmp.Or(err, n.shown.Reach(inCall, saved)) // A step of the fold may have begun without the list.
 	})
 	return err
 }
