@@ -93,3 +93,31 @@ func TestARelayPushesOnlyWhatItsReaderWants(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatASlowStepHasAdmittedIsStillPushed(t *testing.T) {
+	const slowStep = 3 * limit.PushAge
+	var tracker Tracker
+	tracker.Flushed(now)
+	tracker.Add(now, 1, 2, missing.Links{})
+	at := now.Add(slowStep)
+	tracker.Flushed(at)
+	if tracker.Decide(at, 1, 0, Wish{InStripe: true}) != 3 {
+		t.Error("it is too old at the end of its own step")
+	}
+	at = at.Add(slowStep)
+	tracker.Flushed(at)
+	if tracker.Decide(at, 1, 0, Wish{InStripe: true}) != 0 {
+		t.Error("it is still pushed a step later")
+	}
+}
+
+func TestASlowReplicaPushesOnlyItsOwnWritesLate(t *testing.T) {
+	const own, relayed = 1, 2
+	var tracker Tracker
+	tracker.Add(now, own, 0, missing.Links{})
+	tracker.Add(now, relayed, 1, missing.Links{})
+	late, wish := now.Add(5*limit.PushAge), Wish{InStripe: true, IsSlow: true}
+	if got := [2]uint8{tracker.Decide(late, own, 0, wish), tracker.Decide(late, relayed, 0, wish)}; got != [2]uint8{1, 0} {
+		t.Errorf("they get the hop counts %v", got)
+	}
+}
