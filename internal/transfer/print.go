@@ -8,7 +8,7 @@ import (
 
 // Field spells a text as a field of CSV. Unlike encoding/csv, it also quotes a text that an import would take for something else.
 func Field(text string) string {
-	isMisread := anyValueOf(text).Type() != op.TypeText || blobForm.MatchString(text) || isTotalLabel(text)
+	isMisread := anyValueOf(text).Type() != op.TypeText || strings.HasSuffix(text, "'") && blobForm.MatchString(text) || isTotalLabel(text)
 	if isMisread {
 		return quoted(text)
 	}

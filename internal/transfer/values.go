@@ -173,6 +173,9 @@ func losesDigits(word string, read op.Value, c *schema.Column) bool {
 
 // anyValueOf takes a text for a number only if the number would be written out in just that way. So 007 stays a text.
 func anyValueOf(text string) op.Value {
+	if text == "" || !strings.Contains("-0123456789", text[:1]) { // A failure below would allocate its error.
+		return op.Text(text)
+	}
 	if number, err := numberOf(text, "."); err == nil {
 		if spelt, _ := number.MarshalJSON(); string(spelt) == text {
 			return number

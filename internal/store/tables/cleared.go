@@ -18,8 +18,17 @@ type clearedKeys struct {
 	touched    atomic.Pointer[[1 << 16]atomic.Uint32]
 	allTouched atomic.Uint32
 
+	shards [64]clearedShard // by hash, since a list clears keys on several cores
+}
+
+type clearedShard struct {
 	mu   sync.Mutex
-	keys map[uint64]clearance // by hash
+	keys map[uint64]clearance // by hash; nil until it has one
+}
+
+func (c *clearedKeys) shardOf(key string) (_ *clearedShard, hash uint64) {
+	hash = maphash.String(c.seed, key)
+	return &c.shards[hash%uint64(len(c.shards))], hash
 }
 
 // A clearance says that a key had no conflict at some length of the log, and which slots of touched that rests on.
@@ -32,7 +41,7 @@ type clearance struct {
 const mostKeysCleared = 10
 
 func newClearedKeys() *clearedKeys {
-	return &clearedKeys{seed: maphash.MakeSeed(), keys: map[uint64]clearance{}}
+	return &clearedKeys{seed: maphash.MakeSeed()}
 }
 
 func (c *clearedKeys) touch(key string, at Pos) {
@@ -50,16 +59,21 @@ func (c *clearedKeys) add(keys []string, at Pos) {
 	for i := range cleared.slots {
 		cleared.slots[i] = uint16(maphash.String(c.seed, keys[i%len(keys)]))
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.keys[maphash.String(c.seed, keys[0])] = cleared
+	shard, hash := c.shardOf(keys[0])
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if shard.keys == nil {
+		shard.keys = map[uint64]clearance{}
+	}
+	shard.keys[hash] = cleared
 }
 
 // has reports whether a key is known to have no conflict at some length of the log.
 func (c *clearedKeys) has(key string, at Pos) bool {
-	c.mu.Lock()
-	cleared, isKnown := c.keys[maphash.String(c.seed, key)]
-	c.mu.Unlock()
+	shard, hash := c.shardOf(key)
+	shard.mu.Lock()
+	cleared, isKnown := shard.keys[hash]
+	shard.mu.Unlock()
 	touched, since := c.touched.Load(), uint32(min(cleared.at, at))
 	isKnown = isKnown && c.allTouched.Load() <= since
 	for i := 0; i < len(cleared.slots) && isKnown && touched != nil; i++ {
