@@ -44,3 +44,6 @@ Processor time for each removed row, in µs, on a busy machine:
 
 **Wrong guess: that the first benchmark was the hard case.** Once each row has operations of its own, most of the time went in asking whether the remover had seen each, by some twenty random reads of the log's index.
 A list with many suspects now reads that index once, in order. In a chain with no fork, what a remover has seen is a prefix, so one answer serves for all earlier writes.
+
+**The wait.** On a machine that ran only benchmarks, the first list of `BenchmarkFirstListOfConflicts` took 4.2, 3.8 and 3.5 s at 2f309bff, and 1.2, 1.2 and 1.3 s at 57984d0d. The eight forks then waited for the one lock of the cleared keys.
+With 64 locks it took 0.86 and 0.76 s, beside 1.16 and 1.00, on a busy machine. So the bar is met for rows that were written in bulk, given eight cores. Rows that each have operations of their own take twice the processor time, and miss it.

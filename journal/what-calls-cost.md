@@ -124,3 +124,34 @@ And it bears on another such insert only if the two share a key or a `UNIQUE` va
 | Several rows in one `INSERT` | By the profile, a sixth of the time |
 
 Stamping, signing and folding are now over half of the time. They run in turn, since stamping reads the fold's state.
+
+## Every client, side by side
+
+[The table of times](../docs/benchmarks.md#each-client) is from three runs on a machine that ran nothing else, alternately with 2f309bff. The five clients ran at once, each beside a `sqlite3`, so all share the disk, and all times are longer than in the tables above.
+These are the times for 100,000 rows over those of `sqlite3` in the same run, as the median and the range. The browser ran once, elsewhere, under load.
+
+| | insert | read | update | delete | import of CSV |
+| --- | --- | --- | --- | --- | --- |
+| command line | 4.1 (3.5 to 4.6) | 5.0 (4.7 to 6.1) | 4.2 (4.1 to 4.6) | 3.9 (3.9 to 4.7) | 6.7 (5.3 to 7.2) |
+| HTTP | 2.8 (2.6 to 3.4) | 1.3 (1.0 to 1.3) | 4.1 (3.6 to 4.3) | 3.4 (3.3 to 4.4) |  |
+| Hrana | 4.1 (3.6 to 4.7) | 1.5 (1.2 to 1.9) | 4.4 (4.3 to 5.1) | 4.4 (4.2 to 5.3) |  |
+| TypeScript | 4.0 (3.5 to 4.1) | 1.8 (1.7 to 1.9) | 4.3 (4.1 to 4.5) | 4.3 (4.0 to 4.7) |  |
+| `database/sql` | 2.8 (2.7 to 3.5) | 0.8 (0.7 to 1.0) | 3.7 (3.2 to 4.2) | 3.3 (3.1 to 4.5) |  |
+| browser | 14 | 5 | 19 | 17 |  |
+
+**All three bars are missed:** the import's 5, and the 3 for inserts by Hrana and TypeScript.
+
+| change | seconds before, in each run | after |
+| --- | --- | --- |
+| The import's SQL runs once, on four forks | 3.8, 3.8, 3.8 | 2.2, 1.9, 1.8 |
+| A script's `UPDATE` or `DELETE` that names the whole key has its literals bound, so no literal can choose the index. Updates by the command line | 8.3, 7.9, 8.0 | 5.2, 4.9, 4.3 |
+| the same, deletes | 5.8, 5.2, 5.3 | 4.5, 4.1, 3.6 |
+| Hrana reads values without reflection, and no statement searches for an error's code. Inserts; within the noise | 5.5, 5.5, 4.4 | 4.9, 5.3, 4.3 |
+| TypeScript gives plain values to `JSON.stringify`. Inserts | 5.2, 5.2, 5.1 | 4.8, 4.6, 4.2 |
+| Later, on the busy machine: printing CSV no longer tries each text as a number. A read by the command line | 0.91, 0.81, 0.96 | 0.55, 0.73, 0.62 |
+
+A fuzzer found two faults in the binding of literals before it landed: a string with no end, and `1AND`, each of which SQLite refuses and the bound statement took.
+
+**What stands in the way.** `database/sql` has no JSON and no socket, and its inserts already take 2.8 times as long as `sqlite3`'s. So a client that has both cannot reach 3 by changes to itself.
+In a profile of Hrana's inserts, the SQL and its capture took 24%, the fold 19%, stamping and signing 16%, reading the JSON 17%, each statement's contexts and timers about 8%, and the answer 8%. They run one after another, on one core.
+The way on is to answer a write before it is folded, and have later reads wait, so that the next transaction's JSON is read meanwhile. A browser's writes have not been profiled.
