@@ -21,7 +21,7 @@ Unless a row says otherwise, the figures are `perf`'s samples in the functions n
 | The log's checkpoint has each chain's last entry and its next jumps | 3.6 µs | 0.5 | Only in each chain's first writes after a start, so **a long run gains nothing.** A phone that is started often gains two reads of its disk for each. The checkpoint of 40,000 chains grows from 2.5 MB to 4.6 |
 | Parents that were staged in the order in which they came are located a word at a time | 2.3 µs | 1.2 | Four shifts for each word covered 99.9% of the parents in `crowd`. With a frontier that holds much back, as in `field` on a limited replica, the stage still took 1.6 |
 | The stream's trail reads only the parents that could have seen more than the best so far, and passes over the others a word at a time | 1.5 µs | 1.0 with fixed bounds. With bounds that narrow as it goes, 0.5 in `field --nodes 10` | A device that has written, and has a stream open |
-| A stream's questions to the tables share one connection | 1,520 µs a question | 560 (`BenchmarkLosses`, three of each at once) | A busy writer asks after nearly every save. Its questions took 11 µs of 186 in `field --nodes 10`, and 1.0 of 141 among 1,000 replicas |
+| A stream's questions to the tables share one connection | 1,520 µs a question | 560 (`BenchmarkLosses`, three of each at once) | A busy writer asks after nearly every save. In `field --nodes 10` the questions fell from 11.3 µs an operation to 6.3, one run each. Among 1,000 replicas they had taken only 1.0 |
 | A search of the log reads its frames into one buffer | 120 MB of garbage in a minute at 12 million | not measured | The first questions of a stream |
 | A row's history is filtered as it is read | 1.7 GB of garbage, and a peak of 181 MB over a level of 155 | a peak of 153 over a level of 148 | The same |
 
