@@ -49,7 +49,7 @@ type Checkpoint struct {
 func ReadCheckpoint(r *codec.Reader, length Pos) *Checkpoint {
 	c := &Checkpoint{cancelled: bitmap.Read(r, length), accounts: new(accounts)}
 	for range r.Count(math.MaxInt32, 1, "the number of accounts") {
-		key := accountKey{GrantID(r.Uvarint()), Chain(r.Uvarint())}
+		key := accountKey{GrantID(r.Uvarint()), Chain(r.AtMost(uint64(length), "a chain"))}
 		account := Account{previous: c.accounts.latest.get(key.grant)}
 		for counter := range counters {
 			account.Total[counter] = r.Uvarint()
