@@ -160,7 +160,8 @@ func (r *Row) Decode(encoded []byte) error {
 	r.chunk = Chunk(in.Uvarint())
 	base := r.last
 	count := in.Count(maxSlots, 1, "the number of slots")
-	r.slots = append(r.slots, make([]slot, count)...)
+	r.slots = slices.Grow(r.slots, count)[:count]
+	clear(r.slots)
 	for i := range r.slots {
 		r.slots[i].read(&in, &base)
 	}
