@@ -161,3 +161,7 @@ One machine has no tunnels, so this takes 26.
 Variants take turns of 10 s within one run of 300 on 24 machines, so that all meet the same hosts.
 
 **The second question.** In that run the tail was the writes that were made on slow machines, and were not pushed. Is that gone, and do feeders or longer saves help the machines whose hosts take their time?
+
+## The third table
+
+**The question.** Routes halved the median at 100 and 300 replicas. Do 1,000 now meet the target, and what is left of the tail? That takes 80 machines, once.
