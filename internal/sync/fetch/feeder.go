@@ -119,16 +119,16 @@ func (r *Reader) judgeFeeder(now time.Time, feeder *List) {
 }
 
 // lapsesOf judges the feeder by the last deal. To be late with a quarter of the operations is a whole lapse, and a lost packet
-// counts for little. One withheld operation holds up all its descendants, so a head that the feeder keeps waiting counts too,
-// as does a backlog that comes too slowly to keep the processor busy.
+// counts for little. One withheld operation holds up all its descendants, so a head that the feeder keeps waiting counts too.
+// In a backlog the standbys only fill the gaps, and another feeder would take seconds to widen its windows.
 func (r *Reader) lapsesOf(now time.Time, feeder *List) float64 {
 	const wholeLapseShare, stuckLapse = 0.25, 0.5
 	late := min(float64(r.unfedOps)/float64(max(r.fedOps, 1))/wholeLapseShare, 1)
 	switch {
 	case feeder.isStuck(now):
 		return late*late + stuckLapse
-	case feeder.awaitsHead() && feeder.Lag(now) > 2*limit.FeederGrace:
-		return late*late + stuckLapse/2
+	case feeder.Lags(now) && r.IsSaturated:
+		return 0
 	}
 	return late * late
 }
@@ -154,7 +154,7 @@ func (l *List) awaitsFeeder() bool { return l.reader.feeder != nil && l.pushes.S
 // processor, a pull from elsewhere would only come out of order. But the feeder must have listed what the standby waits for.
 func (l *List) feederGrace(now time.Time) time.Duration {
 	r, head := l.reader, l.HeadOp()
-	if r.IsSaturated && head != nil && head.Listed.Has(r.feeder.link) && !r.feeder.isStuck(now) {
+	if r.IsSaturated && head != nil && head.Listed.Has(r.feeder.link) && !r.feeder.awaitsHead() {
 		return limit.FeederGrace + r.feeder.Lag(now)
 	}
 	return limit.FeederGrace
