@@ -56,6 +56,8 @@ In the surge with groups, a replica that does not write spent 21% on admission, 
 
 ## What next
 
+[following-a-feeder.md](following-a-feeder.md) has what came of this, and later figures.
+
 1. The writing replicas' extra fifth, since they alone miss the 60 s.
 2. [Packing](packing-a-backlog.md) takes 10% of a swamped replica, and unpacking about 3%. One that is `Behind` could pack only for partial readers (`IsBacklog` in sync/engine/flush.go). This was not tried.
 3. A paged operation is decoded twice. Paging is 9% in all.

@@ -16,7 +16,7 @@ Five loops also made an operation dearer as the backlog grew: see [draining-a-ba
 | when it has stalled for 8 s, or admits under 256 operations a second | always | only if it admits under 32 new authors a second |
 
 **What is left.**
-- Replicas that write still miss the 60 s in which a surge should drain, and a partition of 30 s takes over 42 s to heal on busy machines.
+- In [one run each](../following-a-feeder.md#where-it-stands), a stall of 5 s healed in 8 s, a partition of 30 s in 30, and a surge on half a core in 55. With groups, that surge had not drained after 64 s.
 - Both bounds remain. We estimate that an operation waits for three times the network's lag, so a lag of over 100 s would have the same end as before. A cure needs someone to cover the held operations once, for everybody.
 - A replica that keeps up, while its hub is behind, does not count as behind. It shows the backlog's heads 8 s after their authors' last writes, and its own writes then need merges. No benchmark has such replicas. The hub could state its own lag.
 - A save that fails still shows all that is held, though no longer from memory: see [following-a-feeder.md](../following-a-feeder.md#two-bounds-that-came-back).
