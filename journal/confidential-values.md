@@ -49,7 +49,7 @@ The owner's word is in the URL's query, and not in the holdings, since those com
 
 ## What the tests found
 
-`TestNoStoryLosesOrLeaksAConfidentialValue` adds roles and an impostor to the stories of custody, and passed its first 60 seeds. Of 20 seeds, 9 fail without the check on `Get`, and all without the check on showing.
+`TestNoStoryLosesOrLeaksAConfidentialValue` adds roles and an impostor to the stories of custody, and passed its first 60 seeds, and later 200 more. Of 20 seeds, 9 fail without the check on `Get`, and all without the check on showing.
 **None failed without the three checks on vouching,** since each end's check hides the lack of the other's. Those have a test each, in `clearance_test.go`.
 
 - **A role called `intern` made a column of integers,** since SQLite looks for `INT` in a type's name. From rules 4 on, such a type is text.
@@ -65,7 +65,7 @@ A database that has never had such a column looks up no clearance.
 
 ## What is left
 
-- Blind carriers, as above. Without a hub that has the role, two phones behind NAT share no note.
+- Blind carriers, as above. Without a hub that has the role, two phones behind NAT share no note. Only `sync` and the count of unshared values say so, and an alert should come first.
 - A device without the role that loses its disk cannot tell whether its values had reached a reader.
 - Holdings are not signed, so a member can name a medic's key in its own. The owner's word is the only guard.
 - The volunteers' app has no confidential column.

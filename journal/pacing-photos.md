@@ -85,10 +85,10 @@ But a slice that came within some time proves that the path carries so much in t
 | the same with 60 loops | 28.8 s | 19.6 s |
 | the same with none | 1.8 s | 1.2 s |
 | 3 MB on the simulated phone's link, and the p99 of its queue | 38.1 s, 35 ms | the same |
-| `bench photos --seconds 240`, one run each: to the hub, and on to a phone | 60.6 and 32.9 s | 59.0 and 31.3 s |
-| other writes beside photos in those runs: the median, p90 and p99 | 169, 258 and 492 ms | 173, 285 and 562 ms |
+| `bench photos --seconds 240`, three seeds side by side: 3 MB to the hub | 59, 60 and 61 s | 63, 60 and 60 s |
+| the p99 of other writes beside photos in those runs | 405, 456 and 421 ms | 394, 432 and 366 ms |
 
-The last row says little: the machine was so busy that the p99 *without* photos was over 900 ms in both. It should be repeated on a quiet one.
+An earlier pair gave 492 and 562 ms, on a machine so busy that the p99 *without* photos was over 900 ms in both.
 
 With 20 loops the sender now needs 0.9 s of processor time and gets a tenth of a core, so the pace is no longer the limit. Busy loops did not bring about the check's own crawl, so only the model shows the cure of that.
 
