@@ -43,17 +43,18 @@ const (
 // discovery carries out what package peering decides. One goroutine, run, owns
 // the fields below the first group; others hand it work through do.
 type discovery struct {
-	mesh       *Mesh
-	work       chan func()
-	woken      chan struct{}
-	addrs      atomic.Pointer[contact] // our own, as we give them out
-	wasShy     atomic.Bool             // when those were chosen
-	known      atomic.Pointer[[]Addr]
-	lost       atomic.Pointer[[]LostPeer]
-	hubs       *directory
-	dialling   atomic.Int32 // peers from an earlier run
-	isLeaf     atomic.Bool  // as of the last step
-	wasRefused atomic.Bool  // a reservation, of which the log warns only once
+	mesh        *Mesh
+	work        chan func()
+	woken       chan struct{}
+	addrs       atomic.Pointer[contact] // our own, as we give them out
+	wasShy      atomic.Bool             // when those were chosen
+	known       atomic.Pointer[[]Addr]
+	lost        atomic.Pointer[[]LostPeer]
+	hubs        *directory
+	contactable atomic.Pointer[contactList]
+	dialling    atomic.Int32 // peers from an earlier run
+	isLeaf      atomic.Bool  // as of the last step
+	wasRefused  atomic.Bool  // a reservation, of which the log warns only once
 
 	book       *peering.Book[Addr]
 	askWait    time.Duration

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/transport/peering"
 )
@@ -167,8 +168,7 @@ func (d *discovery) sample(to *pipe) []byte {
 	m := d.mesh
 	var peers []peering.Peer
 	contacts := map[op.Key]contact{}
-	// Nearly all of a hub's peers have given no address.
-	for _, l := range shuffledLinks(slices.DeleteFunc(m.Links(), (*Link).hasNoContact)) {
+	for _, l := range shuffledLinks(d.linksWithContacts()) {
 		c := l.contact().toldBy(ipOf(to.remote))
 		if len(c) == 0 {
 			continue
@@ -185,6 +185,22 @@ func (d *discovery) sample(to *pipe) []byte {
 		chosen = append(chosen, contacts[p.Key])
 	}
 	return encodePeers(chosen)
+}
+
+// A contactList is the links whose peers could be called, at some time.
+type contactList struct {
+	links []*Link
+	at    time.Time
+}
+
+// linksWithContacts may be a second old at a hub. Nearly all its thousands of peers have given no address, and hundreds may ask in that time.
+func (d *discovery) linksWithContacts() []*Link {
+	list := d.contactable.Load()
+	if list == nil || time.Since(list.at) > time.Second || d.mesh.linkCount() <= limit.StepLinks {
+		list = &contactList{slices.Clone(slices.DeleteFunc(d.mesh.Links(), (*Link).hasNoContact)), time.Now()}
+		d.contactable.Store(list)
+	}
+	return slices.DeleteFunc(slices.Clone(list.links), func(l *Link) bool { return l.closing.Load() })
 }
 
 // referral is what to tell a peer that there is no room for.
