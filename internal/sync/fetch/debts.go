@@ -25,8 +25,12 @@ type excuses struct {
 type debts struct {
 	byWait, bySilence []debt // the longest first
 	doubted           missing.Links
+	// followersAhead counts a hub's followers that have listed something that it lacks.
+	followersAhead int
+	// doubtedAndFollowers is that with a hub's links to the followers of some groups.
+	doubtedAndFollowers missing.Links
 	// A List's patience follows its rank only among those that are alike in doubt and in backlog. So each such class has its own verdicts.
-	verdicts [4]struct{ late, stalled overdue }
+	verdicts [5]struct{ late, stalled overdue }
 }
 
 type debt struct {
@@ -40,10 +44,19 @@ func (r *Reader) debtsAt(now time.Time) (d debts) {
 		if l.Doubted(now) {
 			d.doubted.Add(l.link)
 		}
+		if l.Partial && r.IsHub {
+			r.followers.Add(l.link)
+			if !l.Drained() {
+				d.followersAhead++
+			}
+		} else {
+			r.followers.Remove(l.link)
+		}
 		if waited := l.pipeline.waited(now); waited > limit.HedgeFactor*r.lists[0].pipeline.expected(now) && l.pipeline.matters() {
 			d.byWait, d.bySilence = append(d.byWait, debt{l.link, waited}), append(d.bySilence, debt{l.link, l.pipeline.silence(now)})
 		}
 	}
+	d.doubtedAndFollowers = d.doubted.Union(r.followers)
 	longestFirst := func(a, b debt) int { return cmp.Compare(b.age, a.age) }
 	slices.SortFunc(d.byWait, longestFirst)
 	slices.SortFunc(d.bySilence, longestFirst)
@@ -58,6 +71,11 @@ func (d *debts) excusesFor(l *List, now time.Time) (e excuses) {
 	}
 	if l.HasBacklog() {
 		class += 2
+	}
+	// A hub that is behind hears of each operation from hundreds of phones, which each have little in flight, and that out of order.
+	// Another hub's list is in order, and would wait for the slowest of those at every turn.
+	if class == 3 && l.reader.IsHub && !l.Partial {
+		e.doubted, class = d.doubtedAndFollowers, 4
 	}
 	v, patience := &d.verdicts[class], l.hedgeAfter(now)
 	e.late, e.stalled = v.late.beyond(patience, d.byWait, e.doubted), v.stalled.beyond(patience, d.bySilence, e.doubted)
