@@ -99,8 +99,19 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 			r.record.Converged = max(r.record.Converged, at.Sub(r.Began))
 		}
 	}
+	r.tellOfRestarted(ctx)
 	r.finish(ctx)
 	return context.Cause(ctx)
+}
+
+// tellOfRestarted logs whether each replica that was killed now says that it is synced. Only the report can tell whether that is so.
+func (r *Run) tellOfRestarted(ctx context.Context) {
+	for i, replica := range r.Replicas {
+		if r.record.Replicas[i].Churned {
+			metrics, err := replica.Metrics(ctx)
+			slog.Info("a restarted replica", "node", replica.Index, "position", metrics["position"], "synced", metrics["synced"] == 1, "err", err)
+		}
+	}
 }
 
 // layOut places the nodes on the hosts.

@@ -364,3 +364,40 @@ func TestPhonesSoonStopTakingThreeCopiesWhenACalmEnds(t *testing.T) {
 	n.load(200, time.Second)
 	atMost(t, "second copies in the first second", float64(total("duplicates", n.phones))/float64(total("admitted", n.phones)), 0.5)
 }
+
+func TestAHubThatIsBehindManyPhonesFetchesInOrder(t *testing.T) {
+	t.Parallel()
+	n, _ := crowdedHub(t)
+	hub := n.hubs[0]
+	ahead := syncnet.Weave([]*syncnet.Author{syncnet.NewAuthor("ahead").In("north")}, 2000)
+	for _, phone := range n.phones {
+		phone.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+			if _, is := m.(*wire.Push); is { // An import is pushed like an own write.
+				return nil
+			}
+			return []wire.Message{m}
+		}
+		phone.Import(ahead...)
+	}
+	n.Until(time.Second, "phones are asked", func() bool { return hub.Metric("pulled") > 0 })
+	n.Run(roundTrip / 2)
+	atMost(t, "the operations that it asks for at once", hub.Metric("pulled"), 400)
+	atMost(t, "the wait for all", n.Spread(5*time.Second, ahead[len(ahead)-1], hub), 2*time.Second)
+}
+
+func TestAHubThatIsBehindAnotherWaitsForNoPhone(t *testing.T) {
+	t.Parallel()
+	n, other := crowdedHub(t)
+	hub, slow := n.hubs[0], n.phones[0]
+	ahead := syncnet.Weave([]*syncnet.Author{syncnet.NewAuthor("ahead").In("north")}, 2*limit.LiveEntries)
+	slow.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		if _, is := m.(*wire.Answer); is {
+			return nil
+		}
+		return []wire.Message{m}
+	}
+	slow.Import(ahead...)
+	n.Until(time.Second, "the phone is asked", func() bool { return hub.Metric("pulled") > 0 })
+	other.Import(ahead...)
+	atMost(t, "the wait for the first", n.Spread(5*time.Second, ahead[0], hub), 450*time.Millisecond)
+}

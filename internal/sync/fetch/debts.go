@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type debts struct {
 	doubted           missing.Links
 	// followersAhead counts a hub's followers that have listed something that it lacks.
 	followersAhead int
+	// isFedBacklog is set if another hub is bringing a backlog.
+	isFedBacklog bool
 	// doubtedAndFollowers is that with a hub's links to the followers of some groups.
 	doubtedAndFollowers missing.Links
 	// A List's patience follows its rank only among those that are alike in doubt and in backlog. So each such class has its own verdicts.
@@ -51,6 +54,7 @@ func (r *Reader) debtsAt(now time.Time) (d debts) {
 			}
 		} else {
 			r.followers.Remove(l.link)
+			d.isFedBacklog = d.isFedBacklog || l.HasBacklog() && l.rate.ops >= limit.LeafBusyRate
 		}
 		if waited := l.pipeline.waited(now); waited > limit.HedgeFactor*r.lists[0].pipeline.expected(now) && l.pipeline.matters() {
 			d.byWait, d.bySilence = append(d.byWait, debt{l.link, waited}), append(d.bySilence, debt{l.link, l.pipeline.silence(now)})
@@ -80,6 +84,19 @@ func (d *debts) excusesFor(l *List, now time.Time) (e excuses) {
 	v, patience := &d.verdicts[class], l.hedgeAfter(now)
 	e.late, e.stalled = v.late.beyond(patience, d.byWait, e.doubted), v.stalled.beyond(patience, d.bySilence, e.doubted)
 	return e
+}
+
+// mostSkipped is how many entries a List leaves to other links before it waits for them. A hub that is behind many followers
+// would have each bring a few operations from another part of the backlog, and those would wait for one parent after another.
+func (d *debts) mostSkipped(l *List) int {
+	const fewFollowers, besideAHub, amongFollowers = 8, 8, 256
+	switch {
+	case !l.Partial || d.followersAhead <= fewFollowers:
+		return math.MaxInt
+	case d.isFedBacklog:
+		return besideAHub
+	}
+	return amongFollowers
 }
 
 // An overdue is the links of the first so many of some debts, and some others that it always has.
