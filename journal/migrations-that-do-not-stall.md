@@ -65,7 +65,7 @@ Three more runs on ten million rows, on a disk and a machine that others shared,
 A branch now does that. The runs above are too noisy to show a gain from it.
 
 **A second cause showed in the dump of the third run,** during `drop_table`. The checkpoint after the adoption let go of every page that the old table had had, and published that, under the lock of saves. A dropped column frees as many.
-A checkpoint now lets go of at most 16,384 pages, and asks for another. So a large table's room comes back over some minutes. This has not been timed on ten million rows.
+A checkpoint now lets go of at most 16,384 pages, and asks for another. So a large table's room comes back over some minutes. One more run on ten million rows, at a load of 70, gave 207 ms for `drop_table` and 417 for `drop_column`.
 
 ## A wrong turn
 

@@ -155,3 +155,5 @@ A fuzzer found two faults in the binding of literals before it landed: a string 
 **What stands in the way.** `database/sql` has no JSON and no socket, and its inserts already take 2.8 times as long as `sqlite3`'s. So a client that has both cannot reach 3 by changes to itself.
 In a profile of Hrana's inserts, the SQL and its capture took 24%, the fold 19%, stamping and signing 16%, reading the JSON 17%, each statement's contexts and timers about 8%, and the answer 8%. They run one after another, on one core.
 The way on is to answer a write before it is folded, and have later reads wait, so that the next transaction's JSON is read meanwhile. A browser's writes have not been profiled.
+
+**Next:** time one client at a time on a quiet machine, and a read by the command line again; profile a browser's write; then overlap a write's fold with the next request.
