@@ -84,7 +84,7 @@ At 3bf769fa, 2,000 real phones on 23 machines, with three hubs of two cores: `ok
 A hub is at about 2.3 times its roofline. In the real phones' run, of 0.93 cores, 0.22 were in `Flush`, 0.20 in writing frames, 0.18 in admitting and saving, 0.11 in the scheduler and in reading, and 0.03 in reviewing peers.
 `Flush` is mostly cache misses, on about 18,000 turns a second.
 
-Next, in order:
+These came next, and [sixty-hubs.md](sixty-hubs.md) has what became of them:
 
 1. **The first hop.** In that run the p99 to the hubs alone was 589 ms. Each of three hubs heard every author, so `HearsAuthors` had it ask the others for no pushes, and a write that a packet had lost waited for a list and a pull.
    That rule no longer applies above `limit.StepLinks` links, which took the simulator's p99 to the hubs from 306 to 127 ms. The p99 of `hubs` did not move, so the rest of that tail is still to be found.

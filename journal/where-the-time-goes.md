@@ -155,6 +155,8 @@ One machine has no tunnels, so this takes 26.
 
 **The third question.** That collapsed too. Does it pass with one hub on each machine, now that an overload no longer feeds itself? That takes 29.
 
+[sixty-hubs.md](sixty-hubs.md) has the three answers.
+
 ## 300 replicas, with variants in turn
 
 **The question.** A model of the design gives a median of 300 ms at 1,000 replicas, and the real one is 644. Which rule of feedback makes the difference?

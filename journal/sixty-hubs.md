@@ -1,0 +1,115 @@
+# Sixty hubs: rehearsing the whole network
+
+## The problem
+
+The whole network is 40,000 phones on 60 hubs, and can be run only once. No run had had more than six hubs, more than one hub on a machine, or more than 100 phones on one.
+The plan was 15 machines for the hubs and 241 for the phones. This page has what the rehearsals broke, and what is still in the way.
+
+**That plan would have collapsed.** With a machine for each hub, the hubs now hold. **The p99 of a second is still unlikely,** since the phones' machines are too full: see [the end](#what-stands-in-the-way).
+
+## Sixty hubs need no new design
+
+Each hub links to about 16 others, and a write starts at three. So a tenth of the hubs have it from its author, four tenths one hop later, and nearly all the rest after two. A full mesh would save one hop, for four times the entries. It was not built.
+
+| 60 hubs, of which 3 lie, at 2f309bff | to the hubs, ms: median; p99 | to the phones |
+| --- | --- | --- |
+| [the simulator](experiments/sixty-hubs_test.go.txt), with 1,000 phones and 1,000 writes a second, until admitted | 161; 251 | 253; 475 |
+| the same at 500 a second, where six hubs die | 171; 287 | 268; 565, and 1,659 at worst |
+| 300 real processes on 32 quiet cores at 1,000 a second, where six die, until readable; six runs, all `ok` | 151 to 160; 461 to 549 | the largest group: 252 to 261; 468 to 738 |
+
+The standbys' grace of 150 ms is enough: phones got 1.07 to 1.09 copies. Those real hubs had under 48 links each, and so did not rest any.
+
+**One thing was wrong.** A phone drew a family for each place, and then a hub within it. The benchmark's 60 hubs are in 32 families, so by arithmetic the four with a family to themselves would have had 3,200 links, and the others 1,950.
+A family now has a lot in the draw for each of its hubs, up to twice the middle family's. So a thief's family is at most twice as likely as that one to get a place, and still gets only one.
+
+## The first hop was not slow
+
+The run of 2,000 had a p99 of 589 ms to the hubs, which we had put down to lost packets. Stamps ([the patch](experiments/hub-stamps.patch)) say otherwise. A phone pushes to all three hubs at once, and hubs push to each other.
+
+| third rehearsal, writers on machines with a tenth idle; ms | median | 90% | 99% |
+| --- | --- | --- | --- |
+| the writer's own save | 4 | 119 | 456 |
+| from then until the first hub has admitted it | 73 | 100 | 234 |
+
+On the machines with a third idle the second row's p99 is 112. And a hub shows a write 180 ms after it has relayed it, on average, which `hub_p99_ms` counts and no phone waits for. So the tail was the writers' disks and the hubs' own saves.
+
+## Three rehearsals at the true density
+
+Each was one run, at 2,000 writes a second, with one lying hub and one that dies. Machines have 8 shared cores, and all their traffic goes through a tunnel of one thread. **None was `ok`.**
+
+| | hubs a machine; phones a machine | a hub's tunnel | its round trip | outcome |
+| --- | --- | --- | --- | --- |
+| 2f309bff, 4,007 nodes | 3 or 4; 167 | 97 to 99% of a core | 3 s | collapsed at once, and stayed so |
+| with changes 1 to 3, 4,608 nodes | 2; 177 | 95%, at about 230 Mbit/s and 60,000 packets a second | 3 s | the same. Hosts took 10 to 35% |
+| with 1 to 5, 3,900 nodes | 1, with 4 cores; 177 | 56 to 67% | 111 ms | hubs kept up on 1.0 core, with 2,024 to 2,114 links each. The median was 449 ms and the p99 37 s. The revived hub had not caught up after 40 s |
+
+The first two lines were too narrow, which no code can mend. But the product then made things worse, and that would happen in the field too. In the second, phones received 22 KB a second and admitted about 5.
+Hubs fell behind each other, with the step's goroutine 85% busy. Of that time admitting had 7%, and a save took 450 ms.
+
+## What was changed
+
+1. **Fewer frames.** Of a phone's two standbys only the better lists every 300 ms, and the other every second. A busy hub pushes every 70 ms, not 50, and asks for a receipt every 32 KB, not 4. A phone lists to its hubs every 2 s, not 1.
+   The table is `hubs --cores 2 --kill --revive --seconds 15` on 32 quiet cores, three runs each, with pushes every 100 ms.
+
+   | | packets a second, with acknowledgements | frames out; in | a hub's cores | p99, ms | p99 in a calm second |
+   | --- | --- | --- | --- | --- | --- |
+   | before | 36,200 to 37,500 | 10,700; 5,400 | 0.83 to 0.99 | 705 to 807 | about 430 |
+   | after | 29,900 to 31,900 | 7,600; 3,200 | 0.72 to 0.76 | 674 to 783 | about 570 |
+
+   So 100 ms was too dear: a lost packet is found only by the next. Side by side with 600 phones, once, 100 ms against 50 cost 34 ms of p99 and saved 6% of the packets. 70 is a compromise, and was not timed by itself. CUBIC was 70 ms worse than BBR there.
+2. **A hub whose line is full goes on pushing,** and spaces its frames three times as far. It had turned thrifty, so that every phone pulled everything, in more packets.
+3. **Hedging is linear in the links** (`fetch/debts.go`), and a set of links changes in place. With every link late, each list had looked at every other, and each addition had allocated 376 bytes. That was 14% of a collapsed hub, and much of its collector's quarter.
+4. **Statements are rationed** (`limit.HubStatements`). A hub that is behind has doubts from each phone, and told every phone of each change, at up to 64 KB a time. Making them took 6% of its time. That they were most of its bytes is inferred, and was not counted.
+5. **A step has at most 512 turns** (`engine/turns.go`). A save takes the step's lock several times, and so had probably waited for several long steps. Reviews of the peers also rest in proportion to their cost, and a phone stops taking three copies as soon as a calm ends.
+6. **A hub that is behind fetches in order.** Each of hundreds of phones had brought a few operations from another part of the backlog, and each of those then waited for one parent after another. The revived hub admitted 1,250 a second.
+   Another hub's list now counts on no phone, and a phone is asked for nothing far beyond what others owe. On a crowded machine, with 1,000 light phones and 48,000 operations missing, a first version took catching up from 12.7 s to 7.3, in one run each. The hub said that it was not synced until it had them all.
+
+Changes 2 to 5 were not timed one by one, and the third rehearsal had no full line, so it does not show that they end a collapse. Each has a test in the simulator, but for the third.
+
+## Wrong guesses
+
+- **That a hub's machine is limited by its cores.** The tunnel's one thread was the limit, at twice a hub's traffic or less.
+- **That the simulator would show the collapse.** It has no statements, no saves and no cost for a step, and recovered in two seconds from a stall of five and from a line of half the need. Nor did it show the slow revival.
+- **That hubs would sign a useful address.** The lab had them listen on every interface, one of which looks public and leads nowhere. Phones then went by hearsay, and 7 of 24 had one hub after two minutes. The lab now listens on the machine's own address, and [the guide](../docs/groups.md#running-hubs) warns of it.
+- **That a lying hub could share a machine.** The lab now lets one have a machine to itself.
+
+## What stands in the way
+
+**The phones' machines.** A phone takes 4.5% of a core in the largest group, 0.8% in a small one, and 2.0% on average. So a machine's 166 honest ones take 3.4 cores, the lab 0.35 and the tunnel 0.6, and the mean machine was 32% idle.
+Hosts took over a fifth of 8 machines of 22 in some minute, and 57% of one, whose fsyncs took up to 4.8 s. Its writes were then late everywhere. This table is from the stamps of the third rehearsal, and is only a diagnosis:
+
+| between the machines that were this idle | machines | admitted, ms: median; p99 | readable |
+| --- | --- | --- | --- |
+| all | 22 | 358; 18,749 | 428; 28,439 |
+| 10% | 20 | 332; 992 | 383; 1,610 |
+| 25% | 14 | 303; 767 | 338; 1,046 |
+| 33% | 6 | 290; 621 | 320; 870 |
+
+Sixty hubs add about one hop to that. These phones wrote ten times as often as 40,000 will, which is about 4% of their time. One machine in a hundred is enough to decide the p99, so **expect `ok` to depend on the slowest machine, and the p99 to miss.**
+With 100 phones a machine it was 780 ms, which would take 3,400 cores. A phone would have to cost about 40% less.
+
+Next, in order:
+
+1. **Rehearse the third run again,** since change 6 came after it, and the dead hub must catch up in 30 s.
+2. **Let a phone's saves spread out when its disk is slow.** The pacer stops at 150 ms, so a machine makes up to 1,100 fsyncs a second whatever they cost, and the mean phone was saving for 180 ms in each second. Saving and showing are over a third of a small group's phone.
+3. A full hub still looks at every link for each call, and a status of a hub queries the name of every peer.
+
+## The commands
+
+Take 60 machines of 4 cores, first in `--hosts`, and 226 of 8, with an MTU of 1,500, a round trip of 100 ms and 2% loss each way. On each:
+
+    tidewatch-lab bench field --schema groups --nodes 40000 --hubs 60 --hub-hosts 60 --lying-hubs 3 --dying-hubs 6 \
+        --unreachable 100 --discovery --warmup 10 --seconds 120 --settle 40 --seed SEED --start START \
+        --hosts HOSTS --index INDEX --binary ./tidewatch --data DATA --cache CACHE --out RECORDS
+
+Then gather the records, and run `tidewatch-lab report RECORDS`. No run has had more than 256 machines, or more than eight hubs across machines.
+
+| what | measured with 177 phones a machine | allow |
+| --- | --- | --- |
+| setting up, until every link is up | about a minute, and over 140 s on the slowest of 22 | 270 s before `START` |
+| disk | 5.2 GB a minute into the load, with the cache | 6 GB, and `CACHE` on another disk |
+| memory | 6.7 GB; 0.9 GB on a hub's machine | |
+| a record | 450 to 715 KB. With 40,000, a machine has a sixth of the writes and a thirteenth of the samples | about 150 KB, and 300 for a hub's: gather the two kinds apart |
+| in all | | 13 minutes, or 440 core-hours |
+
+If the p99 matters more than the size, 22,000 nodes on the same machines are 100 to each.
