@@ -12,6 +12,15 @@
 The plan this time was to remove a whole stage's excess at once: the passes over the parents, the garbage, the fold, the change stream and a join's lock.
 **All three bars are still missed:** the processor's, a join's, and 128 MB at 12 million.
 
+The same `crowd` ran for 18 s at b601982d, in turn with that commit less the changes below. Each built its own history, and all six runs were `ok`.
+
+| | without | with |
+| --- | --- | --- |
+| µs an operation, in the order of the runs | 129, 159 and 161 | 124, 152 and 172 |
+| `rss_mb` | 131, 130 and 144 | 130, 148 and 141 |
+
+The medians differ by 4.5%, which is about what the rows below add up to. But the host's noise was several times that, so **these runs do not show the gain.** A join was not timed again.
+
 ## What each change gained by itself
 
 Unless a row says otherwise, the figures are `perf`'s samples in the functions named, in one run of `crowd` before and one after, on a loaded machine.
