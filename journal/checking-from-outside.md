@@ -553,6 +553,8 @@ The failures of time were run again, where they were, as controls on a quieter m
 | `values` | Three stories waited over 30 s for large values | The pacing of photos took a peer that was short of processor time for a full link. 2c1dd33f was written for that |
 | `phones -phones 120` | The story's own five minutes | A hub's restore alone took 55 s |
 
+**All fourteen runs held at 81ee1c44,** with the seeds 3001 to 3014, up to six at a time, at a load of about 75. That is the first commit on which all have held since the runs were fourteen. They had 120,043 writes answered.
+
 **The new stories** found no changed answer, second winner, loss or leak. Three were seen to fail with a bug put in: an `UNDO` that gives back twice, leads who force their handovers, and a mirror that lacks some rows.
 
 | story | runs | what it had |
@@ -562,7 +564,9 @@ The failures of time were run again, where they were, as controls on a quieter m
 | people, contacts and the mirror | 1 each, at 2f309bff | 118 states of PostgreSQL were compared |
 | confidential values | 5, at 11135bbc | 18 handles of two values, under every group and role |
 
-They are in `story.Long`, which CI does not play. They take up to a minute and a half each, and a story that has run only a few times may fail by chance.
+The story of confidential values missed one bug, which its author found: `wipe` left their files behind. It now wipes, encrypts and erases, and fails at 11135bbc.
+
+The stories are in `story.Long`, which CI does not play. They take up to a minute and a half each, and a story that has run only a few times may fail by chance.
 
 **Two short cuts were compared with the build before them,** by scripts that were not kept. `tidewatch_conflicts` was the same in both builds on about 120 states of random cascades.
 A CSV import that is tried on several cores refused duplicates that differ only in case, type or sign, and stopped when a grandparent was deleted in its midst.
@@ -581,7 +585,7 @@ Each of these could have failed CI by chance. Running CI's own tests in a loop f
 
 **Wrong guess:** I first blamed the eclipse's failure on the open bug about hasty liars, as earlier entries here have done, without reading the record. The liars had not even begun.
 
-**A leak that the parser's mistake led to.** `Routes` was sent on every link, and an origin is the start of a hash of an author and a group. So a stranger or an outsider could learn who was writing in which group. The check now counts an origin as a name.
+**A leak that the parser's mistake led to.** `Routes` was sent on every link, and an origin is the start of a hash of an author and a group. So a stranger or an outsider could learn who was writing in which group. The check now counts an origin as a name, for a stranger and for a member of another group. It failed at 5041f022, and holds since 80a7975f.
 
 **The planted bugs.** All 15 patches were caught, at commits from 996b0be0 to bdaeafcd. `no-signature-check` now makes only the attacks on signatures, and so ends.
 
