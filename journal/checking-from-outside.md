@@ -553,7 +553,7 @@ The failures of time were run again, where they were, as controls on a quieter m
 | `values` | Three stories waited over 30 s for large values | The pacing of photos took a peer that was short of processor time for a full link. 2c1dd33f was written for that |
 | `phones -phones 120` | The story's own five minutes | A hub's restore alone took 55 s |
 
-**All fourteen runs held at 81ee1c44,** with the seeds 3001 to 3014, up to six at a time, at a load of about 75. That is the first commit on which all have held since the runs were fourteen. They had 120,043 writes answered.
+**All fourteen runs held at 81ee1c44,** with the seeds 3001 to 3014, up to six at a time, at a load of about 75. That is the first commit on which all have held since the runs were fourteen. They had 112,127 writes answered, besides those of the stories.
 
 **The new stories** found no changed answer, second winner, loss or leak. Three were seen to fail with a bug put in: an `UNDO` that gives back twice, leads who force their handovers, and a mirror that lacks some rows.
 
