@@ -49,6 +49,9 @@ type arrear struct {
 	// unansweredSince is when a statement was first asked for after the one with the number askedAfter.
 	unansweredSince time.Time
 	askedAfter      uint64
+	// furthest is how far the list has ever gone, which it has since grewAt. It went to askedEnd at askedAt.
+	furthest, askedEnd uint64
+	grewAt             time.Time
 }
 
 const arrearsAfter = 2 * limit.BehindAfter
@@ -80,6 +83,9 @@ func (a *arrears) review(now time.Time, peers []engine.PeerStatus, saved history
 // follow works out whether the list is overdue.
 func (r *arrear) follow(now time.Time, p engine.PeerStatus, isKnown bool) {
 	end, isLate := p.Settled+uint64(p.Behind), now.Sub(r.listedAt) > arrearsAfter
+	if end > r.furthest {
+		r.furthest, r.grewAt = end, now
+	}
 	if !isKnown || p.Settled >= r.end {
 		r.end, r.listedAt, r.isOverdue = end, now, r.isOverdue && isLate
 	} else {
@@ -95,11 +101,13 @@ func (a *arrears) noteBacklog(now time.Time, p engine.PeerStatus, r *arrear, sav
 	switch {
 	case isCovered && r.heard != p.Statements:
 		r.heard, a.stated = p.Statements, append(a.stated, p)
+	case isCovered && p.CaughtUp && r.hasOutgrownStatement(now):
+		a.ask(now, p.Link, r)
 	case !isCovered && r.isOverdue:
 		a.unstated = append(a.unstated, p)
 		// The floor can settle with the last statement only once all that came with it is saved, so that statement is kept until then.
 		if p.StatedUpTo <= saved && now.Sub(r.askedAt) > arrearsAfter {
-			r.askedAt, a.toAsk = now, append(a.toAsk, p.Link)
+			a.ask(now, p.Link, r)
 		}
 		if r.unansweredSince.IsZero() || r.askedAfter != p.Statements {
 			r.unansweredSince, r.askedAfter = now, p.Statements
@@ -107,6 +115,16 @@ func (a *arrears) noteBacklog(now time.Time, p engine.PeerStatus, r *arrear, sav
 			a.mute = p.Key
 		}
 	}
+}
+
+// hasOutgrownStatement reports whether the list has grown since a statement was asked for, and has then paused. The
+// floor knows only the heads of that statement. While the list goes on growing, no statement would cover it for long.
+func (r *arrear) hasOutgrownStatement(now time.Time) bool {
+	return r.furthest > r.askedEnd && now.Sub(r.grewAt) > limit.BehindAfter && now.Sub(r.askedAt) > arrearsAfter
+}
+
+func (a *arrears) ask(now time.Time, link engine.LinkID, r *arrear) {
+	r.askedAt, r.askedEnd, a.toAsk = now, r.furthest, append(a.toAsk, link)
 }
 
 // unsavedBacklogs has the members whose backlogs are arriving, or have all been admitted and wait for a save. The floor
