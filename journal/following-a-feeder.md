@@ -98,3 +98,7 @@ On 300 replicas on 24 machines, with two machines at 0.2 cores and the first fee
 So does an honest crowd under fewer than eight coordinators. A liar that delivers honest operations first, and claims that they are late, still passes.
 
 **A failed save** paged the whole backlog in, which could take 1 GB. Beyond 32,768 operations it now stays in its file, and is checked and saved again in slices of 8,192. On a full disk that file then keeps its room.
+
+## A test that has gone slack
+
+With `-switch-off`, `TestAReplicaThatIsBehindRelaysOnlyToItsDependents` passes even without `isNeglected`, with or without a feeder. We guess that routes now spare a late replica those pushes. The test needs a tighter case.

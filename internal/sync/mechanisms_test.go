@@ -168,7 +168,7 @@ var mechanisms = []mechanism{
 		"engine/choke.go", "Strained: e.strain == Behind", "Strained: false"},
 	{"a replica that is behind relays nothing unasked", "engine", "TestAReplicaThatIsBehindRelaysOnlyToItsDependents",
 		"engine/serve.go", " || l.isNeglected(),", ","},
-	{"one that is short takes few copies", "engine", "TestAReplicaThatIsShortOfTimeTakesFewCopiesAndGoesOnRelaying",
+	{"one that is short takes few copies", "engine", "TestAShortReplicaTakesOneCopyFromOnePeerUntilItHasTimeAgain",
 		"engine/choke.go", "Short: e.isShort()", "Short: false"},
 	{"or one, if a peer can feed it", "engine", "TestAShortReplicaTakesOneCopyFromOnePeerUntilItHasTimeAgain",
 		"fetch/feeder.go", "r.line.Short && hasCopies", "false && hasCopies"},
