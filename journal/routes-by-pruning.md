@@ -29,7 +29,7 @@ A thinner link is quicker, and each operation needs two links.
 | nothing flooded, pulls that do not wait, steps of 30 ms | 415 | 500 | 615 | 867 | 22% |
 | *the real run* | *419* | *492* | *644* | *1,509* | *28%* |
 
-So the real network behaved as if its flooding were off. We have no counters from that run. Those of later runs ([the patch](experiments/counters-and-knobs.patch)) show how a busy one loses it:
+So the real network behaved as if its flooding were off. We have no counters from that run. Those of later runs ([the patch](experiments/stage-stamps.patch)) show how a busy one loses it:
 
 | share of entries, before this change | 300 replicas on 24 machines | 100 on one, 11% idle |
 | --- | --- | --- |
