@@ -93,6 +93,22 @@ The last row is worse. Over four more seeds its p99 was 825 to 888 ms before, an
 
 An idle replica among twelve takes 0.04% of a core, as at caf34bae, and receives 124 bytes a second against 115.
 
+## Old and new in turn
+
+This is `field --nodes 100 --seconds 20` on a machine of 32 cores that ran nothing else, with random seeds. All six runs were `ok`. The new build has the others' work of that session too.
+
+| | 2f309bff | 88c4a81c |
+| --- | --- | --- |
+| the host took | 3, 0 and 1% | 0, 3 and 0% |
+| p50, ms | 566, 250 and 400 | 200, 286 and 214 |
+| p99, ms; the bar is 550 | 1,736, 423 and 870 | 353, **712** and 423 |
+| a commit's p99, ms; the bar is 50 | 454, 30 and 203 | 36, **126** and 48 |
+| µs an operation | 122, 107 and 119 | 102, 114 and 110 |
+| bytes an operation | 845, 977 and 918 | 620, 604 and 631 |
+
+So both bars are met in two runs of three. The host decides much: where it took nothing, the old build met them too. Compare the runs in which it took the same.
+Among 1,000 replicas the median went from 644 to 497 ms, and the p99 from 1,509 to 1,345, on other machines: see [the third table](where-the-time-goes.md#the-third-table).
+
 ## The writes of a slow replica
 
 In the first run of 300, the slowest 2.5% of the writes took over 700 ms to reach half of the replicas. All that we looked at were made on the five slow machines, and half had been pushed to nobody.
@@ -118,6 +134,7 @@ So a replica takes no feeder while half of its peers are strained. And one that 
 1. **Processor time.** In the second run of 300, the 21 machines that kept up had a median of 240 to 270 ms, and 390 to 430 at 90%. The other three, of which the lab limited two, fell seconds behind. They and their writes are the whole tail.
    For the same reason `field --nodes 160` is out of reach: 135 replicas fill 32 cores.
 2. **The goal of 400 ms is at the limit of TCP.** The model needs three links or steps of 15 ms for it, with a frontier of 256 heads. That frontier adds about 30 parents, which a starved replica cannot afford yet.
-3. **The first two seconds of a surge are pulled,** while the windows and the second copies grow. A replica at 0.2 cores took 25 s to make up for them.
+3. **The first seconds of a surge are pulled,** while the windows and the second copies grow. A replica at 0.2 cores then took 25 s to catch up, and 1,000 replicas took 20 s to settle.
+   The model starts with its stripes in place, and has no processor, so it shows none of that. Start here: try more scouts while a route is young, and a frontier of 256 heads, by the patch's knobs on 1,000 replicas.
 4. **Routes are by author.** With 40,000 writers behind a few relays they do nothing. A push that named its first relay would let those be routed too.
 5. **An author who lies about its place** can still have its own operations pulled once, and so hold up their descendants by about 300 ms. No liar in the lab does that yet. Two chains whose tags share three bytes look like such an author.

@@ -125,14 +125,6 @@ A run with no limit and no stamps came first, on the same machines. It was **`ok
 
 Among the quickest 90% of unlimited pairs in the stamped run, a write waited on average 419 ms for earlier hops to list it, 73 for its bytes, 27 for its parents and its check, 128 for the frontier and a save, and 20 for the fsync and the fold.
 
-## What stands in the way
-
-- **The median is 4.3 times the limit, and most of it is waiting.** Three hops take 490 ms until the bytes are there, where the lines take 150. The frontier adds 130. It is worse than the 487 ms of caf34bae, which ran on other machines; these were not run side by side.
-  28% of the operations are still pulled, which takes three trips over a line.
-- **An operation takes 141 µs, which is 3.9 times the limit,** though these machines are about a third slower than the one that set the limit. Signatures take 15% of it, sending 13, saving 13, the fold 12, assembling 12 and admitting 10. No part is large: see [the-path-stage-by-stage.md](the-path-stage-by-stage.md).
-- **0.16 cores allow 80 µs.** The slowest limited replica showed 650 operations a second, and all fall behind for as long as the peak lasts. Part of its cost is the lab's: each stop and start wakes all of its threads.
-- **The last are last** because their machines have no core to spare. Their replicas do the same work, and wait four times as long for a core and for a save.
-
 ## A hundred replicas, old and new in turn
 
 This is `field --nodes 100 --seconds 30`, on a quiet machine of 32 cores, with random seeds. All six runs were `ok`.
@@ -162,8 +154,66 @@ One machine has no tunnels, so this takes 26.
 **The question.** A model of the design gives a median of 300 ms at 1,000 replicas, and the real one is 644. Which rule of feedback makes the difference?
 Variants take turns of 10 s within one run of 300 on 24 machines, so that all meet the same hosts.
 
+**No one rule did, at that size.** The median was 351 ms, and 332 with all the rules off. The p99 was 1.6 to 6 s in every variant, since five machines lost 17 to 38% of their time to their hosts.
+
 **The second question.** In that run the tail was the writes that were made on slow machines, and were not pushed. Is that gone, and do feeders or longer saves help the machines whose hosts take their time?
+
+**Those writes are now pushed, and no variant helped.** The 21 machines that kept up had medians of 240 to 270 ms. Two that were held to 0.2 cores for each replica, and one that was not, fell up to 80 s behind.
+[routes-by-pruning.md](routes-by-pruning.md) has both runs.
 
 ## The third table
 
 **The question.** Routes halved the median at 100 and 300 replicas. Do 1,000 now meet the target, and what is left of the tail? That takes 80 machines, once.
+
+**They do not meet it.** The run was 88c4a81c with [stamps](experiments/stage-stamps.patch) on one write in 128: `field --nodes 1000 --warmup 10 --seconds 60`, with no limit on cores.
+It was `ok`, with a median of 497 ms, 803 at 90%, **1,345 at 99%** and 7,592 for the last pair. Those were 644, 901, 1,509 and 7,554 in the second table's run.
+The machines were others, and their hosts took more: 12% from the median machine, and a quarter or more from 14 of them.
+
+Each cell is the ms for the typical write, and in brackets for the slowest 1% of 941.
+
+| the write is | on half of the replicas | on 90% | on the last |
+| --- | --- | --- | --- |
+| the limit | 150 | 150 | 200 |
+| listed by a peer | 305 (502) | 374 (603) | 654 (1,098) |
+| received | 341 (614) | 476 (816) | 951 (1,519) |
+| verified, with its parents | 351 (626) | 502 (845) | 1,101 (2,035) |
+| chosen for a save | 448 (790) | 617 (1,002) | 1,404 (2,409) |
+| **saved and readable** | **461 (813)** | **656 (1,055)** | **1,737 (3,061)** |
+
+| mean waits, ms | for earlier hops to list it | for its bytes | for its parents and its check | for the frontier and a save | for the fsync and the fold |
+| --- | --- | --- | --- | --- | --- |
+| the quickest 90% of pairs, in the second table | 419 | 73 | 27 | 128 | 20 |
+| the quickest 90% | 303 | 44 | 13 | 85 | 15 |
+| the next 9% | 418 | 170 | 44 | 188 | 87 |
+| the last 1% | 469 | 262 | 160 | 308 | 328 |
+
+| where the time went | the median machine | the slowest eight |
+| --- | --- | --- |
+| their p99, ms | 1,027 | 1,479 to 2,643 |
+| a replica computes, ms a second | 209 | 191 to 228 |
+| it is in the kernel | 45 | 47 to 55 |
+| it is saving | 133 | 174 to 413 |
+| its threads wait for a core | 241 | 328 to 670 |
+| the machine is idle | 29% | 10 to 22% |
+| its host takes | 11% | 21 to 49% |
+| a signature takes, µs | 66 | 74 to 94 |
+
+| seconds since writing began | 0 to 10, not measured | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | 60 to 70 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p50, ms | 1,011 | 684 | 509 | 514 | 445 | 456 | 445 |
+| p99, ms | 2,792 | 1,571 | 1,242 | 1,487 | 1,292 | 1,129 | 1,129 |
+
+A replica took two copies of each operation, and pulled 2% where it had pulled 28. An operation took 131 µs and 696 bytes.
+
+**The last were last** because their hosts took a fifth to a half of their time. Their replicas did the same work as the others, and waited up to three times as long for a core and for a save.
+Most of them [followed a feeder](following-a-feeder.md) for most of the run. They so kept up, but got their bytes 110 to 160 ms after another peer had listed them.
+
+## What stands in the way
+
+- **The median is 3.3 times the limit, and the machines still mostly wait.** The [model](routes-by-pruning.md) gives 291 ms, and the run's last half about 450. A third of the operations came in four hops or more, where the graph needs that for a twentieth.
+  The likely cause is that a tenth of the replicas followed a feeder and so did not relay, besides the liars. That was not measured apart.
+- **The network takes 20 s to settle.** In its first ten seconds 31% of the operations were pulled, and half of the entries went on links that counted as queued. In the next ten, half of the operations had routes, and afterwards four fifths.
+  Routes that are learnt meanwhile may be long, and only one operation in sixteen can shorten them. Even the last ten seconds missed the target, by 129 ms.
+- **The frontier was holding operations back at three saves in four.** The wait for it and a save is 85 ms, of which the gap between saves explains about 30. In the model, a frontier of 256 heads gains 20 ms at the median and 35 at the p99, for 30 more parents. It has not been run on machines.
+- **A replica whose host takes half of its time has a median of 800 to 900 ms,** and every stage is slow there. It takes 13 to 17 steps and 6 to 8 saves a second, of 60 to 75 ms each. A tenth of the machines decides the p99, so this is the target's main obstacle.
+- **An operation takes 131 µs, which is 3.6 times the limit.** That leaves such a machine a tenth of its time, and 0.16 cores allow 80 µs. This run had no replica with that limit.
