@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -147,11 +148,17 @@ func TestATransactionThatHasOnlyChangedTheSchemaLetsOthersWriteDuringAScan(t *te
 			must(0, err)
 		}
 		written := make(chan error, 1)
-		go func() {
-			_, err := h.answer(h.ctx(), c.meanwhile)
+		go func() { // A transaction asks for the lock once. A quick write that proved slow would queue again.
+			other, err := h.BeginMode(t.Context(), t.Context(), Immediate)
+			if err == nil {
+				_, _, err = other.Run(t.Context(), sandbox.Statement{SQL: c.meanwhile})
+				_, uncommitted := other.Commit()
+				err = errors.Join(err, uncommitted)
+			}
 			written <- err
 		}()
-		h.eventually("the other write waits for the lock", h.writeLock.isContested)
+		// The semaphore refuses even no shares once someone is in its queue.
+		h.eventually("the other write is queued for the lock", func() bool { return !h.writeLock.shares.TryAcquire(0) })
 		position := h.shown.Last().Position()
 		_, _, err := tx.Run(h.ctx(), sandbox.Statement{SQL: scanned})
 		if wasWritten := h.shown.Last().Position() > position; wasWritten != c.stepsAside {
