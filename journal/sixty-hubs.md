@@ -64,7 +64,16 @@ Hubs fell behind each other, with the step's goroutine 85% busy. Of that time ad
 6. **A hub that is behind fetches in order.** Each of hundreds of phones had brought a few operations from another part of the backlog, and each of those then waited for one parent after another. The revived hub admitted 1,250 a second.
    Another hub's list now counts on no phone, and a phone is asked for nothing far beyond what others owe. On a crowded machine, with 1,000 light phones and 48,000 operations missing, a first version took catching up from 12.7 s to 7.3, in one run each. The hub said that it was not synced until it had them all.
 
-Changes 2 to 5 were not timed one by one, and the third rehearsal had no full line, so it does not show that they end a collapse. Each has a test in the simulator, but for the third.
+Changes 2 to 5 were not timed one by one, and the third rehearsal had no full line, so it does not show that they end a collapse. The simulator has tests of 1, 2 and 4 to 6, but none of the longer gaps on a full line, or of the rest after a review.
+
+**A stall of all hubs** was run with and without changes 4 to 6: `hubs --cores 2 --stall 3 --kill --revive --seconds 21`, on 32 cores, three runs each and in turn. One hub of three dies as the others stop for 3 s, so each of those then has half as much again to push. All were `ok`.
+
+| | the busiest hub's cores | until all agree, s | the revived hub: processor, s; MB | p99 of the writes 2 to 7 s after the stall, s |
+| --- | --- | --- | --- | --- |
+| 7300926a | 1.09 to 1.56 | 39, 39 and 45 | 27 to 36; 633 to 656 | 3.7 to 23 |
+| 88c4a81c | 0.77 to 0.95 | 19, 23 and 13 | 12 to 18; 305 to 465 | 2.8 to 6.2 |
+
+**Neither had recovered when the load ended, 11 s later.** And the last three seconds' writes then had a p99 of 10 to 18 s, even with the changes. The revived hub and the collector of the light phones' one process are both suspects, and were not told apart.
 
 ## Wrong guesses
 
@@ -92,7 +101,8 @@ Next, in order:
 
 1. **Rehearse the third run again,** since change 6 came after it, and the dead hub must catch up in 30 s.
 2. **Let a phone's saves spread out when its disk is slow.** The pacer stops at 150 ms, so a machine makes up to 1,100 fsyncs a second whatever they cost, and the mean phone was saving for 180 ms in each second. Saving and showing are over a third of a small group's phone.
-3. A full hub still looks at every link for each call, and a status of a hub queries the name of every peer.
+3. **Find why a stall's backlog drains so slowly,** though the hubs have a core to spare. Try `hubs --stall 5` by itself first. A phone that is behind is served as backlog, by windows that were made for a phone's uplink.
+4. A full hub still looks at every link for each call, and a status of a hub queries the name of every peer.
 
 ## The commands
 
