@@ -555,6 +555,15 @@ The failures of time were run again, where they were, as controls on a quieter m
 
 **All fourteen runs held at 81ee1c44,** with the seeds 3001 to 3014, up to six at a time, at a load of about 75. That is the first commit on which all have held since the runs were fourteen. They had 112,127 writes answered, besides those of the stories.
 
+**At d0458500, nine held, four missed a limit of time, and one was cut short,** with the seeds 4001 to 4014, while CI ran and the load was 200 to 260. `restores` has no verdict: I deleted its folders while it ran, and stopped a second try after 170 s, before its last scenario had ended.
+
+| run | what failed | the control, with the same seed |
+| --- | --- | --- |
+| `floods` | 21,000 operations took over 30 s, with a tenth of a core for each replica | None |
+| `faults` | `verify` and the repair of a damaged `tables.db` took over 60 s. The faults after that one were not played | None |
+| `values` | The longest story ran out of its five minutes, in a drop | It held, at a load of about 150 |
+| `phones -phones 120` | The story ran out of its five minutes | It held, at a load of about 150 |
+
 **The new stories** found no changed answer, second winner, loss or leak. Three were seen to fail with a bug put in: an `UNDO` that gives back twice, leads who force their handovers, and a mirror that lacks some rows.
 
 | story | runs | what it had |
@@ -587,10 +596,14 @@ Each of these could have failed CI by chance. Running CI's own tests in a loop f
 
 **A leak that the parser's mistake led to.** `Routes` was sent on every link, and an origin is the start of a hash of an author and a group. So a stranger or an outsider could learn who was writing in which group. The check now counts an origin as a name, for a stranger and for a member of another group. It failed at 5041f022, and holds since 80a7975f.
 
-**The planted bugs.** All 15 patches were caught, at commits from 996b0be0 to bdaeafcd. `no-signature-check` now makes only the attacks on signatures, and so ends.
+**The planted bugs.** All 15 patches were caught on commits from 8c85e4ea on, and `mutations` caught all 40 of its bugs at 8c85e4ea. `no-signature-check` now makes only the attacks on signatures, and so ends.
 
 ### The manual
 
 The pages in docs/ went from 198 to 188 KB by deleting what another page, the protocol or the API's description already said. Nothing was moved. The outline's 130 KB was not reached:
 what is left is nearly all limits, reasons, formats and steps, each said once, for more features than the outline had.
 In a fresh clone, the README's two demos, its first test and its walk-through worked, and so did a program outside the checkout. Following members.md found that a name ceased to be trusted after a move, which 39d6d74f fixed.
+New features then brought the pages back to 195 KB.
+
+**Next:** run `check/all` at once on a machine that does nothing else. Find why a starved replica needs over 60 s to verify and repair a large table, which has now happened four times. Run the browser's attacks and the power cuts on separate machines, which no recent build has had.
+Write a story for [broken-link-forgets-listed-writes](bugs/broken-link-forgets-listed-writes.md), which this check does not show.
