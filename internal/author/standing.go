@@ -91,7 +91,7 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 		p.withdrawals = append(p.withdrawals, op.Withdrawal{Revocation: act.ID})
 	}
 	if len(a.desk.LiveGrants(p.target)) > 0 {
-		p.warn("key %s also holds a live grant, which a move leaves alone with all its work; to end that grant, revoke the key", p.target.Short())
+		p.warn("key %s also holds a live grant, which moving the cut leaves alone, with all its work; to end that grant, revoke the key", p.target.Short())
 	}
 	return nil
 }

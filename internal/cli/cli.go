@@ -211,7 +211,11 @@ func (g *globals) attachOnline(o *tidewatch.Options) func(context.Context) (*cli
 			return nil, err
 		}
 		listenAsUsual(g.dir, o)
-		return g.attachWith(ctx, *o)
+		c, err := g.attachWith(ctx, *o)
+		if err == nil {
+			c.Patience = g.wait // A replica that has just been opened is still catching up with its peers.
+		}
+		return c, err
 	}
 }
 
@@ -227,9 +231,6 @@ func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.
 	}
 	if err := g.giveWords(ctx, c); err != nil {
 		return nil, errors.Join(err, c.Close())
-	}
-	if o.Offline && c.Local != nil && c.Local.IsPartlyRestored() {
-		c.Patience = 0 // No peer will come.
 	}
 	return c, nil
 }

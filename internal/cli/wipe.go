@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +88,9 @@ The key keeps its grants, so have a superior revoke the device first.`,
 	peerFlag(cmd, &peers)
 	followFlag(cmd, &options)
 	cmd.RunE = withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {
+		if err := addPeers(ctx, c, peers); err != nil {
+			return err
+		}
 		keepers, err := handOver.findKeepers(ctx, g, c)
 		switch {
 		case err != nil:
@@ -97,9 +99,6 @@ The key keeps its grants, so have a superior revoke the device first.`,
 			return errors.New("nothing was wiped; add --yes to go ahead")
 		case !yes && !terminal.Ask(ctx, fmt.Sprintf("Delete the replica in %s, with this device's key?", g.dir)):
 			return errors.New("nothing was wiped")
-		}
-		if err := addPeers(ctx, c, peers); err != nil {
-			return err
 		}
 		answer, err := client.Post[struct{}](ctx, c, "/v1/wipe", client.Object{"to": keepers, "abandon_values": handOver.abandons, "abandon_writes": abandonsWrites})
 		if err != nil {
@@ -127,8 +126,11 @@ release connects to the peers itself.`,
 	peerFlag(cmd, &peers)
 	followFlag(cmd, &options)
 	cmd.RunE = withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {
+		if err := addPeers(ctx, c, peers); err != nil {
+			return err
+		}
 		keepers, err := handOver.findKeepers(ctx, g, c)
-		if err := cmp.Or(err, addPeers(ctx, c, peers)); err != nil {
+		if err != nil {
 			return err
 		}
 		released, err := client.Post[tidewatch.Released](ctx, c, "/v1/values/release", client.Object{"to": keepers, "abandon_values": handOver.abandons})

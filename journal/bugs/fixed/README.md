@@ -1182,3 +1182,4 @@ A † marks a fix that has had no independent check yet.
 - [unlinked-device-erases-live-photo](unlinked-device-erases-live-photo.md): a device with no link erased the only copy of a photo whose thief had been revoked in time †
 - [untraced-keeper-goes-unasked](untraced-keeper-goes-unasked.md): a restored device does not wait for a peer of which nobody within reach has a trace
 - [waiting-peer-prolongs-restore](waiting-peer-prolongs-restore.md): while a member is away, a peer's bare word that it waits prolongs a restore
+- [commands-without-serve-do-not-wait](commands-without-serve-do-not-wait.md) †: with no serve running, `call`, `appoint` and `--to NAME` failed at once
