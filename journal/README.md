@@ -5,6 +5,8 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 **Bugs.** [bugs/](bugs/README.md) has a file for each: how it showed, what caused it, how it was fixed and which test shows it.
 
+**Designs that lost, and instruments,** are kept as patches in [experiments/](experiments/), and the data behind the charts in [figures/](figures/). The entries link to both.
+
 **Validity and authority**
 
 - [authority.md](authority.md): holes found by reading the rules as a thief would
@@ -67,6 +69,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [turns-for-live-queries.md](turns-for-live-queries.md): why a read never waits for a live query
 - [live-query-invalidation.md](live-query-invalidation.md): rerunning a query only when a page that it read has changed
 - [anchors-on-authors.md](anchors-on-authors.md): anchors on authors
+- [blanks.md](blanks.md): what an insert says of a column that it leaves empty
 - [conflicts-and-settlements.md](conflicts-and-settlements.md): conflicts and settlements
 - [lives.md](lives.md): lives: keeping apart the rows that one key has had
 - [cost-of-rules-4.md](cost-of-rules-4.md): twenty replicas at peak, before and after rules 4
@@ -204,7 +207,6 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [attacking-the-proofs.md](attacking-the-proofs.md): twelve proofs that a bug cannot be fixed, and what each left out
 - [lost-finds.md](lost-finds.md): what is still known of the finds of a commit that never landed
 - [tests-on-two-cores.md](tests-on-two-cores.md): where the time of the tests goes, and why the long ones need `LONG_TESTS`
-- [cost-of-the-fixes.md](cost-of-the-fixes.md): three benchmarks before and after the fixes
 - [first-benchmarks.md](first-benchmarks.md): what the first version measured, commit by commit
 - [a-harsher-lab.md](a-harsher-lab.md): benchmarks that can show a collapse, and the second baseline
 - [benchmark-oracle.md](benchmark-oracle.md): checking a benchmark's answers without the engine

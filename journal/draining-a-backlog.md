@@ -39,7 +39,7 @@ It does not fetch its doubts by id, which had taken 4.5% of a starved replica am
 
 ## Where it stands
 
-**No bar of issue 68 is met yet.** Each figure is one run with seed 1, a shortened calm and profiling on, on 32 cores that ran nothing else. The surges have 20 nodes of half a core.
+**No bar for a backlog is met yet.** Each figure is one run with seed 1, a shortened calm and profiling on, on 32 cores that ran nothing else. The surges have 20 nodes of half a core.
 
 | run | commit | result | µs an operation | most memory |
 | --- | --- | --- | --- | --- |

@@ -95,7 +95,7 @@ An idle replica among twelve takes 0.04% of a core, as at caf34bae, and receives
 
 ## Old and new in turn
 
-This is `field --nodes 100 --seconds 20` on a machine of 32 cores that ran nothing else, with random seeds. All six runs were `ok`. The new build has the others' work of that session too.
+This is `field --nodes 100 --seconds 20` on a machine of 32 cores that ran nothing else, with random seeds. All six runs were `ok`. The new build also has the other changes that landed meanwhile.
 
 | | 2f309bff | 88c4a81c |
 | --- | --- | --- |
