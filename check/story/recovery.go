@@ -40,6 +40,8 @@ type gate struct {
 	openTo func(addr string)
 	// heard has all that the replica has sent.
 	heard *transcript
+	// line carries that on.
+	line *line
 }
 
 // A transcript is a buffer that several connections may write to.
@@ -72,7 +74,7 @@ func (d *device) gate() gate {
 			close(opened)
 		})
 	}
-	heard := new(transcript)
+	heard, line := new(transcript), new(line)
 	pass := func(near net.Conn) {
 		defer near.Close()
 		select {
@@ -86,7 +88,7 @@ func (d *device) gate() gate {
 		}
 		defer far.Close()
 		go io.Copy(far, near)
-		io.Copy(near, io.TeeReader(far, heard))
+		line.carry(near, io.TeeReader(far, heard))
 	}
 	go func() {
 		<-d.ctx.Done()
@@ -102,7 +104,7 @@ func (d *device) gate() gate {
 		}
 	}()
 	present := d.Listen
-	return gate{listener.Addr().String(), func() { openTo(present) }, openTo, heard}
+	return gate{listener.Addr().String(), func() { openTo(present) }, openTo, heard, line}
 }
 
 // get asks for a path with no token.

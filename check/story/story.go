@@ -32,7 +32,7 @@ var All = slices.Concat(
 )
 
 // Long lists further stories under load, which take a minute or more each. The command plays them, and the tests do not.
-var Long = slices.Concat(rivalStories, routineStories, confidentialStories, peopleStories, contactStories, mirrorStories)
+var Long = slices.Concat(rivalStories, routineStories, confidentialStories, peopleStories, contactStories, mirrorStories, backlogStories)
 
 // Open gives the slug of the open bug that a story shows, by the story's name. Such a story is expected to fail.
 var Open = map[string]string{}
