@@ -183,7 +183,7 @@ func TestABusyHubLooksAtAPhoneOnlyInItsTurn(t *testing.T) {
 	steps, visits := hub.Steps, hub.Visits
 	n.Run(length / 2)
 	atMost(t, "the share of its links that a step looks at", float64(hub.Visits-visits)/float64((hub.Steps-steps)*len(n.phones)), 0.2)
-	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.SolePushGap+3*syncnet.Step)
+	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.HubPushGap+3*syncnet.Step)
 
 	n.Run(15 * time.Second)
 	for _, phone := range n.phones {
@@ -296,7 +296,7 @@ func TestABusyHubTradesFewFramesWithAPhoneOfALargeGroup(t *testing.T) {
 	}
 	phoneSeconds := float64(len(readers)) * length.Seconds()
 	atMost(t, "frames to a phone a second", float64(frames)/phoneSeconds, 13.5)
-	atMost(t, "its receipts a second", float64(pongs)/phoneSeconds, 3)
+	atMost(t, "its receipts a second", float64(pongs)/phoneSeconds, 2)
 }
 
 // A phone that is not pushed a write pulls it, which takes the full line two more packets.

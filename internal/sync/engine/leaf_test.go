@@ -213,7 +213,7 @@ const strainedOps = 2500
 const mostNeglectfulPushes = strainedOps * 3 / 2
 
 func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndGoesOnRelaying(t *testing.T) {
-	busy, pushes, duplicates := runStrained(t, engine.Short)
+	busy, pushes, duplicates := runStrained(t, engine.Short, false)
 	if pushes <= mostNeglectfulPushes {
 		t.Errorf("it has pushed only %d records", pushes)
 	}
@@ -222,12 +222,17 @@ func TestAReplicaThatIsShortOfTimeTakesFewCopiesAndGoesOnRelaying(t *testing.T) 
 }
 
 func TestAReplicaThatIsBehindRelaysOnlyToItsDependents(t *testing.T) {
-	_, pushes, _ := runStrained(t, engine.Behind)
+	_, pushes, _ := runStrained(t, engine.Behind, false)
 	atMost(t, "pushes", pushes, mostNeglectfulPushes)
 }
 
-// runStrained has one replica of a busy network say that it is strained, with no peer to feed it. It checks the delay to that replica and to its peers.
-func runStrained(t *testing.T, strain engine.Strain) (busy *replica, pushes, secondCopies int) {
+func TestAReplicaThatIsBehindRelaysNoMoreIfItHasAFeeder(t *testing.T) {
+	_, pushes, _ := runStrained(t, engine.Behind, true)
+	atMost(t, "pushes", pushes, mostNeglectfulPushes)
+}
+
+// runStrained has one replica of a busy network say that it is strained. It checks the delay to that replica and to its peers.
+func runStrained(t *testing.T, strain engine.Strain, peersMayFeed bool) (busy *replica, pushes, secondCopies int) {
 	long.Test(t)
 	t.Parallel()
 	const length = 5 * time.Second
@@ -236,7 +241,9 @@ func runStrained(t *testing.T, strain engine.Strain) (busy *replica, pushes, sec
 	busy, dependent, peers := net.Add(), net.Add(), add(net, 24)
 	linked, writers := peers[:16], peers[16:]
 	busy.Engine.SetStrain(strain)
-	refuseToFeed(append([]*replica{dependent}, linked...))
+	if !peersMayFeed {
+		refuseToFeed(append([]*replica{dependent}, linked...))
+	}
 	net.Link(busy, dependent)
 	net.Link(busy, linked...)
 	mesh(net, peers, 6)
