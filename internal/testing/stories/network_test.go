@@ -150,6 +150,9 @@ func (e end) Close() error {
 	return nil
 }
 
+// askForPacking is the note Pack. A flow sends a beat in its place, since it must be able to read and edit every frame.
+var askForPacking = []byte{13}
+
 // A flow is one direction of a connection.
 type flow struct {
 	line    line
@@ -209,6 +212,9 @@ func (f *flow) Write(b []byte) (int, error) {
 		f.partial = f.partial[header+int(size):]
 		if f.isNote || size == 0 {
 			f.isNote = !f.isNote
+			if slices.Equal(frame, askForPacking) {
+				frame = nil
+			}
 		} else if frame = f.filter(frame); len(frame) == 0 {
 			continue
 		}
