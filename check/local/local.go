@@ -198,7 +198,9 @@ func (r *run) play(ctx context.Context) error {
 	}
 	if r.Deliveries > 0 && r.Scenarios == nil {
 		r.logf("every attack, with no faults")
-		r.all(func(a *agent.Agent) { r.runAttacks(ctx, a) })
+		if err := r.each(func(a *agent.Agent) error { return r.runAttacks(ctx, a) }); err != nil {
+			return err
+		}
 	}
 	if r.Deliveries > 0 {
 		for _, a := range r.agents {
@@ -224,13 +226,10 @@ func (r *run) play(ctx context.Context) error {
 }
 
 // runAttacks makes one replica's share of the attacks.
-func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
-	var target liar.Target
-	if !wait(ctx, agent.Convergence, func() (ok bool) {
-		target, ok = a.Target()
-		return ok
-	}) {
-		return
+func (r *run) runAttacks(ctx context.Context, a *agent.Agent) error {
+	target, err := awaitTarget(ctx, a)
+	if err != nil {
+		return err
 	}
 	for i, attack := range liar.AttacksOn(a.World) {
 		if !strings.Contains(attack.Name, r.Attacks) {
@@ -242,6 +241,18 @@ func (r *run) runAttacks(ctx context.Context, a *agent.Agent) {
 			}
 		}
 	}
+	return nil
+}
+
+// awaitTarget waits until a replica has caught up with a peer.
+func awaitTarget(ctx context.Context, a *agent.Agent) (target liar.Target, err error) {
+	if !wait(ctx, 2*agent.Convergence, func() (ok bool) {
+		target, ok = a.Target()
+		return ok
+	}) {
+		err = fmt.Errorf("replica %d did not catch up within 60 s", a.Index)
+	}
+	return target, err
 }
 
 // group is the same for replicas that follow the same partitions.

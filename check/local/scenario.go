@@ -255,11 +255,6 @@ func (t *scenario) cutOff(a *agent.Agent) (heal func()) {
 
 // synced waits until a replica has caught up with a peer.
 func (t *scenario) synced(a *agent.Agent) error {
-	if !wait(t.ctx, 2*agent.Convergence, func() bool {
-		_, ok := a.Target()
-		return ok
-	}) {
-		return errors.New("a replica did not catch up within 60 s")
-	}
-	return nil
+	_, err := awaitTarget(t.ctx, a)
+	return err
 }
