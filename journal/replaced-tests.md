@@ -560,3 +560,33 @@ The excuses of testing/stories go by the story's own record of the faults, and t
 **Stricter:** the search of last copies has lost its excuse for losses, and reads the disks. The model of erasure may never erase a row that is back. testing/stories holds a device to what it was offered. check's judge has lost two excuses for old rules.
 
 **Read only by their lists, and not by their diffs:** the tests of acceptance/rows, schemas and groups, of e2e/field and of store/tables that the standard raise rewrote; those of acceptance/values, cli and e2e that custody rewrote; and most of `old_copies_test.go`.
+
+## A tenth independent check
+
+It read every hunk that removes a line from a test or its harness in the 280 commits from 5e831215 to 369cd44b, but only the first 45 lines of a longer hunk. It did not read the tests that were only added.
+What no table below names is as strict, or stricter, or has moved with its code.
+
+**Made strict again.** The first three run in the simulator, which gave the same figure in every run.
+
+| test | what it had lost | today |
+| --- | --- | --- |
+| `TestABusyHubLooksAtAPhoneOnlyInItsTurn` | Its bound on the worst delay went from 210 to 230 ms, with the gap between pushes | The delay is 180 ms, so the bound is 210 again |
+| `TestABusyHubTradesFewFramesWithAPhoneOfALargeGroup` | It allowed 3 receipts a second, and not 2, once it counted all readers | They are 1.99, so the bound is 2 again |
+| `TestAReplicaThatIsBehindRelaysOnlyToItsDependents` | The case in which the replica has a feeder | That is a test of its own, and passes |
+| check's `run` | If a replica never said `synced`, it was never attacked, and the run held. Seed 3706 with `-groups -rules 1` did so | The run fails |
+
+**As strict:** the rewrite of `TestATransactionThatHasOnlyChangedTheSchemaLetsOthersWriteDuringAScan`. Its six cases and its assertions are the same, and it now waits until the other write is really queued.
+That write is an interactive transaction, so the test no longer shows a single call going ahead during the scan.
+
+**Weaker, because the product does less or does otherwise:**
+
+| test | what it no longer asks |
+| --- | --- |
+| `TestABusyHubTradesFewFramesWithAPhoneOfALargeGroup` | At most 11 frames a second. It allows 13.5 and gets 12.3, since a hub pushes every 70 ms and not every 100 |
+| `TestAReplicaThatIsShortOfTimeTakesFewCopiesAndGoesOnRelaying` | Two pushes for each operation. It asks for one and a half, and allows fewer second copies |
+| `TestOnlyAStandingQueueMakesALinkQueued` | That ten late receipts make a link queued. It goes by `LinkQueueTime`, and must bear twelve in a row |
+| `TestNothingIsHeldBackForLong`, and the test of `peak-backlog` | A minute's bound in a crowd. It is five, as P111 says |
+| `TestAChildOfAnUnreadablePageIsNotInvalid` | That the damage is met at admission. It is met at staging, and the child is still not shown |
+| The renewal in the search of failed reads | That a renewal succeeds at its first try once the group looks whole. It retries while it gets `catching_up` |
+| field's `TestACountBelowZeroSwallowsNothingThatArrives` | That the app makes up the shortfall by itself. It must ask for a recount |
+| `TestTutorial` | Ten commands in the README. It shares a bound of nine with a shorter recipe |
