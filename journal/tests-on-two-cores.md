@@ -46,6 +46,16 @@ Both runs are of the README's command in a fresh clone, under `taskset` with two
 With `LONG_TESTS=1`, the 32 packages that read the variable ran 7,973 tests and subtests, against 7,957 at d1b82ab3. Every name recurred, but for two kinds that differ in any two runs:
 the 8 random seeds of `TestChaos`, and 171 of the 3,200 cuts of `TestAFirstOpeningThatIsCutOffLosesNothing`, which are named by the order of the disk's calls.
 
+## As last measured
+
+These are the README's two commands at 369cd44b, in a fresh clone, as root, under `taskset` with four cores, with an empty build cache and the modules already downloaded. Both passed.
+The machine's load was about 250, and other work shared those four cores, so the run cannot tell how much of the growth is in the tests themselves.
+
+| | time | processor |
+| --- | --- | --- |
+| `go test ./internal/core/merge` | 22 s | 50 s |
+| then `go test -timeout 30m work` | 18 min 59 s | 3,230 s |
+
 ## Wrong guesses, and what is left
 
 - The searches seemed to be the whole problem. Once they are cut, **the build is two thirds of the time.** Each package that can reach `ledger.Ledger` compiles the methods of `flat.Array` and `flat.Map` again, for dozens of types.

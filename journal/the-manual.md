@@ -36,6 +36,13 @@ No test had checked links. `TestTheDocumentsLinksLeadSomewhere` now does, outsid
 "Keeper" meant five things. In the documents it is now only a device that holds erasable values for good. The other two that the documents used are a *covering revocation* and a *past peer*.
 The code and the wire's message `Keepers` still have the old names, since renaming them would have touched files that were being rebuilt.
 
+## Following the guides
+
+At 369cd44b, each guide's commands and snippets were run in a fresh clone, with the library and the TypeScript client installed in other projects, and folders of 4376b9f1 and caf34bae upgraded.
+That found [one fault in the product](bugs/fixed/commands-without-serve-do-not-wait.md), which no test had met since the tests start `serve` first. It also found five statements that were wrong or incomplete:
+how long `call` waits, its exit statuses, that `answers` leaves out a cancelled call, by how much a contact can be early, and what an old build takes from a new export.
+"Decision" had come to mean both a procedure's result and the settling of a conflict. The guides now keep it for the first, though the API's field for a settlement is still `decision`.
+
 ## Next
 
 - Rename those types in the code.
