@@ -164,6 +164,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [author-and-enrol.md](author-and-enrol.md): authoring leaves the ledger, and tickets leave the node
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them
 - [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
+- [what-a-list-owes.md](what-a-list-owes.md): how a replica remembers a backlog whose link has broken
 - [one-meaning-of-synced.md](one-meaning-of-synced.md): one set of what is missing, and when a replica says that it is synced
 - [the-session-token.md](the-session-token.md): how a client's memory finds out a disk that has gone back
 - [one-wire-version.md](one-wire-version.md): why builds no longer agree on features

@@ -606,4 +606,4 @@ In a fresh clone, the README's two demos, its first test and its walk-through wo
 New features then brought the pages back to 195 KB.
 
 **Next:** run `check/all` at once on a machine that does nothing else. Find why a starved replica needs over 60 s to verify and repair a large table, which has now happened four times. Run the browser's attacks and the power cuts on separate machines, which no recent build has had.
-Write a story for [broken-link-forgets-listed-writes](bugs/broken-link-forgets-listed-writes.md), which this check does not show.
+Write a story for [broken-link-forgets-listed-writes](bugs/fixed/broken-link-forgets-listed-writes.md), which this check does not show.

@@ -26,7 +26,7 @@ A claim in one group by that group's member shows only in `unsynced_groups`, as 
 | Hurry a save whenever a doubt may end, and seek by id whatever is not saved | A costly operation was fetched again and saved without its speculation. A member could also have lifted the frontier's hold at will |
 | Delete `node/lag.go` | Rejected. Doubts clear the replica's own flag, but the lag also keeps a restarted hub from vouching to its phones during a long download, and bounds how long a liar can prolong that. `TestEndlessBacklog` needs both |
 
-**What is left.** A list names operations only in short. So a backlog that begins on a level link is forgotten if the link breaks before the asked heads come. The next link to that member begins with them.
+**What was left.** A list names operations only in short. So a backlog that began on a level link was forgotten if the link broke before the asked heads came. [The floor now keeps the short names](what-a-list-owes.md), and asks for no heads.
 
 ## How often the flag is true
 

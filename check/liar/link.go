@@ -74,7 +74,7 @@ func (r *received) add(tag byte, fields wire.Reader) {
 		r.named = r.named || fields.Uint() > 0
 	case tagRoutes:
 		r.named = r.named || fields.Uint()/2 > 0
-	case tagStart, tagCheckpoints, tagEntries, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted, tagSigned:
+	case tagStart, tagCheckpoints, tagEntries, tagHeads, tagPush, tagAnswer, tagFull, tagQuiet, tagGranted, tagSigned:
 		r.named = true
 	case tagWantLost, tagConfirm, tagOffer, tagStatement:
 		r.named = true

@@ -66,6 +66,7 @@ const (
 	tagUnwanted
 	tagLastWrites
 	tagRoutes
+	tagHeads
 )
 
 // The protocol's limits.
@@ -139,6 +140,7 @@ var layouts = map[byte]string{
 	tagInquiry:       "s",
 	tagUnwanted:      "u",
 	tagRoutes:        "r",
+	tagHeads:         "[n]",
 }
 
 // wantAncestors asks for an answer of the usual size, and names nothing as held.

@@ -130,6 +130,11 @@ func TestSyncDoesNotForgetAPeerWhoseLinkBreaks(t *testing.T) {
 	f := newField(t)
 	f.check(f.sync(time.Minute, f.addr(f.neighbour), f.slowLine(f.office, 20_000)))
 	f.write(f.office, 4, 400_000)
+	for deadline, isTold := time.Now().Add(time.Minute), false; !isTold && time.Now().Before(deadline); time.Sleep(pollGap) {
+		status, err := f.phone.Status()
+		f.check(err)
+		isTold = status.Behind > 0
+	}
 	state, err := f.phone.CheckSync(t.Context(), 0)
 	f.check(err)
 	f.check(f.office.Pause())
@@ -141,7 +146,12 @@ func TestSyncDoesNotForgetAPeerWhoseLinkBreaks(t *testing.T) {
 			t.Fatalf("without the office's writes, the state is %+v (%v)", state, err)
 		}
 	}
-	f.check(f.sync(time.Minute)) // A later sync does not wait for a peer that had left before.
+	// A later sync does not wait for a peer that had left before, but only for the writes that the peer had listed.
+	if err := f.sync(time.Second); err == nil {
+		t.Fatal("a later sync is done without the office's writes")
+	}
+	f.check(f.phone.GiveUpLostWork(t.Context()))
+	f.check(f.sync(time.Minute))
 
 	f.check(f.office.Resume())
 	f.check(f.phone.AddPeer(f.addr(f.office)))

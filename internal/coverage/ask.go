@@ -236,5 +236,6 @@ func (f *Floor) State(partition string, heads []op.ID, canSave bool) Part {
 		stated = doubted
 	}
 	wasFilled := !r.isWhole() && r.wasFilled() && !r.misses(lacked)
-	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), WasFilled: wasFilled, Heads: heads, Lacks: f.missing(r, stated)}
+	lacks := slices.DeleteFunc(f.missing(r, stated), IsShort)
+	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), WasFilled: wasFilled, Heads: heads, Lacks: lacks}
 }

@@ -24,6 +24,7 @@
 //	settle.go     whose word makes a partition whole
 //	keepers.go    the members that an old folder must ask
 //	doubts.go     members' unproved word
+//	short.go      the doubts that a list has named, which have no ids
 //	words.go      how one word of the owner's covers one event
 //	ask.go        the questions that the rest of the replica asks
 //	progress.go   the notes and clients' receipts by which a disk that was rolled back finds that out

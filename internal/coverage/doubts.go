@@ -50,8 +50,8 @@ func (f *Floor) hearDoubts(partition string, k kind, source op.Key, ids []op.ID,
 	return len(ids)
 }
 
-// HearBacklog takes in the statement of a member whose list the replica has yet to read. The heads that the log lacks become doubts,
-// so that a broken link leaves their names. A partition that is listening has entries for those heads already.
+// HearBacklog takes in the heads of a member's backlog, from a statement or from a list. Those that the log lacks become doubts,
+// so that a broken link leaves their names. A partition that is listening has entries for a statement's heads already.
 // An operation that the replica has admitted needs no doubt, since it is about to be saved.
 func (f *Floor) HearBacklog(source op.Key, parts []Part, isAdmitted func(op.ID) bool) {
 	count, heads := f.countEntries(), 0
@@ -61,35 +61,47 @@ func (f *Floor) HearBacklog(source op.Key, parts []Part, isAdmitted func(op.ID) 
 	}
 	for _, p := range parts {
 		isFollowed := f.following.Has(p.Partition)
-		if isFollowed && f.IsListening(p.Partition) || !isFollowed && !f.log.Holds(p.Partition) {
+		if !isFollowed && !f.log.Holds(p.Partition) {
 			continue
 		}
 		latest := p.Heads // The latest heads are the last to arrive.
 		if heads > mostSoughtHeads {
 			latest = latest[max(len(latest)-max(mostSoughtHeads/len(parts), 2*share), 0):]
 		}
-		room := share - len(f.absent(f.rowOf(p.Partition).entriesOf(origin{kind: doubted, source: source})))
-		var lacked []op.ID
-		for at := len(latest) - 1; at >= 0 && len(lacked) < room; at-- {
-			if id := latest[at]; !isAdmitted(id) && !f.log.Has(id) && !f.cancelled[id] {
-				lacked = append(lacked, id)
+		lacked := func(ids []op.ID, room int) (found []op.ID) {
+			for at := len(ids) - 1; at >= 0 && len(found) < room; at-- {
+				if id := ids[at]; !isAdmitted(id) && !f.log.Has(id) && !f.cancelled[id] {
+					found = append(found, id)
+				}
 			}
+			return found
 		}
-		count += f.hearDoubts(p.Partition, doubted, source, lacked, count)
+		short, full := splitShort(latest)
+		count += f.hearShort(p.Partition, source, lacked(short, share), share, count)
+		if len(full) > 0 && !(isFollowed && f.IsListening(p.Partition)) {
+			_, earlier := splitShort(f.rowOf(p.Partition).entriesOf(origin{kind: doubted, source: source}))
+			count += f.hearDoubts(p.Partition, doubted, source, lacked(full, share-len(f.absent(earlier))), count)
+		}
 	}
 }
 
 // retractDoubts takes in that the replica is level with a source that is whole. What that source still doubts is another member's word.
+// Short ids may have been listed since the statement, so they stay until ForgetListed.
 func (f *Floor) retractDoubts(source op.Key, p Part) {
 	r := f.rows[p.Partition]
 	if r == nil {
 		return
 	}
 	for _, c := range r.take(func(o origin) bool { return o.kind&doubts != 0 && o.source == source }) {
+		var short []op.ID
+		if c.kind == doubted {
+			short, c.ids = splitShort(c.ids)
+		}
 		before := len(c.ids)
 		left := slices.DeleteFunc(c.ids, func(id op.ID) bool { return !slices.Contains(p.Lacks, id) })
+		r.add(c.origin, short...)
 		r.add(origin{kind: relayed, source: source}, left...)
-		f.noteChange(c.kind != relayed || len(left) != before)
+		f.noteChange(before > 0 && (c.kind != relayed || len(left) != before))
 	}
 }
 

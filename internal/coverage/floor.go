@@ -13,7 +13,7 @@ const Root = ""
 
 // A Log is what a floor needs to know of its replica. Every answer is as of the last save.
 type Log interface {
-	// Has reports whether an operation is saved.
+	// Has reports whether an operation is saved. For a short id it also reports true if the author has been revoked, and all that the cut keeps is saved.
 	Has(id op.ID) bool
 	// Holds reports whether any operation of a partition is saved.
 	Holds(partition string) bool

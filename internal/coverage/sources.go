@@ -161,7 +161,7 @@ func (f *Floor) Wants(partition string, delivering ...op.Key) (wanted []Wanted) 
 		}
 	}
 	for _, id := range f.absent(sorted(ids)) {
-		if _, isOwed := slices.BinarySearchFunc(owed, id, op.ID.Compare); id != Unnamed {
+		if _, isOwed := slices.BinarySearchFunc(owed, id, op.ID.Compare); id != Unnamed && !IsShort(id) {
 			wanted = append(wanted, Wanted{id, isOwed})
 		}
 	}

@@ -8,123 +8,137 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
-// arrears finds the members that have a backlog for the replica, and says when their statements are needed. It reads no clock.
+// arrears decides when the floor hears of what the members have told of and have not brought. It reads no clock.
 //
-// A member has a backlog from when its link opens until the replica is level, and later while the replica lacks operations
-// that the member listed more than arrearsAfter ago. A list has only short names, so the floor goes by the heads of a statement.
+// A member names all that it tells of: by a statement when a list opens, and then by the list's entries and heads. The floor hears
+// a new link's statement at once, and all that a list owes as soon as its link ends or the replica stops. While the link lasts, what the list
+// has named is on its way for arrearsAfter. If any of that is still missing then, the floor hears all that the list owes, and so on.
 type arrears struct {
-	// links has the members of whose lists something is missing.
+	lists lists
+	// links has the members' links that are new, or that owe something.
 	links map[engine.LinkID]arrear
-
-	// The other fields are what the last review has found.
-
-	// stated has the members with a backlog whose statements the floor has yet to hear.
-	stated []engine.PeerStatus
-	// unstated has those with a backlog that no statement covers, and toAsk the links on which to ask for one now.
-	unstated []engine.PeerStatus
-	toAsk    []engine.LinkID
-	// mute is a member that has left such a backlog without a statement for limit.CatchUpOvertime, or zero.
-	mute op.Key
-	// delivering has the members with a backlog that has begun or moved within limit.CatchUpOvertime, ascending.
+	// leftAt is when each member's link ended with a debt, for arrearsAfter. Others are most likely bringing that.
+	leftAt map[op.Key]time.Time
+	// dueAt is when the debts are next looked at. All are looked at together, so that the floor is saved once for all.
+	dueAt time.Time
+	// delivering has the members with a backlog that has begun or moved within limit.CatchUpOvertime, and those in leftAt, ascending, as of the last review.
 	delivering []op.Key
+}
+
+// lists is what arrears needs of the engine.
+type lists interface {
+	Owed(engine.LinkID) []coverage.Part
+	TakeOwed() []engine.Heard
+	Find(op.ID) history.Index
 }
 
 // An arrear is how far the replica has come with one member's list.
 type arrear struct {
-	// end is how far the list went at listedAt.
-	end      uint64
-	listedAt time.Time
-	// isOverdue is set from when an end has taken too long to reach, until another has not.
+	// debt is what the list owed at owedAt.
+	debt   []coverage.Part
+	owedAt time.Time
+	// isOverdue is set from when a debt has taken too long to come, until another has not.
 	isOverdue bool
 	// fetched is how many operations the link had brought at movedAt, when the last of them was noticed.
 	fetched uint64
 	movedAt time.Time
-	// heard is the number of the last statement that the floor has heard, and askedAt is when another was last asked for.
-	heard   uint64
-	askedAt time.Time
-	// unansweredSince is when a statement was first asked for after the one with the number askedAfter.
-	unansweredSince time.Time
-	askedAfter      uint64
-	// furthest is how far the list has ever gone, which it has since grewAt. It went to askedEnd at askedAt.
-	furthest, askedEnd uint64
-	grewAt             time.Time
+	// heard is the number of the last statement that the floor has heard.
+	heard uint64
 }
 
-const arrearsAfter = 2 * limit.BehindAfter
+const (
+	arrearsAfter = 2 * limit.BehindAfter
+	arrearsGap   = limit.BehindAfter // between two looks at the debts
+)
 
-// review takes in how the links stand. The history is saved up to some index.
-func (a *arrears) review(now time.Time, peers []engine.PeerStatus, saved history.Index) {
-	before := a.links
-	*a = arrears{}
-	for _, p := range peers {
-		if !p.Member || p.CaughtUp && p.Behind == 0 {
+// review takes in how the links stand, and returns what the floor is to hear.
+func (a *arrears) review(now time.Time, peers []engine.PeerStatus) (heard []engine.Heard) {
+	isDue := !now.Before(a.dueAt)
+	if isDue {
+		a.dueAt = now.Add(arrearsGap)
+	}
+	heard = a.lists.TakeOwed()
+	before, left := a.links, a.reviewLeavers(now, heard)
+	a.links, a.delivering = map[engine.LinkID]arrear{}, left
+	for i := range peers {
+		p := &peers[i]
+		if !p.Member {
 			continue
 		}
 		r, isKnown := before[p.Link]
 		if !isKnown || p.Fetched > r.fetched {
 			r.fetched, r.movedAt = p.Fetched, now
 		}
-		r.follow(now, p, isKnown)
-		if !p.CaughtUp || r.isOverdue {
-			a.noteBacklog(now, p, &r, saved)
+		if !p.CaughtUp && p.StatedUpTo == 0 && r.heard != p.Statements {
+			r.heard, heard = p.Statements, append(heard, engine.Heard{Source: p.Key, Parts: p.Statement.Parts})
 		}
-		if a.links == nil {
-			a.links = map[engine.LinkID]arrear{}
+		switch {
+		case len(r.debt) == 0 || isDue && a.isPaid(r.debt):
+			r.debt, r.owedAt, r.isOverdue = a.lists.Owed(p.Link), now, false
+			if p.CaughtUp {
+				r.movedAt = now
+			}
+		case isDue && now.Sub(r.owedAt) >= arrearsAfter:
+			r.debt, r.owedAt, r.isOverdue = a.lists.Owed(p.Link), now, true
+			heard = append(heard, engine.Heard{Source: p.Key, Parts: r.debt})
 		}
-		a.links[p.Link] = r
+		if (!p.CaughtUp || r.isOverdue) && now.Sub(r.movedAt) < limit.CatchUpOvertime {
+			a.delivering = append(a.delivering, p.Key)
+		}
+		if !p.CaughtUp || len(r.debt) > 0 {
+			a.links[p.Link] = r
+		}
 	}
 	slices.SortFunc(a.delivering, op.Key.Compare)
+	return heard
 }
 
-// follow works out whether the list is overdue.
-func (r *arrear) follow(now time.Time, p engine.PeerStatus, isKnown bool) {
-	end, isLate := p.Settled+uint64(p.Behind), now.Sub(r.listedAt) > arrearsAfter
-	if end > r.furthest {
-		r.furthest, r.grewAt = end, now
-	}
-	if !isKnown || p.Settled >= r.end {
-		r.end, r.listedAt, r.isOverdue = end, now, r.isOverdue && isLate
-	} else {
-		r.end, r.isOverdue = min(r.end, end), r.isOverdue || isLate
-	}
-}
-
-func (a *arrears) noteBacklog(now time.Time, p engine.PeerStatus, r *arrear, saved history.Index) {
-	if now.Sub(r.movedAt) < limit.CatchUpOvertime {
-		a.delivering = append(a.delivering, p.Key)
-	}
-	isCovered := len(p.Statement.Parts) > 0 && p.StatedUpTo == 0
-	switch {
-	case isCovered && r.heard != p.Statements:
-		r.heard, a.stated = p.Statements, append(a.stated, p)
-	case isCovered && p.CaughtUp && r.hasOutgrownStatement(now):
-		a.ask(now, p.Link, r)
-	case !isCovered && r.isOverdue:
-		a.unstated = append(a.unstated, p)
-		// The floor can settle with the last statement only once all that came with it is saved, so that statement is kept until then.
-		if p.StatedUpTo <= saved && now.Sub(r.askedAt) > arrearsAfter {
-			a.ask(now, p.Link, r)
+// reviewLeavers takes in the debts of the links that have just ended, and returns the members that still count as delivering.
+// So a busy link that closes raises no alert, and starts no search.
+func (a *arrears) reviewLeavers(now time.Time, ended []engine.Heard) []op.Key {
+	maps.DeleteFunc(a.leftAt, func(_ op.Key, at time.Time) bool { return now.Sub(at) >= arrearsAfter })
+	for _, owed := range ended {
+		if a.leftAt == nil {
+			a.leftAt = map[op.Key]time.Time{}
 		}
-		if r.unansweredSince.IsZero() || r.askedAfter != p.Statements {
-			r.unansweredSince, r.askedAfter = now, p.Statements
-		} else if now.Sub(r.unansweredSince) > limit.CatchUpOvertime {
-			a.mute = p.Key
+		a.leftAt[owed.Source] = cmp.Or(a.leftAt[owed.Source], now)
+	}
+	return slices.Collect(maps.Keys(a.leftAt))
+}
+
+// isPaid reports whether all of a debt has been admitted.
+func (a *arrears) isPaid(debt []coverage.Part) bool {
+	isMissing := func(id op.ID) bool { return a.lists.Find(id) == 0 }
+	return !slices.ContainsFunc(debt, func(p coverage.Part) bool { return slices.ContainsFunc(p.Heads, isMissing) })
+}
+
+// due is when to review again at the latest, or zero.
+func (a *arrears) due() time.Time {
+	if len(a.leftAt) > 0 {
+		return a.dueAt
+	}
+	for _, r := range a.links {
+		if len(r.debt) > 0 {
+			return a.dueAt
 		}
 	}
+	return time.Time{}
 }
 
-// hasOutgrownStatement reports whether the list has grown since a statement was asked for, and has then paused. The
-// floor knows only the heads of that statement. While the list goes on growing, no statement would cover it for long.
-func (r *arrear) hasOutgrownStatement(now time.Time) bool {
-	return r.furthest > r.askedEnd && now.Sub(r.grewAt) > limit.BehindAfter && now.Sub(r.askedAt) > arrearsAfter
-}
-
-func (a *arrears) ask(now time.Time, link engine.LinkID, r *arrear) {
-	r.askedAt, r.askedEnd, a.toAsk = now, r.furthest, append(a.toAsk, link)
+// all is everything that is owed, however lately it was told of.
+func (a *arrears) all(peers []engine.PeerStatus) (heard []engine.Heard) {
+	heard = a.lists.TakeOwed()
+	for _, p := range peers {
+		if p.Member {
+			heard = append(heard, engine.Heard{Source: p.Key, Parts: a.lists.Owed(p.Link)})
+		}
+	}
+	return heard
 }
 
 // unsavedBacklogs has the members whose backlogs are arriving, or have all been admitted and wait for a save. The floor
@@ -151,3 +165,8 @@ func (u *unsavedBacklogs) review(delivering []op.Key, admitted, saved history.In
 }
 
 func (u *unsavedBacklogs) members() []op.Key { return slices.Collect(maps.Keys(u.ends)) }
+
+func (u *unsavedBacklogs) has(member op.Key) bool {
+	_, found := u.ends[member]
+	return found
+}

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
@@ -20,23 +22,84 @@ func TestABacklogCountsAsArrivingUntilItIsSaved(t *testing.T) {
 	}
 }
 
-func TestAMemberIsAskedForItsHeadsAgainOnceItsBacklogHasStoppedGrowing(t *testing.T) {
-	var a arrears
-	now, peer := time.Unix(1, 0), engine.PeerStatus{Member: true, CaughtUp: true}
-	asksIn := func(seconds, writesEach int) (asks int) {
-		for range seconds {
-			now, peer.Behind = now.Add(time.Second), peer.Behind+writesEach
-			if a.review(now, []engine.PeerStatus{peer}, 0); len(a.toAsk) > 0 {
-				asks++
-				peer.Statement, peer.Statements = coverage.Statement{Parts: make([]coverage.Part, 1)}, peer.Statements+1
+// playedLists has what some links owe, all in one partition. An operation has come once it is in held.
+type playedLists struct {
+	partition string
+	owed      map[engine.LinkID][]op.ID
+	ended     []engine.Heard
+	held      []op.ID
+}
+
+func (l *playedLists) Owed(link engine.LinkID) []coverage.Part {
+	missing := slices.DeleteFunc(slices.Clone(l.owed[link]), func(id op.ID) bool { return l.Find(id) != 0 })
+	if len(missing) == 0 {
+		return nil
+	}
+	return []coverage.Part{{Partition: l.partition, Heads: missing}}
+}
+
+func (l *playedLists) TakeOwed() (ended []engine.Heard) {
+	ended, l.ended = l.ended, nil
+	return ended
+}
+
+func (l *playedLists) Find(id op.ID) history.Index {
+	return history.Index(1 + slices.Index(l.held, id))
+}
+
+func (l *playedLists) end(p engine.PeerStatus) {
+	l.ended = append(l.ended, engine.Heard{Source: p.Key, Parts: l.Owed(p.Link)})
+}
+
+func headsIn(heard []engine.Heard) (heads []op.ID) {
+	for _, h := range heard {
+		for _, p := range h.Parts {
+			heads = append(heads, p.Heads...)
+		}
+	}
+	return heads
+}
+
+// A member lists one more operation in each second, until its link ends. None of them comes.
+func TestTheFloorHearsAllThatAListHasOwedWheneverItsLinkEnds(t *testing.T) {
+	for end := 1; end < 8; end++ {
+		peer, lists := engine.PeerStatus{Link: 1, Member: true, CaughtUp: true}, &playedLists{owed: map[engine.LinkID][]op.ID{}}
+		a, heard := arrears{lists: lists}, []op.ID{}
+		for second := range end {
+			lists.owed[1] = append(lists.owed[1], op.ID{byte(1 + second)})
+			heard = append(heard, headsIn(a.review(after(second), []engine.PeerStatus{peer}))...)
+			if (len(heard) > 0) != (second >= 2) {
+				t.Fatalf("after %d s the floor has heard of %d operations", second, len(heard))
 			}
 		}
-		return asks
+		if !slices.Equal(headsIn(a.all([]engine.PeerStatus{peer})), lists.owed[1]) {
+			t.Errorf("a stop after %d s forgets something", end)
+		}
+		lists.end(peer)
+		if !slices.Equal(headsIn(a.review(after(end-1), nil)), lists.owed[1]) {
+			t.Errorf("the end of the link after %d s forgets something", end)
+		}
+		if len(a.delivering) != 1 {
+			t.Error("other links get no time to bring the debt before an alert")
+		}
+		for now := a.due(); !now.IsZero(); now = a.due() {
+			a.review(now, nil)
+		}
+		if len(a.delivering) != 0 {
+			t.Error("a member that has left goes on counting as delivering")
+		}
 	}
-	if asks := asksIn(10, 20); asks != 1 {
-		t.Errorf("it is asked %d times while it writes", asks)
-	}
-	if asks := asksIn(10, 0); asks != 1 {
-		t.Errorf("it is asked %d times afterwards", asks)
+}
+
+// The list is never read to its end, as when it is choked, but other links bring all that it tells of within a second.
+func TestTheFloorHearsNothingOfWhatComesInTime(t *testing.T) {
+	peer, lists := engine.PeerStatus{Link: 1, Member: true, CaughtUp: true, Behind: 1e6}, &playedLists{owed: map[engine.LinkID][]op.ID{}}
+	a := arrears{lists: lists}
+	for tenth := range 200 {
+		lists.held = lists.owed[1][:max(tenth-9, 0)]
+		lists.owed[1] = append(lists.owed[1], op.ID{1, byte(tenth)})
+		if heard := a.review(after(0).Add(time.Duration(tenth)*time.Second/10), []engine.PeerStatus{peer}); len(heard) > 0 {
+			t.Fatalf("after %d tenths of a second the floor hears %v", tenth, heard)
+		}
 	}
 }

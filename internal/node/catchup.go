@@ -58,7 +58,7 @@ type catchUp struct {
 func newCatchUp(n *Node, r *repair) *catchUp {
 	now, k, config := time.Now(), n.floor, &n.config
 	last, knowsPeers := n.recallPeers()
-	c := &catchUp{node: n, floor: k, seeker: newSeeker(n, r), isRestored: !k.wasEmpty || config.Copied}
+	c := &catchUp{node: n, floor: k, arrears: arrears{lists: n.engine}, seeker: newSeeker(n, r), isRestored: !k.wasEmpty || config.Copied}
 	n.catchUp = c
 	// An intact folder has lost nothing so far, and gives nothing more to a peer that its log does not show as a member.
 	isOut := func(peer op.Key) bool { return k.IsOpen() && !config.Copied && !k.IsMember(peer) }
@@ -140,26 +140,30 @@ func (c *catchUp) hear(peers []engine.PeerStatus) {
 	}
 }
 
-// hearBacklogs has the floor remember the heads of each member that the replica is behind, since the link may break before they come.
-// A member's word counts only in the partitions that the member may read. It reports whether a peer is to be asked for its heads.
-func (c *catchUp) hearBacklogs(now time.Time, peers []engine.PeerStatus) (isAsking bool) {
-	n := c.node
-	c.arrears.review(now, peers, n.history.Saved())
-	c.unsaved.review(c.arrears.delivering, c.node.history.Len(), c.node.history.Saved())
-	for _, p := range c.arrears.stated {
-		membership := n.replica.Ledger.Membership(p.Key)
+// hearBacklogs has the floor remember what members have told of and have not brought, since their links may break first.
+// A member's word counts only in the partitions that the member may read.
+func (c *catchUp) hearBacklogs(backlogs []engine.Heard) {
+	for _, backlog := range backlogs {
+		membership := c.node.replica.Ledger.Membership(backlog.Source)
 		var parts []coverage.Part
-		for _, part := range p.Statement.Parts {
+		for _, part := range backlog.Parts {
 			if part.Partition == schema.Root || membership.Has(part.Partition) {
 				parts = append(parts, part)
 			}
 		}
-		c.floor.HearBacklog(p.Key, parts, func(id op.ID) bool { return n.history.Find(id) != 0 })
+		if len(parts) > 0 {
+			c.floor.HearBacklog(backlog.Source, parts, func(id op.ID) bool { return c.arrears.lists.Find(id) != 0 })
+		}
 	}
-	for _, link := range c.arrears.toAsk {
-		n.engine.AskForStatement(link)
-	}
-	return len(c.arrears.toAsk) > 0
+}
+
+// close has the floor remember what is still on its way, and saves the floor.
+func (c *catchUp) close() error {
+	n := c.node
+	n.mu.Lock()
+	c.hearBacklogs(c.arrears.all(n.engine.Peers()))
+	n.mu.Unlock()
+	return c.floor.close()
 }
 
 // noteOwnWrite takes in that a link or a file has brought an operation of the device's own that the log lacked.
@@ -260,7 +264,8 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyState) (next readyState, again time.Time) {
 	n, k, roll := c.node, c.floor, c.roll
 	c.hear(peers)
-	isAsking := c.hearBacklogs(now, peers)
+	c.hearBacklogs(c.arrears.review(now, peers))
+	c.unsaved.review(c.arrears.delivering, n.history.Len(), n.history.Saved())
 	c.voidTicketsIfOld()
 	unreached := c.callRoll(peers)
 	due := roll.review(now, peers, unreached, k.following.Groups)
@@ -289,7 +294,7 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	isLagging := !was.caughtUp && !deliveringUntil.IsZero()
 	next = c.readiness(peers, isLagging, unreached)
 	next.answersInPart = c.moveFence(next)
-	if c.tellPeers(isLagging) || isPending || isAsking {
+	if c.tellPeers(isLagging) || isPending {
 		again = now
 	}
 	c.revision, c.couldSave = k.Revision(), c.canSave()
@@ -315,12 +320,19 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 			}
 			continue
 		}
+		isOwing := c.arrears.links[p.Link].isOverdue || c.unsaved.has(p.Key)
 		for _, part := range p.Statement.Parts {
 			name := part.Partition
 			if !p.CaughtUpIn.Has(name) || k.IsWhole(name) && !k.IsDoubted(name) {
 				continue
 			}
+			if isOwing && k.IsWhole(name) { // The doubts may be of operations that the member has listed since its statement.
+				continue
+			}
 			k.NoteLevel(p.Key, part)
+			if part.IsWhole && !p.IsBusy && !isOwing {
+				k.ForgetListed(p.Key, name)
+			}
 			if !p.IsBusy && (mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name))) {
 				k.Settle(p.Key, part)
 			}
@@ -391,9 +403,7 @@ func (c *catchUp) readiness(peers []engine.PeerStatus, isLagging bool, unreached
 		if o := k.SureLack(); o.Cause != coverage.None {
 			s.sureLack = describe(o)
 		}
-		if s.doubt = c.stuckDoubt(); s.doubt.Cause == coverage.None && c.arrears.mute != (op.Key{}) {
-			s.doubt = coverage.Obstacle{Cause: coverage.Doubted, Source: c.arrears.mute}
-		}
+		s.doubt = c.stuckDoubt()
 		return s
 	}
 	s.refusal, s.awaited = errBehind, c.whyWaiting(peers)+c.whyWordIsStale()
@@ -494,14 +504,11 @@ func (c *catchUp) whyUnsynced(peers []engine.PeerStatus) string {
 			return c.whyStalled(partition)
 		}
 	}
-	const delivers = " is still delivering a backlog"
 	switch stuck, doubts := c.stuckDoubt(), k.Doubts(); {
 	case stuck.Cause != coverage.None:
 		return describe(stuck)
 	case len(doubts) > 0:
-		return doubts[0].Source.Short() + delivers
-	case len(c.arrears.unstated) > 0:
-		return c.arrears.unstated[0].Key.Short() + delivers
+		return doubts[0].Source.Short() + " is still delivering a backlog"
 	}
 	return ""
 }

@@ -43,7 +43,7 @@ func playStart(h *host, remembered ...op.Key) *playedStart {
 	h.saves.Heard = time.Time{}
 	h.floor.InheritKeepers(remembered)
 	h.catchUp = &catchUp{
-		node: h.Node, floor: h.floor, seeker: h.catchUp.seeker, isRestored: true,
+		node: h.Node, floor: h.floor, arrears: arrears{lists: h.engine}, seeker: h.catchUp.seeker, isRestored: true,
 		roll: newRollCall(gateStart.Add(limit.StartPatience), remembered, remembered),
 	}
 	return &playedStart{host: h}

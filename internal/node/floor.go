@@ -132,7 +132,12 @@ func (k *floorKeeper) Has(id op.ID) bool {
 	if k.node.replica.WasExpelled(id) {
 		return true // A peer's floor, or an export of an earlier build, may still name it.
 	}
-	return k.node.history.IsSaved(k.node.history.Find(id))
+	if k.node.history.IsSaved(k.node.engine.Find(id)) {
+		return true
+	}
+	// Nobody lists what is cancelled, and a short id cannot be sought and judged.
+	author, partition, isKnown := k.node.engine.ChainOf(id)
+	return isKnown && k.IsRevoked(author) && !k.node.replica.Ledger.LacksMarked(author, partition)
 }
 
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }

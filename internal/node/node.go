@@ -382,7 +382,7 @@ func (n *Node) shutDown() error {
 	var err error
 	if n.catchUp != nil { // Otherwise the start has failed early.
 		n.config.pulse.close() // before a drop begins the next generation, in which the log is shorter
-		err = errors.Join(n.leaveNetwork(), n.floor.close())
+		err = errors.Join(n.leaveNetwork(), n.catchUp.close())
 	}
 	n.projector.Close(context.Cause(n.life) == ErrStopped)
 	n.forecaster.estimator.Close()

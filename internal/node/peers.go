@@ -207,7 +207,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 		again = now
 	}
 	w.changed, w.took = w.changed || !again.IsZero(), time.Since(began)
-	return again
+	return earlier(again, n.catchUp.arrears.due())
 }
 
 // linkedPeers is the engine's account of the links, with what the node knows better.

@@ -70,15 +70,6 @@ func (c *catchUp) lacks() map[string]bool {
 	if isHub && k.SureLack().Cause != coverage.None {
 		found[schema.EveryScope] = true
 	}
-	// Until its heads come, a backlog may be in any partition of its list. But a hub nearly always has some phone's backlog.
-	for _, p := range c.arrears.unstated {
-		for _, group := range p.Lists.Groups {
-			found[group] = true
-		}
-		if !isHub || len(p.Lists.Groups) == 0 {
-			found[schema.Root] = true
-		}
-	}
 	return found
 }
 

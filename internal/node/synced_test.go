@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // playHubOfTwoGroups plays a hub of the north and the south, which has had a clerk in the south and another hub as members.
@@ -74,40 +75,47 @@ func TestAnUnprovedClaimConcernsOnlyItsOwnPartition(t *testing.T) {
 }
 
 func TestABacklogThatBeginsOnALevelLinkOutlastsThatLink(t *testing.T) {
-	s, member, _ := playHubOfTwoGroups(t)
-	level, late := s.whole(1, "north", "south"), s.whole(2, "south")
-	late.Key, late.Behind = member, 100
-	if s.review(10, level, late); len(s.unsynced()) > 0 || len(s.catchUp.arrears.toAsk) > 0 {
-		t.Fatalf("operations that are on their way make %q unsynced", s.unsynced())
-	}
-	south := []string{"south"}
-	if s.review(13, level, late); !slices.Equal(s.unsynced(), south) || !slices.Equal(s.catchUp.arrears.toAsk, []engine.LinkID{late.Link}) {
-		t.Fatalf("once they are overdue, %q are unsynced, and heads are asked of %v", s.unsynced(), s.catchUp.arrears.toAsk)
-	}
-	if s.review(14, level, s.behind(member, "south")); len(s.floor.Wants("south", s.catchUp.seeker.delivering...)) > 0 {
-		t.Error("it seeks by id what the list is bringing")
-	}
-	if s.review(100, level, s.behind(member, "south")); s.state.doubt.Source != member {
-		t.Error("a list that has brought nothing for over a minute raises no alert")
-	}
-	if s.review(101, level); !slices.Equal(s.unsynced(), south) || len(s.floor.Wants("south", s.catchUp.seeker.delivering...)) != 1 {
-		t.Fatalf("once the link has broken, %q are unsynced, or the head is not sought", s.unsynced())
-	}
-	back := s.whole(3, "south")
-	back.Key = member
-	if s.review(102, level, back); len(s.unsynced()) > 0 {
-		t.Errorf("once the member is back without that head, %q are unsynced", s.unsynced())
+	short := wire.Name{Prefix: 9 << 56, Length: wire.MinPrefix, Seq: 1}.AsID()
+	for _, head := range []op.ID{{9}, short} {
+		s, member, _ := playHubOfTwoGroups(t)
+		level, late := s.whole(1, "north", "south"), s.whole(2, "south")
+		late.Key, late.Behind = member, 100
+		s.catchUp.arrears.lists = &playedLists{partition: "south", owed: map[engine.LinkID][]op.ID{late.Link: {head}}}
+		if s.review(10, level, late); len(s.unsynced()) > 0 {
+			t.Fatalf("operations that are on their way make %q unsynced", s.unsynced())
+		}
+		south := []string{"south"}
+		if s.review(13, level, late); !slices.Equal(s.unsynced(), south) {
+			t.Fatalf("once they are overdue, %q are unsynced", s.unsynced())
+		}
+		if s.review(14, level, late); len(s.floor.Wants("south", s.catchUp.seeker.delivering...)) > 0 {
+			t.Error("it seeks by id what the list is bringing")
+		}
+		if s.review(100, level, late); s.state.doubt.Source != member {
+			t.Error("a list that has brought nothing for over a minute raises no alert")
+		}
+		if s.review(101, level); !slices.Equal(s.unsynced(), south) {
+			t.Fatalf("once the link has broken, %q are unsynced", s.unsynced())
+		}
+		if isSought := len(s.floor.Wants("south", s.catchUp.seeker.delivering...)) == 1; isSought == (head == short) {
+			t.Errorf("%s is sought: %t", head, isSought)
+		}
+		back := s.whole(3, "south")
+		back.Key = member
+		if s.review(102, level, back); len(s.unsynced()) > 0 {
+			t.Errorf("once the member is back without that head, %q are unsynced", s.unsynced())
+		}
 	}
 }
 
-func TestAMemberThatNeverNamesItsBacklogIsNamedInAnAlert(t *testing.T) {
+// An honest member names its heads before it gives a count.
+func TestABacklogThatIsOnlyCountedClearsNothing(t *testing.T) {
 	s, member, _ := playHubOfTwoGroups(t)
 	level, boaster := s.whole(1, "north", "south"), s.whole(2, "south")
 	boaster.Key, boaster.Behind = member, 1e6
 	for second := 10; second < 80; second++ {
-		boaster.Fetched++
-		if s.review(second, level, boaster); (s.state.doubt.Source == member) != (second > 73) {
-			t.Fatalf("after %d s the alert is for %+v", second, s.state.doubt)
+		if s.review(second, level, boaster); len(s.unsynced()) > 0 {
+			t.Fatalf("after %d s, %q are unsynced", second, s.unsynced())
 		}
 	}
 }

@@ -5,10 +5,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 
 ## Open
 
-### Wrong answers
-
-- [broken-link-forgets-listed-writes](broken-link-forgets-listed-writes.md): If a link breaks while a replica is behind a member that is still writing, the replica forgets what the member had listed since its last statement. It can then say `synced` without those writes, until it meets someone who has them.
-
 ### Someone reads or acts who must not
 
 - [retired-founders-still-act](retired-founders-still-act.md): Whoever holds a whole threshold of any earlier set of founders' keys can still act as the founders, by leaving the succession out of its past. Destroy retired keys.

@@ -57,6 +57,12 @@ func (l *Ledger) HasMarkOf(o *op.Op) bool {
 	})
 }
 
+// LacksMarked reports whether a barrier in the log, live or not, has a mark on a chain, of an operation that the log lacks.
+func (l *Ledger) LacksMarked(k op.Key, partition string) bool {
+	isLacked := func(m op.Mark) bool { return m.Author == k && m.Partition == partition && l.find(m.ID) == 0 }
+	return slices.ContainsFunc(l.marking, func(barrier Pos) bool { return slices.ContainsFunc(l.source.act(barrier).Marks, isLacked) })
+}
+
 // CanRevoke reports whether one of some grants, live or not, is a key's, and is for a role above another.
 func (r Roster) CanRevoke(k op.Key, uses []op.GrantRef) bool {
 	return slices.ContainsFunc(uses, func(ref op.GrantRef) bool {

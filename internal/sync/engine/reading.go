@@ -99,6 +99,10 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 		l.quiet, l.heardAt = nil, now
 		l.earned += sizeOf(m.Entries)
 		return l.list.OnEntries(now, m)
+	case *wire.Heads:
+		l.earned += entryBytes * len(m.Names)
+		l.source.Waste += 1 + len(m.Names)/idsPerWaste
+		l.list.OnHeads(m)
 	case *wire.Level:
 		return l.list.OnLevel()
 	case *wire.Catalog:

@@ -6,7 +6,7 @@ import "time"
 func (l *link) sendStalled(now time.Time) {
 	stalled, again := l.feed.Stalled(now)
 	if stalled != nil {
-		l.out.add(stalled)
+		l.out.set(stalled.Append(l.feed.AppendHeads(l.out.bytes)))
 	} else if !again.IsZero() {
 		l.engine.wakeBy(again)
 	}

@@ -64,13 +64,6 @@ func (e *Engine) AskForStatements() {
 	}
 }
 
-// AskForStatement has the next Flush ask one peer for a new statement.
-func (e *Engine) AskForStatement(id LinkID) {
-	if l := e.byID[id]; l != nil {
-		l.mustAsk = true
-	}
-}
-
 // Restate has a new statement sent to each peer for which it is news, unless the last was made at the same revision.
 // It reports whether the revision has changed.
 func (e *Engine) Restate(revision uint64) (changed bool) {

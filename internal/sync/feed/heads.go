@@ -73,3 +73,29 @@ func (s *Source) HeadsSum(scope wire.Scope, salt *wire.Salt) (sum uint64) {
 	}
 	return sum
 }
+
+// AppendHeads names the heads that the list has yet to reach, unless the reader has been told of them. It goes before any word of a
+// backlog, since the link may break before the entries follow. A list that ends early may name nothing beyond its end.
+func (f *Feed) AppendHeads(frame []byte) []byte {
+	history := f.source.History
+	after := max(f.namedUpTo, max(f.cursor, 1)-1)
+	if f.Until != 0 || after >= history.Len() {
+		return frame
+	}
+	f.namedUpTo = history.Len()
+	var m wire.Heads
+	for _, head := range slices.Backward(f.source.Heads(f.View.Scope())) {
+		if head.Index <= after || len(m.Names) == wire.MaxEntries {
+			break
+		}
+		e := history.Entry(head.Index)
+		if f.View.Covers(head.Index, head.Chain) && (f.Held == nil || !f.Held.Has(head.Index, &e)) {
+			m.Names = append(m.Names, f.View.Name(&e))
+		}
+	}
+	if len(m.Names) == 0 {
+		return frame
+	}
+	slices.Reverse(m.Names)
+	return m.Append(frame)
+}

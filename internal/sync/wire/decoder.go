@@ -102,6 +102,7 @@ var makers = [tagLimit]func() Message{
 	tagUnwanted:      fresh[Unwanted],
 	tagLastWrites:    fresh[LastWrites],
 	tagRoutes:        fresh[Routes],
+	tagHeads:         fresh[Heads],
 }
 
 func fresh[T any, M interface {

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/codec"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 )
 
 // A Tag is the first eight bytes of the hash of a chain's author and partition, as a big-endian number.
@@ -41,6 +42,26 @@ type Name struct {
 
 // Fits reports whether the chain with that tag could be the one that is named.
 func (n Name) Fits(t Tag) bool { return t.Prefix(n.Length) == n.Prefix }
+
+// AsID is the name's id, or else a short id that stands for the name in the floor.
+func (n Name) AsID() op.ID {
+	if n.ID != nil {
+		return *n.ID
+	}
+	var short [coverage.ShortBytes]byte
+	n.append(short[:0], 0)
+	return coverage.ShortID(short)
+}
+
+// NameOf is the name that a short id stands for, if the id is one.
+func NameOf(id op.ID) (_ Name, isShort bool) {
+	if !coverage.IsShort(id) {
+		return Name{}, false
+	}
+	r := codec.NewReader(id[len(id)-coverage.ShortBytes:])
+	name, _ := readName(&r, 0)
+	return name, r.Err() == nil
+}
 
 const (
 	flagID       = 0x80

@@ -35,7 +35,7 @@ func everyMessage() []Message {
 		&Narrowed{Scope{Groups: []string{"a"}}}, &Offer{[]op.ID{{1}}}, &Lacking{[]op.ID{{1}}},
 		&Dropped{"a"}, &Probe{3}, &Standing{3, 2, true, MaxAbsence, true, Scope{Groups: []string{"a", "b"}}, Scope{Groups: []string{"b"}}},
 		&Progress{true, Note{coverage.Progress{Generation: 1, Saved: 2}, op.Signature{3}}},
-		&Stalled{5}, &Hint{op.Hint{1}}, &Keepers{true, KeeperList{[]op.Key{{1}}, op.Signature{2}}}, &Inquiry{Everything}, &Unwanted{7},
+		&Heads{[]Name{short, long}}, &Stalled{5}, &Hint{op.Hint{1}}, &Keepers{true, KeeperList{[]op.Key{{1}}, op.Signature{2}}}, &Inquiry{Everything}, &Unwanted{7},
 		&Routes{true, []Route{{1, Wanted}, {0xfedcba, Spared}}},
 		&LastWrites{"a", []op.SignedHeader{{Header: op.Header{Seq: 1, Depth: 2}}}},
 		&Restate{}, &Statement{coverage.Statement{Parts: []coverage.Part{{Follows: true, Heads: []op.ID{{1}}}, {Partition: "a", IsWhole: true, Lacks: []op.ID{{2}}}}}},

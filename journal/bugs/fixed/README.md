@@ -937,6 +937,7 @@ A † marks a fix that has had no independent check yet.
 - [killed-opener-never-whole](killed-opener-never-whole.md): a kill just after the grant that opened a group left nobody synced there
 - [lapsed-tie-splits-honest-row](lapsed-tie-splits-honest-row.md): revoking a thief takes an honest amount out of a count
 - [late-backlog-says-synced](late-backlog-says-synced.md): a replica that had been synced said so throughout any later backlog
+- [broken-link-forgets-listed-writes](broken-link-forgets-listed-writes.md): a replica said synced without the last writes that a member had listed before its link broke
 - [backlog-outgrows-its-statement](backlog-outgrows-its-statement.md): a replica said synced with only the early part of a backlog whose link had broken
 - [late-conflict-says-live](late-conflict-says-live.md): a stream's last word on a cancelled write was `live`
 - [late-index-stops-replica](late-index-stops-replica.md): an index that arrives over many long values runs the fold out of memory

@@ -11,6 +11,6 @@ With a pause of 5 s after the 131st write, three runs of three failed.
 
 **Fix.** The member is asked again once its list has grown and then paused for a second. The same three runs then passed.
 
-**What is left.** If the link breaks while the member is still writing, or within a few seconds after, its writes since the last statement leave no doubts. To ask throughout would bring back [the loop of statements](../../draining-a-backlog.md). That is the open bug [broken-link-forgets-listed-writes](../broken-link-forgets-listed-writes.md).
+**What is left.** If the link breaks while the member is still writing, or within a few seconds after, its writes since the last statement leave no doubts. To ask throughout would bring back [the loop of statements](../../draining-a-backlog.md). That was [broken-link-forgets-listed-writes](broken-link-forgets-listed-writes.md), whose fix replaced this one.
 
-**Test.** `TestAMemberIsAskedForItsHeadsAgainOnceItsBacklogHasStoppedGrowing` in internal/node.
+**Test.** Now `TestTheFloorHearsAllThatAListHasOwedWheneverItsLinkEnds` in internal/node.

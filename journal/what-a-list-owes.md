@@ -1,0 +1,42 @@
+# What a list owes
+
+## The problem
+
+Four bugs in a row let a replica say `synced` without a backlog that it had been told of. The last was [broken-link-forgets-listed-writes](bugs/fixed/broken-link-forgets-listed-writes.md).
+A list told of operations by short names and by a count, but the floor could remember only ids. So the reader had to ask for a statement, and each fix chose better moments to ask. A link can break between any question and its answer.
+
+## The rule
+
+A sender names all that it tells of: what it lists by the entries, and what it only counts by `Heads`, which goes ahead of the count. The names that have not come are what the list *owes*.
+They become doubts when the link ends, when the replica stops, and whenever some of them have taken two seconds. The reader asks for nothing.
+
+`arrears` lost its questions, its three timers for them, and the state of a backlog that no statement covered. `synced` now goes by the floor's doubts alone.
+
+## The options
+
+Only the last was built. The other prices are reasoned.
+
+| option | price |
+| --- | --- |
+| Ask again at a doubling pace | It narrows the hole, and risks [the loop of statements](draining-a-backlog.md) |
+| Keep a doubt that names nothing when a lagging link ends | No arrival ends such a doubt. The phones of a hub that died would stay unsynced until somebody acted |
+| The sender gives the ids of its new heads whenever it lists to a lagging reader | This had looked best. But a sender cannot know at the start of a burst that its reader will lag, so some threshold stays open. And when a network is behind, nearly every write is a head, so each entry of 6 bytes would bring 32 more, on every link, just when the lines are full |
+| **Keep the short names, and name the heads of what is only counted** | The entries are on the wire already. `Heads` costs about 6 bytes a head, and only on a list that is cut short. The floor needs a doubt that is no id |
+
+A short name is stored as an id whose first 16 bytes are zero, so the floor's encoding and its bounds are as they were. A member's later names push out its earlier ones, which they descend from.
+
+## What a short name cannot do
+
+- **It cannot be sought.** An id whose operation is cancelled is fetched and judged. A name is dropped if its author is known to be revoked, and the log has all that the revocation's marks keep. If the operation was cancelled otherwise, or its chain is unknown here, the doubt stays until the source is met again or revoked.
+- **It is not passed on.** A newcomer that is filled by a lagging replica no longer takes over that replica's backlog as a doubt, unless a statement had named it.
+- **It does not say its partition** if its chain is new here. It then counts in each group that the two ends share, or in the root if they share all or none.
+
+## Liars
+
+A member could already leave a doubt by stating an invented head on a new link. It can now do the same by listing an invented entry, within the same bounds. A bare count no longer clears `synced`, since an honest sender names its heads first.
+A link that is closed for a lie leaves no new doubt. Nor does a list that no statement came before, since only a statement lets its sender take a doubt back.
+
+## Wrong guesses
+
+- The first build gave an ended link's names the same two seconds as a live link's, so that the flag would not blink when a busy link closes. An outside story linked the phone to a stale neighbour within those seconds, and got the wrong answer. Now only the alert waits.
+- Going by places in the list, as before, would have made every choked list overdue for good. The statement had hidden that, since its heads had all come by other links. The test is now whether the names have come.
