@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
@@ -22,6 +23,7 @@ type importedFile struct {
 	head       *opfile.Head // nil if the file has no statement
 	notes      opfile.Notes
 	founds     bool // It has the genesis.
+	hasRaise   bool // It has the standard raise.
 	partitions map[string]bool
 }
 
@@ -39,6 +41,7 @@ func (f *importedFile) takeIn(c transfer.Chunk) {
 		n.catchUp.noteRestored()
 	}
 	f.notes, f.founds = c.Notes, f.founds || c.Founds() != op.ID{}
+	f.hasRaise = f.hasRaise || slices.ContainsFunc(c.WellSigned(), schema.IsStandardRaise)
 	c.AddPartitions(f.partitions)
 	for partition := range f.partitions {
 		f.floor.NoteBrought(partition)
@@ -58,10 +61,20 @@ func (f *importedFile) end(report apitype.ImportReport) {
 		f.endUnstated(report)
 		return
 	}
-	heads := n.history.SavedHeads()
+	heads, raise := n.history.SavedHeads(), f.loggedRaise()
 	f.floor.End(f.head.Statement, f.head.Writer == n.key, func(p coverage.Part) bool {
-		return !slices.ContainsFunc(heads[p.Partition], func(id op.ID) bool { return !slices.Contains(p.Heads, id) })
+		return !slices.ContainsFunc(heads[p.Partition], func(id op.ID) bool { return id != raise && !slices.Contains(p.Heads, id) })
 	})
+}
+
+// loggedRaise is the id of the standard raise if the log has it, and otherwise zero. Every device makes
+// that operation by itself, also during an import, so an earlier build's file is no less whole without it.
+func (f *importedFile) loggedRaise() op.ID {
+	raise, err := schema.StandardRaise(f.node.replica.Ledger.DB(), limit.Rules)
+	if err != nil || f.node.history.Find(raise.Op().ID) == 0 {
+		return op.ID{}
+	}
+	return raise.Op().ID
 }
 
 // warning says where the file's writer lacks operations that the log lacks too, or is empty. A working
@@ -97,8 +110,12 @@ func (f *importedFile) endUnstated(report apitype.ImportReport) {
 	isLacked := func(partition string) bool {
 		return partition != schema.Root && (slices.Contains(notes.Lacked, partition) || slices.Contains(notes.Lacked, schema.EveryScope))
 	}
+	accountedFor := report.Known + report.Imported
+	if !f.hasRaise && f.loggedRaise() != (op.ID{}) {
+		accountedFor++
+	}
 	// The file's writer had all that the log has. So a group of which the file has nothing is empty, unless the writer lacked it.
-	covers := f.founds && report.Known+report.Imported >= int(n.history.Len())
+	covers := f.founds && accountedFor >= int(n.history.Len())
 	partitions := slices.Collect(maps.Keys(f.partitions))
 	if covers {
 		partitions = append(partitions, n.floor.following.Groups...)
