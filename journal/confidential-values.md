@@ -65,7 +65,9 @@ A database that has never had such a column looks up no clearance.
 
 ## What is left
 
-- Blind carriers, as above. Without a hub that has the role, two phones behind NAT share no note. Only `sync` and the count of unshared values say so, and an alert should come first.
+- Blind carriers, as above. Without a hub that has the role, two phones behind NAT share no note, and a phone uses only three of the hubs.
+  Nothing calls such a note safe: it stays unshared, `sync` fails, and `wipe` and `value release` keep it. Its author has the alert `confidential_values` while it is linked to members, and none of those is a reader.
+  A reader that waits for the note has only the count of missing values, since it cannot tell why the note is late.
 - A device without the role that loses its disk cannot tell whether its values had reached a reader.
 - Holdings are not signed, so a member can name a medic's key in its own. The owner's word is the only guard.
 - The volunteers' app has no confidential column.

@@ -121,7 +121,7 @@ func (v *valueHost) warnAgainstWiping(a replica.Action, warning *string) {
 	}
 }
 
-// alerts lists what the device cannot erase on time, and what it holds without the role.
+// alerts lists what the device cannot erase on time, what it holds without the role, and what no peer may carry.
 func (v *valueHost) alerts() (alerts []apitype.Alert) {
 	keeper := v.keeper.Load()
 	if keeper == nil {
@@ -136,6 +136,9 @@ func (v *valueHost) alerts() (alerts []apitype.Alert) {
 	}
 	if uncleared := keeper.Uncleared(); len(uncleared) > 0 {
 		alerts = append(alerts, alert.Uncleared(v.node.key, uncleared, v.IsRevoked(v.node.key)))
+	}
+	if uncarried := keeper.Uncarried(); len(uncarried) > 0 {
+		alerts = append(alerts, alert.Uncarried(v.node.key, uncarried))
 	}
 	return alerts
 }

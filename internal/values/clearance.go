@@ -91,6 +91,31 @@ func (k *Keeper) Uncleared() map[string]int {
 	return byGroup
 }
 
+// Uncarried counts, by group, the device's own confidential values that are unshared, and that no linked member may read.
+// It counts none while no member is linked, since every value then waits alike.
+func (k *Keeper) Uncarried() map[string]int {
+	var members []*Peer
+	for _, s := range *k.sessions.Load() {
+		if peer := s.peer.Load(); peer.isMember() {
+			members = append(members, peer)
+		}
+	}
+	if len(members) == 0 {
+		return nil
+	}
+	byGroup := map[string]int{}
+	for h, e := range k.vault.Unshared() {
+		if !h.IsConfidential() || e.Author != k.self {
+			continue
+		}
+		mayCarry := func(p *Peer) bool { return p.mayHave(h, e.Group) }
+		if _, isNamed := k.naming(h); isNamed && !slices.ContainsFunc(members, mayCarry) {
+			byGroup[e.Group]++
+		}
+	}
+	return byGroup
+}
+
 // refuseConfidential goes by all that the file's reader could be given, since a file's values are chosen only after its operations.
 func (k *Keeper) refuseConfidential(x Export) error {
 	if x.IsConfidential {

@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -157,6 +158,42 @@ func TestALastCopyOutlastsItsHoldersRole(t *testing.T) {
 		t.Fatalf("the last copy's release gives %+v", done)
 	}
 	c.appoint(author, "intern", "north").expect(handle, scan)
+}
+
+// The two interns are like phones behind NAT: each reaches only a hub, which lacks their role.
+func TestAnAuthorIsToldIfNoPeerMayCarryItsValue(t *testing.T) {
+	fakeclock.Test(t, testAnAuthorIsToldIfNoPeerMayCarryItsValue)
+}
+
+func testAnAuthorIsToldIfNoPeerMayCarryItsValue(t *testing.T) {
+	c := newCampWith(t, tidewatch.ValueOptions{}, clinic+notices)
+	carrier := c.enrol("*", 0)
+	author, reader := c.appoint(c.enrol("north", 0), "intern", "north"), c.appoint(c.enrol("north", 0), "intern", "north")
+	c.settle(carrier)
+	must(0, c.hub.Close())
+	for _, phone := range []*device{author, reader} {
+		phone.restart(tidewatch.Options{Peers: must(carrier.Status()).Addrs})
+		c.eventually("the phone is synced", func() bool { return must(phone.Status()).Synced })
+	}
+	handle := author.chart("ana", []byte(diagnosis))
+	reader.awaitValue(author.admit("north", "ben", []byte("marker")))
+	c.eventually("only the confidential value is unshared", func() bool { return author.values().Unshared == 1 })
+	if info := must(author.ValueInfo(t.Context(), handle)); info.Shared || reader.has(handle) {
+		t.Errorf("the author says %+v, and the other phone has the value: %v", info, reader.has(handle))
+	}
+	c.eventually("the author has the alert", func() bool {
+		return strings.Contains(author.alert("confidential_values"), `1 of the group "north"`)
+	})
+
+	must(0, author.Pause())
+	c.eventually("a device with no link has no such alert", func() bool { return author.alert("confidential_values") == "" })
+	must(0, author.Resume())
+
+	c.hub.restart(tidewatch.Options{Offline: true})
+	must(c.hub.Grant(t.Context(), tidewatch.Grant{Key: carrier.Key(), Role: "intern", Scope: "*"}))
+	acceptance.Carry(t, c.hub.DB, carrier.DB)
+	reader.expect(handle, []byte(diagnosis))
+	c.eventually("the alert has ended", func() bool { return author.values().Unshared == 0 && author.alert("confidential_values") == "" })
 }
 
 func TestAFileHasConfidentialValuesOnlyAtItsOwnersWord(t *testing.T) {
