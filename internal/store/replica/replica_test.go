@@ -414,6 +414,28 @@ func TestVerifyFindsAWrongVerdict(t *testing.T) {
 	}
 }
 
+// The repair that follows replays the log too, and so does the next verification.
+func TestVerifyFindsDamagedTablesWithoutReplayingTheLog(t *testing.T) {
+	d := foundDevice(t)
+	d.exec(`INSERT INTO stock VALUES ('north', 'decaying', 1)`)
+	must(0, errors.Join(d.Checkpoint()(), d.Close()))
+	file := must(disk.ReadFile(d.fs, "tables.db"))
+	for at := range file {
+		if bytes.HasPrefix(file[at:], []byte("decaying")) {
+			d.fs.Flip("tables.db", int64(at), 0)
+		}
+	}
+	d = openDevice(t, d.fs, founder)
+	defer d.Close()
+	scratch := disktest.New()
+	if report, err := d.latest.Verify(t.Context(), scratch, NewMeter(time.Now, nil)); report.OK || !IsDamage(err) {
+		t.Fatalf("%+v, %v", report, err)
+	}
+	if scratch.Calls() > 0 {
+		t.Error("the log was replayed")
+	}
+}
+
 // No one operation is large, but together they would make a row that SQLite cannot hold.
 func TestARowCannotOutgrowTheTables(t *testing.T) {
 	text := "CREATE TABLE wide (id TEXT PRIMARY KEY"

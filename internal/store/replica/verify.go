@@ -39,6 +39,10 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 			return cmp.Or(err, ctx.Err())
 		}
 	}
+	// The replay takes far longer than the audit, and would be wasted on tables that have to be rebuilt.
+	if err := s.state.Audit(ctx); err != nil {
+		return err
+	}
 	witness, err := openLedger(scratch, op.GenerateSigner(), Options{DB: s.log.DB()})
 	if err != nil {
 		return err
@@ -58,7 +62,7 @@ func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, re
 	if report.Recomputed != report.StateHash {
 		return fmt.Errorf("%w: the state hash is not the one that the log gives", tables.ErrDamaged)
 	}
-	return s.state.Audit(ctx)
+	return nil
 }
 
 // replay runs four stages at once: reading, checking signatures, judging and folding.
