@@ -42,3 +42,19 @@ The gap of the last Sync was [narrowed](bugs/fixed/decayed-last-sync-dropped.md)
 **Checked by** crashing before every write, fsync and rename (also during recovery and salvage), failing each of
 those calls in turn, and flipping bits in every file. Of 18 planted bugs, 17 failed a test at once. The
 other, a slice shared across a rollback, has its own test now.
+
+## How long a repair of the tables takes
+
+The outside check allows 60 s for finding damaged tables, rebuilding them, and verifying again. On a loaded machine, with a large table, that was missed four times.
+Nothing in it waits but the second between two restarts: a verification of 12,354 operations and 93 MB of tables took 6.6 s, used as much processor time, and spent 0.1 s in fsyncs.
+So the time is that of folding the log, and a replica with a quarter of a core takes four times as long.
+
+But the log was folded three times. `verify` replayed it first, and read the tables' pages only afterwards. It now audits the tables first, so damage ends it before the replay.
+
+| on that folder, with 15 bits flipped in `tables.db` | processor time of the two runs of `tidewatch verify`, with the rebuild, in three alternating tries |
+| --- | --- |
+| the replay first | 18.2, 17.1 and 16.3 s |
+| the audit first | 12.6, 10.7 and 11.1 s |
+
+The folder came from the check's `run -replicas 2 -stock 2000`. A sound folder takes as long as before. A report of damaged pages no longer has a `recomputed` hash.
+A replica that gets under a fifth of a core would still miss the 60 s with a table of that size.
