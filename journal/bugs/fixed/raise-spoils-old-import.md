@@ -21,4 +21,4 @@ A user would have met two things:
 **Test.** Without the fix, `TestAnOldFileFillsAGroupThatIsEmpty` gets the check's refusal, and is never synced. `TestAnOldFileFinishesItsOwnImportThatWasCutShort` fails with "it does not answer".
 `TestAnOldFileThatLacksOneOperationFinishesNoImport` sees that the raise is not counted twice.
 
-**What it hid.** The check's liars wait for a synced replica. So with `-groups -rules 1` and no released build, they had made no attack, and the run had not said so.
+**What it hid.** The check's liars wait for a synced replica. So with `-groups -rules 1` and no released build, they had made no attack, and the run had not said so. The check now fails such a run.
