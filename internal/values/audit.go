@@ -135,6 +135,14 @@ func (s *session) sendAudit() {
 	a.overdue = time.After(auditPatience)
 }
 
+// renumberAudit repeats the open question, if any, so that no answer counts which the peer may have made up before now.
+func (s *session) renumberAudit() {
+	if a := &s.audit; len(a.asked) > 0 {
+		a.number++
+		s.sendAudit()
+	}
+}
+
 func (s *session) hearAudit(m message) {
 	k, a := s.keeper, &s.audit
 	if len(a.asked) == 0 || m.number != a.number || len(m.data) != len(a.asked) {

@@ -107,6 +107,11 @@ func (k *Keeper) Leave(ctx context.Context, t Terms) (left int, stay func(), err
 	stay = func() {
 		k.released.Store(nil)
 		k.releasing.Release(1)
+		for _, s := range *k.sessions.Load() {
+			if slices.Contains(t.Keepers, s.peer.Load().Key) {
+				s.send(message{kind: kindOpen}) // A keeper that has taken back its own values then asks about them again.
+			}
+		}
 	}
 	unconfirmed, err := k.handOver(ctx, slices.Collect(maps.Keys(k.vault.Entries())), t, nil)
 	if err != nil {

@@ -264,6 +264,15 @@ func (s *story) isKeptBesides(d *device, h value.Handle) bool {
 	})
 }
 
+// isHandedOn reports whether the keeper of a device's value has been wiped, and a third device has a lasting copy.
+// That device may have a cache, and so not say that it keeps the value. The author cannot tell a wiped keeper from one that is away.
+func (s *story) isHandedOn(d *device, h value.Handle) bool {
+	own, _ := d.vault.Entry(h)
+	isKeeper := func(other *device) bool { return other.self == own.Keeper }
+	hasCopy := func(other *device) bool { return other != d && other.hasLasting(h) }
+	return own.Keeper != op.Key{} && !slices.ContainsFunc(s.devices, isKeeper) && slices.ContainsFunc(s.devices, hasCopy)
+}
+
 func (s *story) retire(i int) {
 	d := s.devices[i]
 	for _, peer := range s.devices {
@@ -274,7 +283,7 @@ func (s *story) retire(i int) {
 		return
 	}
 	for n, v := range s.shots {
-		if !d.vault.Has(v.handle) || s.isKeptBesides(d, v.handle) {
+		if !d.vault.Has(v.handle) || s.isKeptBesides(d, v.handle) || s.isHandedOn(d, v.handle) {
 			continue
 		}
 		if v.author.self == d.self && v.isNamed && !v.mayBeGone {

@@ -104,6 +104,9 @@ type session struct {
 	served atomic.Int64
 	// refused has the whole values that the peer has asked for and not got. Only answer uses it.
 	refused map[value.Handle]bool
+	// handedBack has the device's own values that the peer has handed back, and has not asked for since.
+	// An announcement of such a value may be older than the offer, and so does not count. Only answer uses it.
+	handedBack map[value.Handle]bool
 
 	// queue has the values to ask the peer for. Keeper.mu guards it, and words.
 	queue queue
@@ -124,7 +127,7 @@ func (k *Keeper) reviewPeers(ctx context.Context, running *sync.WaitGroup) {
 				keeper: k, link: p.Link, inbox: make(chan message, inboxMessages), replies: make(chan reply, mostRequests),
 				reminded: make(chan struct{}, 1), opened: make(chan struct{}), words: map[value.Handle]word{}, refused: map[value.Handle]bool{},
 				queue: newQueue(), began: time.Now(), audits: make(chan inspection, 1), offers: make(chan inspection, 1),
-				inspected: make(chan inspection), offering: newOffering(),
+				inspected: make(chan inspection), offering: newOffering(), handedBack: map[value.Handle]bool{},
 			}
 			s.life, s.end = context.WithCancel(ctx)
 		}

@@ -2,16 +2,19 @@ package values
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/store/vault"
 )
 
 // This file keeps track of which of the device's own values a peer keeps. Nothing here lets a copy go.
 //
-// A value is shared from when a peer says that it keeps the value, until that keeper says otherwise, is revoked or loses the value's role.
+// A value is shared from when a peer says that it keeps the value, until that keeper says otherwise, is revoked or loses the value's role,
+// or until any peer hands the value back.
 // While a linked peer awaits a value that no linked peer keeps, the value counts as unshared too, since its keeper may be gone for good.
 
 // isSaid reports whether a linked member has given a word. The caller holds k.mu.
@@ -59,7 +62,7 @@ func (s *session) hearHave(m message, isReadable bool) {
 	defer s.keeper.mu.Unlock()
 	if m.number == mayEvict {
 		s.hear(m.handle, declines)
-	} else if isReadable {
+	} else if isReadable && !s.handedBack[m.handle] {
 		s.hear(m.handle, keeps)
 	}
 }
@@ -68,8 +71,45 @@ func (s *session) hearHave(m message, isReadable bool) {
 func (s *session) hearRequest(h value.Handle) {
 	s.keeper.mu.Lock()
 	defer s.keeper.mu.Unlock()
+	if s.peer.Load().isMember() {
+		delete(s.handedBack, h)
+	}
 	if e, _ := s.keeper.vault.Entry(h); s.words[h] == keeps || e.Keeper == s.peer.Load().Key {
 		s.hear(h, awaits)
+	}
+}
+
+// takeBack comes before the answer that lets the peer delete its copies of some values. Those of the device's own are unshared until a peer
+// vouches anew. That holds whoever their keeper is, since the keeper may have handed its copies to this peer. Only the session's answer calls takeBack.
+func (s *session) takeBack(confirmed []value.Handle) {
+	k, isMember := s.keeper, s.currentPeer().isMember()
+	var relabelled []value.Handle
+	k.mu.Lock()
+	for _, h := range confirmed {
+		e, _ := k.vault.Entry(h)
+		isRepeat := !isMember && s.handedBack[h] // A former member gets no new copy, and must not keep a value unshared.
+		if e.Author != k.self || isRepeat {
+			continue
+		}
+		s.handedBack[h] = true
+		if e.IsShared {
+			k.setKeeper(h, op.Key{})
+			relabelled = append(relabelled, h)
+		}
+	}
+	k.mu.Unlock()
+	s.renumberAudit()
+	if len(relabelled) > 0 { // No later audit could correct a label that names a keeper who has gone.
+		k.helpers.Go(func() { k.syncLabels(relabelled) })
+	}
+}
+
+func (k *Keeper) syncLabels(handles []value.Handle) {
+	for _, h := range handles {
+		if err := k.vault.SyncLabel(h); err != nil && !errors.Is(err, vault.ErrAbsent) {
+			k.logger.Warn("cannot save that a value is unshared", "error", err)
+			return
+		}
 	}
 }
 

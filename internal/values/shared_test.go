@@ -2,6 +2,7 @@ package values
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -189,4 +190,97 @@ func TestALeaverDoesNotGoByAnOldWordThatAValueIsUnnamed(t *testing.T) {
 			t.Error("the leaver keeps the value of a deleted row")
 		}
 	})
+}
+
+// goAway has a device hand its values to a keeper, and be wiped.
+func (n *network) goAway(d, keeper *device, otherPeers ...*device) {
+	n.t.Helper()
+	if left, _, err := d.Leave(n.t.Context(), trusting(keeper)); must(left, err) != 0 {
+		n.t.Fatal("the device may not go")
+	}
+	n.restart(d, disktest.New(), append(otherPeers, keeper)...).stop()
+}
+
+func TestAValueIsUnsharedOnceItsKeeperHasHandedItBack(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, h := n.share()
+		must(0, must(author.disk.Open(nameOf(h))).Sync()) // So the label that names the keeper would outlast a power cut.
+		n.goAway(hub, author)
+		author.expectUnshared(1)
+
+		time.Sleep(time.Second)
+		author = n.restart(author, author.disk.Crash(nil))
+		author.expectUnshared(1)
+		n.connect(author, n.add(), nil)
+		time.Sleep(time.Minute)
+		author.expectUnshared(0)
+	})
+}
+
+func TestAValueIsUnsharedOnceItHasComeBackByWayOfAThirdDevice(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		inNetwork(t, func(t *testing.T, n *network) {
+			author, hub, _ := n.share()
+			third := n.add()
+			n.connect(hub, third, nil)
+			n.goAway(hub, third, author)
+			if isRevoked {
+				n.revoked.Store(third.self, true)
+			}
+			n.connect(third, author, nil)
+			n.goAway(third, author)
+			author.expectUnshared(1)
+		})
+	}
+}
+
+func TestAValueThatIsHandedBackStaysSharedThroughAnotherKeeper(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, _ := n.share()
+		n.connect(author, n.add(), nil)
+		time.Sleep(time.Minute)
+		n.goAway(hub, author)
+		time.Sleep(2 * time.Second)
+		author.expectUnshared(0)
+	})
+}
+
+func TestAValueIsSharedAgainOnceItsKeeperStays(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, _ := n.share()
+		_, stay, err := hub.Leave(t.Context(), trusting(author))
+		must(0, err)
+		time.Sleep(2 * time.Second)
+		author.expectUnshared(1)
+		stay()
+		time.Sleep(2 * time.Second)
+		author.expectUnshared(0)
+	})
+}
+
+// The keeper has made up its word before it began to leave, and sends that only after its offer.
+func TestAWordThatAnOfferHasOvertakenDoesNotCount(t *testing.T) {
+	for _, late := range []kind{kindHave, kindAudited} {
+		inNetwork(t, func(t *testing.T, n *network) {
+			author, hub := n.add(), n.add()
+			author.addPhoto()
+			var held atomic.Pointer[message]
+			uplink := n.connect(hub, author, func(m *message) bool {
+				saysKeeps := m.kind == kindHave && m.number != mayEvict || m.kind == kindAudited && word(m.data[0]&wordBits) == keeps
+				if saysKeeps && m.kind == late {
+					held.Store(new(*m))
+				}
+				return !saysKeeps && (m.kind != kindAudited || held.Load() == nil)
+			})
+			for held.Load() == nil {
+				time.Sleep(time.Second)
+			}
+			if left, _, err := hub.Leave(t.Context(), trusting(author)); must(left, err) != 0 {
+				t.Fatal("the hub may not go")
+			}
+			uplink.transit <- reply{*held.Load(), time.Now()}
+			time.Sleep(time.Second)
+			author.expectUnshared(1)
+		})
+	}
 }

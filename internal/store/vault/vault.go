@@ -272,6 +272,9 @@ func (v *Vault) Relabel(h value.Handle, label Label) error {
 	})
 }
 
+// SyncLabel makes a whole value's label durable.
+func (v *Vault) SyncLabel(h value.Handle) error { return v.withWhole(h, disk.File.Sync) }
+
 // withWhole calls use with a whole value's file. If use finds damage, the file becomes a part again.
 func (v *Vault) withWhole(h value.Handle, use func(disk.File) error) error {
 	err := ErrAbsent

@@ -1185,3 +1185,4 @@ A † marks a fix that has had no independent check yet.
 - [waiting-peer-prolongs-restore](waiting-peer-prolongs-restore.md): while a member is away, a peer's bare word that it waits prolongs a restore
 - [commands-without-serve-do-not-wait](commands-without-serve-do-not-wait.md) †: with no serve running, `call`, `appoint` and `--to NAME` failed at once
 - [raise-spoils-old-import](raise-spoils-old-import.md): the standard raise kept a file of the first release from counting as whole, so a restore could wait for ever †
+- [handed-back-value-counts-as-shared](handed-back-value-counts-as-shared.md): an author took its value for shared after the only keeper had handed it back and gone †
