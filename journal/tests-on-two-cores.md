@@ -48,13 +48,13 @@ the 8 random seeds of `TestChaos`, and 171 of the 3,200 cuts of `TestAFirstOpeni
 
 ## As last measured
 
-These are the README's two commands at 369cd44b, in a fresh clone, as root, under `taskset` with four cores, with an empty build cache and the modules already downloaded. Both passed.
-The machine's load was about 250, and other work shared those four cores, so the run cannot tell how much of the growth is in the tests themselves.
+These are the README's two commands, one after the other, in a fresh clone, as root, under `taskset` with four cores, with an empty build cache and the modules already downloaded. All passed.
+Other work shared those four cores. The processor time has doubled since the runs above, and hardly changed with the load. Which tests account for that was not measured.
 
-| | time | processor |
-| --- | --- | --- |
-| `go test ./internal/core/merge` | 22 s | 50 s |
-| then `go test -timeout 30m work` | 18 min 59 s | 3,230 s |
+| | the machine's load | `go test ./internal/core/merge` | `go test -timeout 30m work` | its processor time |
+| --- | --- | --- | --- | --- |
+| 369cd44b | about 250 | 22 s | 18 min 59 s | 3,230 s |
+| 6e6fc517 | about 130 | 18 s | 15 min 35 s | 3,118 s |
 
 ## Wrong guesses, and what is left
 
