@@ -25,9 +25,34 @@ Only the last was built. The other prices are reasoned.
 
 A short name is stored as an id whose first 16 bytes are zero, so the floor's encoding and its bounds are as they were. A member's later names push out its earlier ones, which they descend from.
 
+## What it costs
+
+Nothing that shows. These are three runs each, alternately, on 32 quiet cores, and all were `ok`. Neither benchmark has a long backlog, so they do not time `Heads` under overload.
+
+    tidewatch-lab bench field --nodes 20 --history 5000 --seconds 12 --seed 1 --count-synced
+    tidewatch-lab bench hubs --cores 2 --history 2000 --seconds 12 --seed 1
+
+| | before, 6e6fc517 | after, 3260d36c |
+| --- | --- | --- |
+| field: µs an operation | 157, 157, 151 | 154, 155, 154 |
+| field: bytes an operation | 493, 489, 488 | 490, 489, 490 |
+| field: p99, ms | 465, 449, 449 | 461, 497, 461 |
+| field: how often `synced` | 100% | 100% |
+| hubs, with 2,000 phones: cores | 0.75, 0.67, 0.68 | 0.70, 0.65, 0.66 |
+| hubs: Mbit/s out | 102.5, 102.0, 101.7 | 102.2, 101.5, 101.7 |
+| hubs: p99, ms | 619, 472, 522 | 571, 447, 465 |
+
+One of four hubs lost power under 20 members behind NAT, at 300 writes a second. The members said `synced` 100% of the time, to the nearest point, at 369cd44b and at 813018e6. That is one run each, on a busy machine.
+
+    tidewatch-lab bench field --schema groups --nodes 24 --hubs 4 --dying-hubs 1 --unreachable 100 --discovery --phones 50 \
+        --liars 0 --rate 300 --seconds 45 --history 2000 --seed 1 --count-synced
+
+The price is in the promise itself. A phone that lists a write and vanishes, before anyone has fetched it, keeps its group unsynced on that hub until the phone is back.
+
 ## What a short name cannot do
 
 - **It cannot be sought.** An id whose operation is cancelled is fetched and judged. A name is dropped if its author is known to be revoked, and the log has all that the revocation's marks keep. If the operation was cancelled otherwise, or its chain is unknown here, the doubt stays until the source is met again or revoked.
+- **It is not exact.** If the writer's key has forked, and neither end knows that, the other branch's operation passes for it. A dropped name of a revoked key also takes along any live ancestors that were only counted.
 - **It is not passed on.** A newcomer that is filled by a lagging replica no longer takes over that replica's backlog as a doubt, unless a statement had named it.
 - **It does not say its partition** if its chain is new here. It then counts in each group that the two ends share, or in the root if they share all or none.
 

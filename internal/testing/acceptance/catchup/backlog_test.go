@@ -121,7 +121,7 @@ func testABacklogByARevokedKey(t *testing.T, isKept bool) {
 	}
 	phone := c.Open(phoneDir, tidewatch.Options{Peers: []string{SlowLink(t, must(source.Status()).Addrs[0], 20_000)}})
 	Eventually(t, "the phone is synced", func() bool { return must(phone.Status()).Synced })
-	for i := range 5 {
+	for i := range 40 { // No buffer on the way holds so many.
 		must(clerk.Exec(t.Context(), `INSERT INTO tasks VALUES ('south', ?, ?)`, 1+i, Noise(100_000)))
 	}
 	Carry(t, clerk, source)
