@@ -3,9 +3,28 @@
 The aim is half of the cost of 4376b9f1. Each build ran with its own lab, alternately, three times, on a virtual machine of 32 cores that ran nothing else. Every run was `ok`, unless it says otherwise.
 The figures are medians, with the worst run in brackets. The newer lab's operations name lives, so they are a little more work.
 
-## The last comparison, from d1b82ab3 to 24fb7ae7
+## caf34bae against 369cd44b
 
-[The benchmarks](../docs/benchmarks.md#results) have its figures. Every run of the newer build that ended was `ok`, but for the surge. Two of the release's did not converge in time.
+Here the old build is caf34bae. The two ran in turn, three times each, and the machine's host was busy.
+
+| | caf34bae | 369cd44b |
+| --- | --- | --- |
+| `field --nodes 100`: p99, ms | 1,085, 3,071 and 1,352 | 604, 1,199 and 712 |
+| a commit's p99, ms | 164, 504 and 509 | 156, 324 and 228 |
+| bytes an operation | 836, 627 and 703 | 609, 640 and 601 |
+| `crowd`: µs an operation | 110, 151 and 142 | 205, 150 and 144 |
+
+`hostile`, `thief`, `equivocate`, `storm` and `rejoin` ran side by side, and were all `ok`, with median delays no worse. `rejoin` took 8.8 s against 10.1.
+Three medians are worse: a thief grew a folder by 37 MB against 28, `hostile` grew memory by 54 MB against 46, and `storm`'s longest write took 189 ms against 127.
+
+The rows of `thief`, `hostile`, `backlog` and `rejoin --missing 10` in the benchmarks are from four runs at a time, on 8 cores each. The host was starving the machine during the first of their three rounds, which gave nearly every worst figure.
+
+**A batch that was thrown away.** `equivocate` was put on 8 cores too, by mistake: it has 100 replicas. Its calm p99 was 1 to 21 s, and all six runs with nested forks ran out of time before they had converged.
+The runs beside it shared its disk, so that a join made 13,000 to 32,000 operations a second, and one restart took 44 s. None of these is published.
+
+## From d1b82ab3 to 24fb7ae7
+
+The benchmarks had its figures, and those that were replaced are in [figures/d1b82ab3](figures/d1b82ab3/). Every run of the newer build that ended was `ok`, but for the surge. Two of the release's did not converge in time.
 
 The machine was to be had for under two hours, so several runs are shorter than their defaults, light ones ran side by side, and a join took a million operations and not twelve.
 The release ran once in `overload` and in the stall, both times on a starved host, so those two say little about it. Its lab was given one more line, which reports the phones' bytes.
