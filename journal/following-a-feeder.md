@@ -99,6 +99,7 @@ So does an honest crowd under fewer than eight coordinators. A liar that deliver
 
 **A failed save** paged the whole backlog in, which could take 1 GB. Beyond 32,768 operations it now stays in its file, and is checked and saved again in slices of 8,192. On a full disk that file then keeps its room.
 
-## A test that has gone slack
+## A test that had gone slack
 
-With `-switch-off`, `TestAReplicaThatIsBehindRelaysOnlyToItsDependents` passes even without `isNeglected`, with or without a feeder. We guess that routes now spare a late replica those pushes. The test needs a tighter case.
+With `-switch-off`, `TestAReplicaThatIsBehindRelaysOnlyToItsDependents` passed even without `isNeglected`: 3,141 pushes against 2,934. Its replica is seldom the nearest way to a writer, so routes spare it those pushes anyway.
+A new test links the replica to every writer. It pushes nothing there, and 1,969 records without the mechanism.

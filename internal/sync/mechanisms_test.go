@@ -166,7 +166,7 @@ var mechanisms = []mechanism{
 		"fetch/choke.go", "case line.Narrow:", "case false:"},
 	{"so does a replica whose processor is short", "engine", "TestAStrainedReplicaReadsFewListsButThoseOfItsDependents",
 		"engine/choke.go", "Strained: e.strain == Behind", "Strained: false"},
-	{"a replica that is behind relays nothing unasked", "engine", "TestAReplicaThatIsBehindRelaysOnlyToItsDependents",
+	{"a replica that is behind relays nothing unasked", "engine", "TestAReplicaThatIsBehindLeavesRelayingToOthersThoughItIsNearest",
 		"engine/serve.go", " || l.isNeglected(),", ","},
 	{"one that is short takes few copies", "engine", "TestAShortReplicaTakesOneCopyFromOnePeerUntilItHasTimeAgain",
 		"engine/choke.go", "Short: e.isShort()", "Short: false"},

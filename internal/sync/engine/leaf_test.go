@@ -226,6 +226,34 @@ func TestAReplicaThatIsBehindRelaysOnlyToItsDependents(t *testing.T) {
 	atMost(t, "pushes", pushes, mostNeglectfulPushes)
 }
 
+// The replica is linked to every writer, so it is the peers' nearest way to those, and they ask it for much.
+func TestAReplicaThatIsBehindLeavesRelayingToOthersThoughItIsNearest(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	const rate, length = 300, 3 * time.Second
+	pushes := func(strain engine.Strain) int {
+		net := syncnet.New(t, simnet.FieldPath)
+		busy, linked, between, writers := net.Add(), add(net, 4), add(net, 4), add(net, 3)
+		busy.Engine.SetStrain(strain)
+		refuseToFeed(slices.Concat(linked, writers))
+		net.Link(busy, slices.Concat(linked, writers)...)
+		for _, relay := range between {
+			net.Link(relay, slices.Concat(linked, writers)...)
+		}
+		net.Run(time.Second)
+		net.Poisson(rate, net.Now().Add(3*length), func() { writers[net.Rand.IntN(len(writers))].Write() })
+		net.Run(2 * length)
+		before := busy.Metric("pushed")
+		net.Run(length)
+		return busy.Metric("pushed") - before
+	}
+	short := pushes(engine.Short)
+	if short < rate*int(length/time.Second) {
+		t.Errorf("a replica that keeps up has pushed only %d records", short)
+	}
+	atMost(t, "pushes", pushes(engine.Behind), short/10)
+}
+
 func TestAReplicaThatIsBehindRelaysNoMoreIfItHasAFeeder(t *testing.T) {
 	_, pushes, _ := runStrained(t, engine.Behind, true)
 	atMost(t, "pushes", pushes, mostNeglectfulPushes)
