@@ -30,6 +30,7 @@ type Pacer struct {
 	// The replica counts as short, and as behind, until these times.
 	shortEnds, behindEnds time.Time
 	shortMemory           time.Duration // how long being short outlasts its signs
+	tightAt               time.Time     // when steps last took more than roomyShare of the time
 	saturation            saturation
 }
 
@@ -69,6 +70,9 @@ const (
 	strainMemory = 5 * time.Second
 	// longestStrainMemory is the same for a replica that is short again whenever that time has passed.
 	longestStrainMemory = 80 * time.Second
+	// Being short saves a quarter of the work, so a replica whose steps have taken under roomyShare of
+	// the time for roomyTime has room without that. Its host has given the processor back.
+	roomyShare, roomyTime = 0.3, 2 * time.Second
 )
 
 // GaveWay leaves a wait for local writes out of the step in progress.
@@ -130,6 +134,12 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 			p.beginSpell(now)
 		}
 		p.shortEnds = now.Add(p.shortMemory)
+	}
+	if max(p.share, p.saturation.load) > roomyShare {
+		p.tightAt = now
+	}
+	if hasRoom := now.Sub(p.tightAt) > roomyTime; hasRoom && now.Before(p.shortEnds) {
+		p.shortEnds = now
 	}
 	switch {
 	case now.Before(p.behindEnds):

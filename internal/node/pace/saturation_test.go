@@ -29,26 +29,37 @@ func TestAReplicaWhoseStepsAllWorkThroughABacklogIsShortUntilItHasRoom(t *testin
 	}
 }
 
-func TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger(t *testing.T) {
+// spell makes the replica short, and returns how long it stays so while its steps take that part of the time.
+func (r *replica) spell(load float64) time.Duration {
 	const gap = 100 * time.Millisecond
-	var p Pacer
-	now := time.Unix(1, 0)
 	step := func(load float64) engine.Strain {
-		now = now.Add(gap)
-		p.NoteLoad(now.Add(-scale(gap, load)), now)
-		return p.Strain(now, false)
+		r.now = r.now.Add(gap)
+		r.NoteLoad(r.now.Add(-scale(gap, load)), r.now)
+		return r.Strain(r.now, false)
 	}
-	spell := func() time.Duration {
-		for step(1) == engine.Easy {
-		}
-		began := now
-		for step(0) != engine.Easy {
-		}
-		return now.Sub(began)
+	for step(1) == engine.Easy {
 	}
-	first, second := spell(), spell()
-	now = now.Add(time.Minute)
-	if later := spell(); second < 3*first || later > 2*first {
+	began := r.now
+	for step(load) != engine.Easy {
+	}
+	return r.now.Sub(began)
+}
+
+func TestAReplicaThatHasRoomAgainIsSoonEasyHoweverOftenItWasShort(t *testing.T) {
+	r := replica{now: time.Unix(1, 0)}
+	for range 4 {
+		if took := r.spell(0.2); took > strainMemory {
+			t.Fatalf("it was short for %v", took)
+		}
+	}
+}
+
+func TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger(t *testing.T) {
+	const relieved = (roomyShare + relievedBelow) / 2
+	r := replica{now: time.Unix(1, 0)}
+	first, second := r.spell(relieved), r.spell(relieved)
+	r.now = r.now.Add(time.Minute)
+	if later := r.spell(relieved); second < 3*first || later > 2*first {
 		t.Errorf("it was short for %v, then at once for %v, and a minute later for %v", first, second, later)
 	}
 }
