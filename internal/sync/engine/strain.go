@@ -25,7 +25,12 @@ const (
 func (e *Engine) SetStrain(strain Strain) { e.strain = strain }
 
 // SetSaturated says whether the processor is scarcer than the line. A replica may be Behind because of either.
-func (e *Engine) SetSaturated(isSaturated bool) { e.reader.IsSaturated = isSaturated }
+// A saturated replica must not take its late receipts for a full line, since a thrifty one has no feeder, and pulls
+// everything. A hub can fill both its line and its processor.
+func (e *Engine) SetSaturated(isSaturated bool) {
+	e.reader.IsSaturated = isSaturated
+	e.uplink.IsStarved = isSaturated && len(e.links) <= limit.StepLinks
+}
 
 // SetStepDelay says how much longer than usual an answer takes because of slow steps, at both ends of a link. On a crowded
 // machine every link would otherwise seem to have a queue, and be pushed less, so that half of the operations were pulled.

@@ -31,6 +31,8 @@ type Uplink struct {
 	// Interleaved is set by the owner while this replica and its peers are behind each other for want of processor time.
 	// Receipts are then late whatever the line can carry.
 	Interleaved bool
+	// IsStarved is set by the owner while the processor is what makes receipts late, and not the line.
+	IsStarved bool
 	// StepDelay is how much later than usual a receipt comes because steps are slow, which shows no queue on its link.
 	StepDelay time.Duration
 
@@ -197,7 +199,7 @@ func (u *Uplink) IsBroad(now time.Time) bool {
 // link has been prompt for a while. Most of a fast device's peers may be phones with queues of their own.
 func (u *Uplink) watchQueue(now time.Time) {
 	const witnesses = 3
-	if now.Sub(u.watchedAt) > limit.UplinkQueue { // the processor may be what made them late
+	if now.Sub(u.watchedAt) > limit.UplinkQueue || u.IsStarved { // the processor may be what made them late
 		u.lateSince = time.Time{}
 	}
 	u.watchedAt = now

@@ -193,6 +193,17 @@ func TestALineThatReceivesMuchIsNotNarrow(t *testing.T) {
 	}
 }
 
+func TestAStarvedDeviceDoesNotBlameItsLine(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		l := newLine(90_000, 20)
+		l.live, l.IsStarved = true, isStarved
+		l.run(10*time.Second, 25_000)
+		if isSparing := l.Thrifty(l.now) || l.Narrow(l.now); isSparing == isStarved {
+			t.Errorf("starved: %t; it spares its line: %t", isStarved, isSparing)
+		}
+	}
+}
+
 func TestSuspectsTogetherGetTheTurnsOfOneReader(t *testing.T) {
 	const rate, seconds = 90_000, 60
 	l := newLine(rate, 10)
