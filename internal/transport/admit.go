@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -68,7 +67,7 @@ func (m *Mesh) supersedes(fresh, old *Link) bool {
 
 // open makes a link of p and starts it. If that fails, p is the caller's to close.
 func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
-	l := &Link{mesh: m, ticks: rand.IntN(restartTicks), pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
+	l := &Link{mesh: m, pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
 	l.piped, l.endPiped = context.WithCancel(context.Background())
 	l.stranger.Store(!m.isMember(p.peer))
 	var rule admission

@@ -31,14 +31,6 @@ const (
 	lingerTime = time.Second
 )
 
-// Every so many ticks, congestion control starts afresh on a link that has sent between
-// idleBytes and quietBytes since the last time.
-const (
-	restartTicks = 4
-	idleBytes    = 1 << 10
-	quietBytes   = 4 << 20
-)
-
 var (
 	errQueueFull = errors.New("the peer does not read what it is sent")
 	errSilent    = errors.New("the peer has gone silent")
@@ -75,12 +67,9 @@ type Link struct {
 	meter      meter
 	packer     packer
 	unpacker   unpacker
+	restarts   restarts
 	heartbeat
 	exchangeState
-
-	// The tick owns these.
-	ticks        int
-	outAtRestart uint64
 
 	// Hold and Collect own these.
 	held     bool
@@ -162,7 +151,10 @@ func (l *Link) SendCopy(frame []byte) {
 }
 
 // SendValues sends a message of less than limit.NoteBytes to the peer's Config.Values.
-func (l *Link) SendValues(message []byte) { l.sendNote(append([]byte{noteValues}, message...)) }
+func (l *Link) SendValues(message []byte) {
+	l.restarts.noteBulk()
+	l.sendNote(append([]byte{noteValues}, message...))
+}
 
 func (l *Link) sendNote(note []byte) { l.send(message{body: note, isNote: true}, false) }
 
@@ -364,12 +356,7 @@ func (l *Link) tick() {
 	if l.packer.isIdle() {
 		l.send(message{mayPack: true}, false)
 	}
-	l.ticks++
-	if l.ticks%restartTicks == 0 && l.pipe.socket != nil {
-		out := l.out.Load()
-		if sent := out - l.outAtRestart; sent > idleBytes && sent < quietBytes && l.Queued() == 0 {
-			l.mesh.tuning.RestartCongestion(l.pipe.socket)
-		}
-		l.outAtRestart = out
+	if l.restarts.isDue(l.out.Load(), l.Queued()) && l.pipe.socket != nil {
+		l.mesh.tuning.RestartCongestion(l.pipe.socket)
 	}
 }

@@ -57,6 +57,7 @@ var spareCompressors = sync.Pool{New: func() any {
 // SendBacklog is SendCopy for a frame that may be packed. The link's own writer does that work.
 func (l *Link) SendBacklog(frame []byte) {
 	if len(frame) > 0 {
+		l.restarts.noteBulk()
 		isWorthIt := len(frame) >= leastPackedBytes && len(frame) <= mostPackedBytes
 		l.send(message{body: frame, mayPack: isWorthIt && l.packer.isAsked.Load()}, true)
 	}
