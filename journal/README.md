@@ -26,6 +26,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-slow-replica.md](a-slow-replica.md): a replica that is short of processor time stops relaying before it falls behind
 - [following-a-feeder.md](following-a-feeder.md): a replica that is short of time takes one ordered stream from one peer, and what it still spends
 - [routes-by-pruning.md](routes-by-pruning.md): a busy reader keeps the two links that bring each author first, for half the copies
+- [the-last-third-of-a-second.md](the-last-third-of-a-second.md): twenty settings on machines whose hosts take their time, and the few that gained
 - [stripes.md](stripes.md): three links push each operation, and a replica shows at once within 128 heads
 - [cost-against-the-release.md](cost-against-the-release.md): the whole replica, timed beside 4376b9f1
 - [large-runs.md](large-runs.md): each run on many machines since 4376b9f1, with its question
