@@ -133,6 +133,30 @@ func (h *Hub) Lie(real []*wire.Op) {
 	}
 }
 
+// Boast says, on every link, that the hub has the whole root, and a backlog with these heads. It returns how many links were told.
+func (h *Hub) Boast(heads []wire.Name) (told int) {
+	const followsAndIsWhole = 1 | 2
+	messages := []wire.Buffer{append(wire.Buffer{tagStatement}.Count(1).Text(""), followsAndIsWhole).Count(0).Count(0)}
+	for some := range slices.Chunk(heads, entriesPerMessage) {
+		message := wire.Buffer{tagHeads}.Count(len(some))
+		for _, name := range some {
+			message = appendName(message, name, nil, 0)
+		}
+		messages = append(messages, message)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, l := range h.links {
+		select {
+		case <-l.requested:
+			l.locked(func() { l.send(messages...) })
+			told++
+		default:
+		}
+	}
+	return told
+}
+
 // A hubLink is the behaviour of a lying hub on one link.
 type hubLink struct {
 	promptSender

@@ -4,18 +4,23 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
+
+	"tidewatch.example/tidewatch/check/liar"
+	"tidewatch.example/tidewatch/check/wire"
 )
 
-// In these stories a phone's slow link breaks while its hub is still writing. The phone then meets a neighbour that lacks the hub's last writes.
+// In these stories a phone is told of operations that its link never brings.
 var backlogStories = []Story{
 	{"a phone remembers the backlog of a link that breaks", []int{36, 163}, outrun{early: 100, late: 40}.play},
 	{"a phone remembers the backlog of a link that breaks as soon as it is behind", []int{36, 163}, outrun{late: 10}.play},
 	{"a phone remembers the backlog across a restart", []int{36, 163}, outrun{early: 100, late: 40, restarts: true}.play},
 	{"a phone remembers the backlog of its group", []int{36, 124}, outrun{early: 100, late: 40, group: "north"}.play},
+	{"false heads of a backlog stop nothing, and fall with their liar", []int{12, 36, 109}, falseHeads},
 }
 
-// An outrun is a hub that writes faster than a phone's link can carry.
+// An outrun is a hub that writes faster than a phone's link can carry, until that breaks. The phone then meets a neighbour that lacks the last writes.
 type outrun struct {
 	early, late int    // how many writes the neighbour has, and lacks
 	group       string // that the phone and its neighbour follow, or empty in a database with no groups
@@ -88,6 +93,51 @@ func (o outrun) play(s *stage) {
 	neighbour.link(spare)
 	phone.await("SELECT count(*) FROM reports", fmt.Sprint("[[", written, "]]"))
 	phone.awaitStatus("synced", "true")
+}
+
+// falseHeads has a stranger and then a member name heads that do not exist, and leave.
+func falseHeads(s *stage) {
+	founder := s.found(notes)
+	db, _ := wire.ParseID(s.db)
+	liarKey := wire.DeriveKey(s.Seed, "story", "lying hub")
+	lying := &device{key: liarKey.ID().String()}
+	founder.grant(lying, "member", "*")
+	phone := founder.enrol("phone", "member", "*")
+	phone.link(founder)
+	phone.awaitStatus("synced", "true")
+	heads := []wire.Name{wire.Header{Author: founder.id(), Seq: 1 << 30}.Name()}
+	for n := range 20_000 {
+		heads = append(heads, wire.Header{Author: phone.id(), Partition: fmt.Sprint(n), Seq: 1}.Name())
+	}
+	boast := func(key wire.Key) {
+		hub, err := liar.OpenHub(key, db, freeAddr(), liar.Swallow)
+		must(err)
+		defer hub.Close()
+		must(hub.Introduce(s.ctx, liar.Target{Listen: phone.Listen, Key: phone.id()}))
+		s.eventually(func() { require(hub.Boast(heads) > 0, "the phone does not ask for the liar's list") })
+		time.Sleep(4 * time.Second)
+	}
+	boast(wire.DeriveKey(s.Seed, "story", "stranger"))
+	require(phone.status().text("synced") == "true", "a stranger's word keeps the phone from being synced")
+
+	boast(liarKey)
+	phone.restart("--peer", founder.Listen)
+	phone.awaitAlert("incomplete")
+	status := phone.status()
+	require(status.text("synced") == "false" && strings.Contains(status.text("alerts"), lying.key[:12]), "the phone does not name the liar: %v", status)
+	phone.write("INSERT INTO notes VALUES (1, 'sent')")
+	founder.write("INSERT INTO notes VALUES (2, 'received')")
+	for _, d := range []*device{phone, founder} {
+		d.await("SELECT count(*) FROM notes", "[[2]]")
+	}
+	newcomer := s.device("newcomer")
+	founder.grant(newcomer, "member", "*")
+	newcomer.start("--peer", phone.Listen)
+	founder.awaitStatus("synced", "true")
+	founder.revoke(lying, "")
+	for _, d := range []*device{phone, newcomer} {
+		d.awaitStatus("synced", "true")
+	}
 }
 
 // count is how many rows of a table show.
