@@ -15,6 +15,7 @@ import (
 // In these stories devices are wiped while they may have the last copy of something.
 var wipeStories = []Story{
 	{"wipe deletes nothing that only its device has", []int{17, 176, 195}, refusedWipes},
+	{"a value that its keeper hands back to its author is unshared", []int{175}, handedBack},
 	{"under load: devices that are wiped at once, and killed, lose no photo and no row", []int{1, 17, 169, 176, 195}, wipesUnderLoad},
 }
 
@@ -26,6 +27,20 @@ func (d *device) isWiped() bool {
 // wipeTo runs the command wipe, and reports whether that has succeeded.
 func (d *device) wipeTo(keeper *device) bool {
 	return d.folder.Run("wipe", "--yes", "--to", keeper.key, "--wait", "5s") == nil
+}
+
+func handedBack(s *stage) {
+	author := s.foundEvacuees()
+	keeper := author.enrolWith("keeper", "*")
+	photo := author.photograph("north", "e1", 100_000)
+	keeper.holds(photo)
+	author.awaitValues("unshared", "0")
+	require(keeper.wipeTo(author), "the keeper is not wiped")
+	author.awaitValues("unshared", "1")
+	author.restart()
+	author.awaitValues("unshared", "1")
+	author.enrolWith("next keeper", "*").holds(photo)
+	author.awaitValues("unshared", "0")
 }
 
 func refusedWipes(s *stage) {
