@@ -76,6 +76,8 @@ func (o outrun) play(s *stage) {
 	slow.line.isBroken.Store(true)
 	carry(spare)
 	hub.kill()
+	// While the link seems to last, it has a few seconds to bring what it has told of.
+	s.eventually(func() { require(len(phone.status().list("peers")) == 0, "the phone keeps a link that has broken") })
 	if o.restarts {
 		phone.stop()
 		phone.start()
