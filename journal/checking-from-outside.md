@@ -605,5 +605,37 @@ what is left is nearly all limits, reasons, formats and steps, each said once, f
 In a fresh clone, the README's two demos, its first test and its walk-through worked, and so did a program outside the checkout. Following members.md found that a name ceased to be trusted after a move, which 39d6d74f fixed.
 New features then brought the pages back to 195 KB.
 
-**Next:** run `check/all` at once on a machine that does nothing else. Find why a starved replica needs over 60 s to verify and repair a large table, which has now happened four times. Run the browser's attacks and the power cuts on separate machines, which no recent build has had.
-Write a story for [broken-link-forgets-listed-writes](bugs/fixed/broken-link-forgets-listed-writes.md), which this check does not show.
+## Fresh seeds and a broken link
+
+### The engine's searches, on seeds that nobody had used
+
+At 369cd44b, the seeded searches of 14 packages were run at their full sizes from seed 7310000. Eleven passed, and the slow model's are among those. The released fixtures opened.
+
+| package | what failed | the cause |
+| --- | --- | --- |
+| values | About one seed in 100 of the confidential stories: a sync ended well, and no peer kept the value | **A wrong answer,** for plain values too: [handed-back-value-counts-as-shared](bugs/fixed/handed-back-value-counts-as-shared.md). It is fixed, and a story of `values` shows it from outside |
+| testing/stories | A panic of the harness | Its lines could not read packed frames. They now keep a link from asking for those |
+| acceptance/catchup | 8 of 40 seeds of `TestRandomStarts`, all in its wider form | The test demands an answer in two cases where [the manual](../docs/api.md#catching-up) promises a wait. No answer was wrong |
+
+In the first of those cases, a restored phone waits for a complete member of the north, and a restored founder has left that group none. caf34bae fails the two such seeds that were tried on it.
+In the second, an old copy of the founder runs for three seconds. The real founder then takes itself for old, most likely by the copy's note of progress, and waits for a past peer that the story has closed for good. caf34bae passes the two such seeds that were tried: the wait came with [the rule for old disks](one-rule-for-old-disks.md).
+With the first wait allowed, and that peer brought back, 60 fresh seeds passed in both forms. That change was not kept, since it would ask less of the four seeds that CI plays. So **the wider form still fails about one fresh seed in five.**
+
+### A link that breaks in a backlog
+
+Four stories show [broken-link-forgets-listed-writes](bugs/fixed/broken-link-forgets-listed-writes.md) from outside. At 369cd44b all four failed in three runs of four, and one did in the other. They hold since 3260d36c.
+In a fifth, the liar names 20,000 false heads. A stranger's word changes nothing. A member's stops no write, does not spread to the phone's peer, and ends with the member's revocation.
+
+One of the four failed once on the fixed build, and the story was at fault. It asked the phone before the phone had seen its link end, which is within the three seconds that a live link has.
+A copy of the story that printed the links failed 2 runs of 150, both at the first read and with the hub still linked. The story now waits until the link is gone.
+
+### The runs
+
+At 813018e6, with `SEED=5201`, twelve of the fourteen held. Other work kept the load average at up to 320 on 32 cores.
+
+| run | what failed | the control, with the same seed and binary |
+| --- | --- | --- |
+| `phones -phones 120` | The story ran out of its five minutes in its last checks, after all ten faults had held. Starting the phones took 106 s | It held, at a load of about 100 |
+| `values` | The longest story ran out of its five minutes | It held, at a load of about 100 |
+
+**Next:** run the browser's attacks and the power cuts on separate machines, which no recent build has had. Run the engine's searches on fresh seeds after each feature: CI's fixed seeds had hidden a wrong answer.

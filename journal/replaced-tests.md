@@ -590,3 +590,15 @@ That write is an interactive transaction, so the test no longer shows a single c
 | The renewal in the search of failed reads | That a renewal succeeds at its first try once the group looks whole. It retries while it gets `catching_up` |
 | field's `TestACountBelowZeroSwallowsNothingThatArrives` | That the app makes up the shortfall by itself. It must ask for a recount |
 | `TestTutorial` | Ten commands in the README. It shares a bound of nine with a shorter recipe |
+
+**Changed after 369cd44b,** and read as each landed:
+
+| test | verdict |
+| --- | --- |
+| `TestABacklogThatBeginsOnALevelLinkOutlastsThatLink` | As strict, and it now has short names too |
+| `TestAMemberThatNeverNamesItsBacklogIsNamedInAnAlert`, replaced | Its successor asks the opposite: a bare count clears nothing. `TestASenderNamesAllThatItCounts` holds an honest sender to naming |
+| `TestAMemberIsAskedForItsHeadsAgainOnceItsBacklogHasStoppedGrowing`, deleted | It went with the asking |
+| `TestSyncDoesNotForgetAPeerWhoseLinkBreaks` | Stricter. It had demanded the bug: that a later sync ends well without the writes that were listed |
+| The searches of values, by `isHandedOn` | A new excuse: a sync may end well if the recorded keeper has been wiped and a third device has a sound, lasting copy. The story goes on demanding that copy |
+| `TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger` | Its relieved load is 0.35 and not 0, since an idle replica's spell now ends. A new test has the idle case |
+| `TestPausedPeerKeepsItsLink` and `TestAPeerWhoseWindowIsShutKeepsItsLink` | As strict. The peer is paused once its own end of the link is up |
