@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
@@ -201,7 +203,7 @@ func (h *hubLoadRun) play(ctx context.Context) error {
 	// A collection of the phones' histories would hold up every phone at once, for most of a second.
 	runtime.GC()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(phonesMemory))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(phonesMemory()))
 	slog.Info("writing", "rate", h.Rate, "warmup", h.Warmup, "for", h.Length)
 	h.writer.Start = time.Now().Add(time.Second).Truncate(time.Millisecond)
 	written := make(chan error, 1)
@@ -242,8 +244,13 @@ func (h *hubLoadRun) play(ctx context.Context) error {
 // revivalProfile is for how long a hub that has started again is profiled.
 const revivalProfile = 10 * time.Second
 
-// phonesMemory is what the lab may take under load before it collects garbage.
-const phonesMemory = 10 << 30
+// phonesMemory is what the lab may take under load before it collects garbage: half of the machine's memory.
+// The phones' histories grow by hundreds of megabytes a second, so under a tight limit the lab would do little but collect.
+func phonesMemory() int64 {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // It fails only on a bad address.
+	return int64(machine.Totalram) * int64(machine.Unit) / 2
+}
 
 // linkPhones starts some hundreds of phones a second, and waits until each is level with its hubs.
 func (h *hubLoadRun) linkPhones(ctx context.Context, playing *sync.WaitGroup) error {
