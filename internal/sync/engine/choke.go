@@ -73,23 +73,27 @@ func (e *Engine) areMostQueued(now time.Time) bool {
 
 // dormant reports whether the peer is told of nothing new. It has been told of all that we had before.
 func (l *link) dormant() bool {
-	return l.list.Choked() && l.feed.Levelled() && !l.feed.InDemand() && !l.owesStanding()
+	isUnused := l.list.Choked() && !l.feed.InDemand() && !l.owesStanding()
+	return (isUnused || l.isDeferred) && l.feed.Levelled()
 }
 
-// followChoking keeps a link in step with whether its list is choked. If much has been admitted
+// standsStill reports whether the peer's list is choked or deferred.
+func (l *link) standsStill() bool { return l.list.Choked() || l.isDeferred }
+
+// followChoking keeps a link in step with whether its list stands still. If much has been admitted
 // while its two lists stood still, it is cheaper to open them afresh than to go on.
 func (l *link) followChoking() {
 	const much = limit.LiveEntries / 2
 	next := l.engine.history.Len() + 1
 	switch {
-	case l.list.Choked() && l.chokedAt == 0:
+	case l.standsStill() && l.chokedAt == 0:
 		l.chokedAt = next
-	case !l.list.Choked() && l.chokedAt != 0:
+	case !l.standsStill() && l.chokedAt != 0:
 		if next-l.chokedAt > much {
 			l.opener.Open()
 			l.resuming = true
 		}
-		if l.feed.Levelled() && l.feed.Backlog() > much {
+		if l.greeted() && l.feed.Levelled() && l.feed.Backlog() > much {
 			l.sendAgain()
 		}
 		l.chokedAt = 0

@@ -50,7 +50,7 @@
 // replica becomes a leaf, and leaves relaying to its peers (leaf.go).
 //
 // A device that nobody can call has one of its hubs push it everything (hubs.go). A hub looks at
-// each such link only in its turn (turns.go).
+// each such link only in its turn (turns.go), and defers them all while it catches up after an absence (deferral.go).
 //
 // One that is short of processor time has a peer with time to spare, its feeder, push it everything (package fetch).
 // It then leaves relaying to its peers, as does one that has fallen behind (strain.go).

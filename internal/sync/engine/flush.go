@@ -39,6 +39,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.shedWeight()
 	e.chooseTurns(now)
 	e.chokeLists(now)
+	e.reviewDeferral(now)
 	for _, l := range e.visited {
 		l.visit(func() { l.review(now) })
 		l.share.Wants = l.wantsBacklog(now)
@@ -103,7 +104,7 @@ func (l *link) review(now time.Time) {
 	l.skipEcho()
 	// An unchoked list that is being opened afresh would only repeat what is held.
 	l.resuming = l.resuming && l.opener.Opening()
-	mustWait := inDebt || l.list.Choked() || l.resuming
+	mustWait := inDebt || l.standsStill() || l.resuming
 	isOver := l.closing != nil || !l.engine.history.Accepting()
 	l.list.Paused = mustWait || isOver
 	l.reviewPunctuality(now)
@@ -173,12 +174,15 @@ func (l *link) fill(now time.Time, queued int) {
 	if l.list.Waiting() {
 		l.engine.wakeBy(now.Add(tick))
 	}
-	if l.list.Unacknowledged() {
+	if l.list.Unacknowledged() && !l.isDeferred {
 		l.engine.wakeBy(now.Add(limit.ListDelay))
 	}
 }
 
 func (l *link) sendCredit(now time.Time) {
+	if l.isDeferred { // A follower that was told to stop would ask again and again for our list.
+		return
+	}
 	l.out.set(l.list.AppendCredit(l.out.bytes, now, l.out.size() > 0))
 }
 

@@ -42,6 +42,7 @@ type link struct {
 	earned      int        // see Output.Earned
 	weight      int        // as of its last turn: see memory.go
 	readsInDebt bool       // as of this step
+	isDeferred  bool       // as of its last turn: see deferral.go
 	useless     bool       // it is in debt, has long left a pull unanswered, or is a hub that lists late
 	closing     error      // the reason to close it, at the next Flush
 }

@@ -320,7 +320,7 @@ func (l *link) sendRequests(now time.Time, queued int, inDebt bool) {
 
 	if !l.opener.Busy() {
 		at, wanted := l.opener.DueAt()
-		if !wanted {
+		if !wanted || l.isDeferred {
 			return
 		}
 		if at.After(now) {

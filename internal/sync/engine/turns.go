@@ -41,7 +41,7 @@ func (e *Engine) chooseTurns(now time.Time) {
 		at := (first + n) % len(e.links)
 		l := e.links[at]
 		if restsLinks && l.dueAt.After(now) {
-			if l.newsAt.Before(l.dueAt) && l.feed.HasNews() {
+			if l.newsAt.Before(l.dueAt) && !l.isDeferred && l.feed.HasNews() {
 				l.dueAt = l.newsAt
 			}
 			if l.dueAt.After(now) {
@@ -104,7 +104,7 @@ func (e *Engine) endTurns(now time.Time) {
 
 // isSettled reports whether nothing is under way on the link, but for its live list.
 func (l *link) isSettled() bool {
-	return l.feed.Levelled() && !l.feed.Owes() && !l.share.Wants && l.list.IsIdle() && l.source.IsIdle()
+	return l.feed.Levelled() && !l.feed.Owes() && !l.share.Wants && (l.list.IsIdle() || l.isDeferred) && l.source.IsIdle()
 }
 
 // wake gives the link a turn in the next Flush.
