@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/turn"
 	"tidewatch.example/tidewatch/internal/node/pace"
 	"tidewatch.example/tidewatch/internal/node/tuning"
@@ -44,7 +43,7 @@ func (n *Node) step() *transport.Mesh {
 		n.send(time.Now())
 		admitting = time.Now()
 	}
-	more := n.admit(admitting, admitting.Add(limit.Step))
+	more := n.admit(admitting, admitting.Add(n.pacer.AdmitTime(len(n.links))))
 	n.giveWay()
 	n.speculator.reviewCostly()
 	now := time.Now()

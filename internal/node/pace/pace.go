@@ -168,6 +168,18 @@ func (p *Pacer) IsStrained(now time.Time) bool {
 // IsSlow reports whether the last step took so long that a local write is worth a round of frames of its own.
 func (p *Pacer) IsSlow() bool { return p.took > 2*limit.Step }
 
+// AdmitTime is how long a step may go on admitting, on a replica with that many links. A hub has half as long as its last step took.
+// Its links could otherwise leave admission a tenth of the time, and what is admitted late and in bursts is dearer to pass on.
+func (p *Pacer) AdmitTime(links int) time.Duration {
+	if links <= limit.StepLinks {
+		return limit.Step
+	}
+	return min(max(limit.Step, p.took/2), longestAdmitTime)
+}
+
+// longestAdmitTime is for a hub whose last step was stalled.
+const longestAdmitTime = 250 * time.Millisecond
+
 // Patience is the longest that a local write's SQL keeps the step's lock.
 func (p *Pacer) Patience() time.Duration { return max(limit.Step, p.took) / 2 }
 
