@@ -91,7 +91,7 @@ var mechanisms = []mechanism{
 	{"nor once it is idle", "engine", "TestABusyHubLooksAtAPhoneOnlyInItsTurn",
 		"engine/turns.go", " && e.traffic.rate >= restingRate", ""},
 	{"a hub's step has only so many turns", "engine", "TestAHubThatEveryPhoneIsAheadOfTakesShortStepsAndCatchesUp",
-		"engine/turns.go", "e.nextTurn, limit.HubTurns", "e.nextTurn, limit.Links"},
+		"engine/turns.go", "e.nextTurns[line], limit.HubTurns", "e.nextTurns[line], limit.Links"},
 	{"and its statements are rationed", "engine", "TestAHubRationsLargeStatementsAndTellsEveryPhoneInTheEnd",
 		"engine/statements.go", "case isRationed && (", "case isRationed && false && ("},
 	{"second copies end with the calm", "engine", "TestPhonesSoonStopTakingThreeCopiesWhenACalmEnds",

@@ -12,7 +12,9 @@ import (
 // waits for limit.StandbyListDelay at most.
 //
 // When the hub or its line is overloaded, every link has something under way. A step that looked at them all would keep the hub from
-// admitting and saving, and so put it further behind. So a step has at most limit.HubTurns, and the other followers wait in line. See journal/a-hub-at-peak.md.
+// admitting and saving, and so put it further behind. So a step has at most limit.HubTurns for each of two lines of followers.
+// Those that count on this hub for pushes have a line to themselves. They would otherwise be told first by their standbys, and
+// pull second copies from those. See journal/a-hub-at-peak.md and journal/a-hub-comes-back.md.
 
 // turn is a link's part in that.
 type turn struct {
@@ -20,7 +22,17 @@ type turn struct {
 	dueAt time.Time
 	// newsAt is from when news on its list gives it a turn.
 	newsAt time.Time
+	line   line // as of its last turn
 }
+
+// A line is the followers of one kind that wait for their turns.
+type line uint8
+
+const (
+	standbyLine line = iota // those that count on another hub
+	pushedLine              // and those that count on this one
+	lines
+)
 
 // restingRate is the operations a second below which every link is looked at in each step. An Engine that rests links keeps waking for
 // them, and so must stop that before it can be idle.
@@ -31,15 +43,25 @@ func (e *Engine) restsLinks() bool {
 	return len(e.links) > limit.StepLinks && e.traffic.rate >= restingRate
 }
 
-// chooseTurns lists in e.visited the links that this Flush looks at. It begins with the first follower that the last had no turn for.
+// chooseTurns lists in e.visited the links that this Flush looks at.
 func (e *Engine) chooseTurns(now time.Time) {
 	clear(e.visited)
 	e.visited = e.visited[:0]
-	restsLinks, first, left := e.restsLinks(), e.nextTurn, limit.HubTurns
-	e.nextTurn = 0
+	for line := range lines {
+		e.chooseTurnsIn(now, line)
+	}
+}
+
+// chooseTurnsIn begins with the first follower in the line that the last Flush had no turn for.
+func (e *Engine) chooseTurnsIn(now time.Time, line line) {
+	restsLinks, first, left := e.restsLinks(), e.nextTurns[line], limit.HubTurns
+	e.nextTurns[line] = 0
 	for n := range e.links {
 		at := (first + n) % len(e.links)
 		l := e.links[at]
+		if l.line != line {
+			continue
+		}
 		if restsLinks && l.dueAt.After(now) {
 			if l.newsAt.Before(l.dueAt) && !l.isDeferred && l.feed.HasNews() {
 				l.dueAt = l.newsAt
@@ -51,7 +73,7 @@ func (e *Engine) chooseTurns(now time.Time) {
 		}
 		if restsLinks && l.partial && l.greeted() && l.closing == nil {
 			if left--; left == -1 {
-				e.nextTurn = at
+				e.nextTurns[line] = at
 				e.wakeBy(now)
 			}
 			if left < 0 {
@@ -87,6 +109,10 @@ func (e *Engine) endTurns(now time.Time) {
 		isFollower := restsLinks && l.partial && l.greeted()
 		if !isFollower {
 			working++
+		}
+		l.line = standbyLine
+		if isFollower && l.feed.IsSole() {
+			l.line = pushedLine
 		}
 		if !isFollower || !l.isSettled() {
 			l.wake()
