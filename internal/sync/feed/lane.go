@@ -170,10 +170,11 @@ const (
 	mostLaneRecordBytes = 1 << 10
 )
 
-// suits reports whether a list's span has the operation at i and the same of its parents as the record gives as distances.
+// suits reports whether a list's span has the operation at i and the same of its parents as the record gives as distances. It may have prev too.
+// A prev is often a minute old, so the lists that began since would otherwise each have the record made again.
 func (r *laneRecord) suits(t *told, i dag.Index) bool {
 	first, last := *t.lane.indexes.At(t.span.place), *t.lane.indexes.At(t.span.place + t.span.count - 1)
-	return r.index == i && r.lane == t.lane && r.lastFar < first && first <= r.firstNear && i <= last
+	return r.index == i && r.lane == t.lane && r.lastNamed < first && first <= r.firstNear && i <= last
 }
 
 // laneRecord is record, for a list that has a span.
@@ -191,7 +192,8 @@ func (f *Feed) laneRecord(entry uint64, i dag.Index) (record []byte, catalog [32
 	}
 	shared, err := f.encode(entry, i)
 	made := laneRecord{shared, i, t.lane}
-	isWorthKeeping := len(t.lane.lists) > 1 && len(made.bytes) <= mostLaneRecordBytes && i >= kept.index
+	suitsFewer := i == kept.index && t.lane == kept.lane && made.lastNamed > kept.lastNamed
+	isWorthKeeping := len(t.lane.lists) > 1 && len(made.bytes) <= mostLaneRecordBytes && i >= kept.index && !suitsFewer
 	if err == nil && isWorthKeeping && !made.reachesFurther && made.suits(t, i) {
 		made.bytes = append(kept.bytes[:0], made.bytes...)
 		*kept = made

@@ -19,6 +19,10 @@ type memo struct {
 // mostMemoBytes bounds memo.records.
 const mostMemoBytes = 128 << 10
 
+// hubMemoReach is how many operations the memo describes once lists have shared a lane: four seconds' worth at the peak rate.
+// Most of a hub's lists are a second old by their turn, and all are when the hub is short of time.
+const hubMemoReach = 8192
+
 // A description is what a feed needs of an operation.
 type description struct {
 	dag.Entry              // zero until it has been read
@@ -37,13 +41,13 @@ func (s *Source) Observe(horizon dag.Index) {
 // Horizon is as Observe last said.
 func (s *Source) Horizon() dag.Index { return s.horizon }
 
-// isNew reports whether the memo has a place for an operation.
+// isNew reports whether an operation is among the latest, which every link is about to be told of.
 func (s *Source) isNew(i dag.Index) bool { return s.horizon-i < limit.LiveEntries }
 
 // describe returns the description of an operation, which is valid until the next call.
 func (s *Source) describe(i dag.Index) *description {
 	m, back := &s.memo, s.horizon-i
-	if !s.isNew(i) {
+	if !s.isNew(i) && (back >= hubMemoReach || s.lanes.records == nil) {
 		m.older = description{}
 		return &m.older
 	}

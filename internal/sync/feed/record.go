@@ -21,6 +21,8 @@ type sharedRecord struct {
 	catalog [32]byte
 	// firstNear is the earliest of those parents, or else the operation. LastFar is the latest of the others, or zero.
 	firstNear, lastFar dag.Index
+	// lastNamed is lastFar, but for prev, which takes no bytes unless it is a distance.
+	lastNamed dag.Index
 	// reachesFurther is set if it has a distance that not every reader can resolve.
 	reachesFurther bool
 }
@@ -78,6 +80,9 @@ func (f *Feed) encode(entry uint64, i dag.Index) (sharedRecord, error) {
 			distance := entry - listed.entryOf(parent)
 			if isNear := listed.count > 0 && distance-1 < f.reach; !isNear {
 				made.lastFar = max(made.lastFar, parent)
+				if parent != stored.Prev {
+					made.lastNamed = max(made.lastNamed, parent)
+				}
 				f.addFar(r, &stored, parent)
 				word.Bits &^= 1 << (parent % 64)
 				continue

@@ -146,7 +146,8 @@ func (r *Reader) Served(i dag.Index) {
 // Listed notes that a link has announced an operation that is held here. If that link was not sent the operation, another reader has
 // passed it on. That reader's turn is renewed, even if the turn has ended.
 func (u *Uplink) Listed(now time.Time, by *Link, i dag.Index) {
-	if !u.contended || i <= by.served {
+	isFastHub := len(u.links) > limit.StepLinks && u.isFast(now) // It serves many readers at once, and cannot search them all.
+	if !u.contended || i <= by.served || isFastHub {
 		return
 	}
 	if source := u.sourceOf(now, i); source != nil && u.mayGoOn(now, source) {
