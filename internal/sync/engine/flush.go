@@ -38,6 +38,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.reader.TimelyAfter = e.young.LastBefore(now.Add(-limit.RouteLateness))
 	e.shedWeight()
 	e.chooseTurns(now)
+	e.reviewStandbyHorizon(now)
 	e.chokeLists(now)
 	e.reviewDeferral(now)
 	for _, l := range e.visited {

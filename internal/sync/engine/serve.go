@@ -190,6 +190,9 @@ func (l *link) sendEntries(now time.Time, queued int) {
 	manner.Feeder, manner.Slow = l.list.IsFeeder(), e.isShort()
 	manner.MayPush = manner.MayPush || l.feed.IsFeeding()             // All that follows a gap in that stream would wait for a pull.
 	manner.MayPush = manner.MayPush || l.feed.IsSole() && queued == 0 // What goes as backlog would only be pulled.
+	if l.feed.IsStandby() {
+		manner.UpTo = e.standbyHorizon
+	}
 	if manner.Leaf && l.feed.Levelled() && !l.holdBack(now, &manner) || l.holdsNews(now) {
 		return
 	}

@@ -92,6 +92,15 @@ func (e *Engine) chooseTurnsIn(now time.Time, line line) {
 	}
 }
 
+// reviewStandbyHorizon has a hub whose followers wait in line stand by later, by twice what its steps are too slow. If all hubs
+// are overloaded, their followers would otherwise pull second copies from each, and move from one to the next.
+func (e *Engine) reviewStandbyHorizon(now time.Time) {
+	e.standbyHorizon = 0
+	if lateness := e.young.PushAge() - limit.PushAge; lateness > 0 && e.nextTurns[standbyLine] != 0 {
+		e.standbyHorizon = e.young.LastBefore(now.Add(-2 * lateness))
+	}
+}
+
 // visit has f look at a link, and keeps for that link any wish to be woken.
 func (l *link) visit(f func()) {
 	l.engine.visiting = l
