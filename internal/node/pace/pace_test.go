@@ -130,3 +130,21 @@ func TestAStrainFollowsTheShareAndTheLag(t *testing.T) {
 		}
 	}
 }
+
+func TestAHubAdmitsForHalfOfASlowStep(t *testing.T) {
+	for _, c := range []struct {
+		links      int
+		took, want time.Duration
+	}{
+		{limit.StepLinks, 300 * time.Millisecond, limit.Step},
+		{2000, time.Millisecond, limit.Step},
+		{2000, 300 * time.Millisecond, 150 * time.Millisecond},
+		{2000, time.Minute, longestAdmitTime},
+	} {
+		var r replica
+		r.Skip(r.now, r.now.Add(c.took))
+		if got := r.AdmitTime(c.links); got != c.want {
+			t.Errorf("with %d links, after a step of %v: %v, want %v", c.links, c.took, got, c.want)
+		}
+	}
+}

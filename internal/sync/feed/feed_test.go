@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/sync/dag"
 	"tidewatch.example/tidewatch/internal/sync/feed"
@@ -193,10 +194,15 @@ func TestARecordIsTheSameWhicheverListsHaveSentItBefore(t *testing.T) {
 	}
 }
 
-// countingHistory counts the records that are read.
+// countingHistory counts the records and the entries that are read.
 type countingHistory struct {
 	*syncnet.History
-	records int
+	records, entries int
+}
+
+func (h *countingHistory) Entry(i dag.Index) dag.Entry {
+	h.entries++
+	return h.History.Entry(i)
 }
 
 func (h *countingHistory) Record(i dag.Index) (dag.Record, error) {
@@ -260,6 +266,61 @@ func TestTheListsOfOneGroupShareTheirRecords(t *testing.T) {
 		if alone := answers(pair[1], listed[i]); len(alone) == 0 || !slices.Equal(onLane, alone) {
 			t.Errorf("list %d has other records on a lane", i)
 		}
+	}
+}
+
+func TestListsThatAreLateAndOfAnyAgeShareTheirWork(t *testing.T) {
+	const lists, count = 12, 2 * limit.LiveEntries
+	h := &countingHistory{History: syncnet.NewHistory(syncnet.DB, syncnet.Genesis)}
+	source, directory := &feed.Source{History: h, Young: new(push.Tracker)}, names.NewDirectory(h)
+	authors := syncnet.Authors("a", count)
+	var feeds []*feed.Feed
+	told := map[*feed.Feed]uint64{}
+	var latest []op.Verified
+	// write has some authors write in turn. Each list then sends all that is new.
+	write := func(authors []*syncnet.Author) {
+		for _, author := range authors {
+			author.Partition = "north"
+			latest = []op.Verified{author.Next(latest...)}
+			h.Add(latest...)
+		}
+		directory.Update()
+		source.Observe(h.Len())
+		h.records, h.entries = 0, 0
+		for _, list := range feeds {
+			first := told[list]
+			for ; list.CanScan(); list.AppendBatch(nil) {
+				list.Scan(now, 1<<20, 1<<20, feed.Manner{})
+				told[list] += uint64(list.Gathered())
+			}
+			list.OnPull(wire.Run{First: first, Count: told[list] - first}, false)
+			for list.Owes() {
+				list.AppendAnswer(nil)
+			}
+			list.OnCredit(&wire.Credit{Done: told[list], Window: wire.FirstWindow})
+		}
+	}
+	begin := func() []*feed.Feed {
+		begun := make([]*feed.Feed, lists/2)
+		for i := range begun {
+			begun[i] = feed.New(source, 0, wire.Salt{})
+			begun[i].Start(feed.Terms{View: directory.Within(wire.Scope{Groups: []string{"north"}}), From: h.Len() + 1, IsSparse: true})
+		}
+		return begun
+	}
+	feeds = begin()
+	write(nil)
+	write(authors)
+	for i, young := range begin() {
+		feeds = slices.Insert(feeds, 2*i+1, young)
+	}
+	write(nil)
+	write(authors)
+	if h.records > 3*count {
+		t.Errorf("%d records were made for %d operations", h.records, count)
+	}
+	if h.entries > 5*count {
+		t.Errorf("%d entries were read for %d operations", h.entries, count)
 	}
 }
 
