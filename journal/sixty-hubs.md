@@ -123,3 +123,8 @@ Then gather the records, and run `tidewatch-lab report RECORDS`. No run has had 
 | in all | | 13 minutes, or 440 core-hours |
 
 If the p99 matters more than the size, 22,000 nodes on the same machines are 100 to each.
+
+## A fourth rehearsal, and cheaper phones
+
+**The question.** Does the revived hub now catch up on real machines, and where does a phone's time go on a crowded one, the kernel's and the disk's included?
+One machine has no tunnels and no shared disks. The third rehearsal is made again at 369cd44b, with the whole of four machines profiled.
