@@ -56,7 +56,8 @@ func (r attached) shown(w sampled) (time.Duration, bool) {
 }
 
 // estimateClocks assumes that the fastest write from one machine to another
-// takes as long as the fastest back, so that any difference is their clocks'.
+// takes as long as the fastest back, so that any difference is their clocks'. Each machine goes by
+// its median pair, since the only sampled write of some pair may have been stuck on a hub that was down.
 func (s *Summary) estimateClocks() {
 	fastest := map[[2]*machine]time.Duration{}
 	for _, to := range s.machines {
@@ -73,13 +74,16 @@ func (s *Summary) estimateClocks() {
 		}
 	}
 	for _, a := range s.machines {
-		for _, b := range s.machines {
+		leads := make([]time.Duration, len(s.machines)) // zero where a pair lacks a write
+		for i, b := range s.machines {
 			in, ok1 := fastest[[2]*machine{b, a}]
 			out, ok2 := fastest[[2]*machine{a, b}]
 			if ok1 && ok2 {
-				a.ahead += (in - out) / 2 / time.Duration(len(s.machines))
+				leads[i] = (in - out) / 2
 			}
 		}
+		slices.Sort(leads)
+		a.ahead = (leads[(len(leads)-1)/2] + leads[len(leads)/2]) / 2
 	}
 }
 

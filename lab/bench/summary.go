@@ -37,7 +37,7 @@ type Summary struct {
 type machine struct {
 	*Record
 	samples []sampled     // in the order of the plan
-	ahead   time.Duration // its clock, of the mean of all
+	ahead   time.Duration // its clock, of the median machine's
 }
 
 type attached struct {

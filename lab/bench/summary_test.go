@@ -124,6 +124,26 @@ func TestLatencyIsCorrectedForClocks(t *testing.T) {
 	}
 }
 
+func TestOneStuckWriteMovesNoClock(t *testing.T) {
+	const machines = 5
+	s := &Summary{byNode: map[int]attached{}}
+	for node := range machines {
+		m := &machine{Record: new(Record)}
+		for origin := range machines {
+			m.samples, m.First = append(m.samples, sampled{origin, origin}), append(m.First, 200*time.Millisecond)
+		}
+		s.machines, s.byNode[node] = append(s.machines, m), attached{on: m}
+		s.plan = append(s.plan, load.Planned{Origin: node})
+	}
+	s.machines[1].First[0] = time.Minute
+	s.estimateClocks()
+	for i, m := range s.machines {
+		if m.ahead != 0 {
+			t.Errorf("machine %d is taken to be %v ahead", i, m.ahead)
+		}
+	}
+}
+
 func TestTheSlowestMachineIsNamedWithHowItSpentItsTime(t *testing.T) {
 	f := newFake()
 	for i := range f.records[1].Replicas {
