@@ -128,3 +128,6 @@ If the p99 matters more than the size, 22,000 nodes on the same machines are 100
 
 **The question.** Does the revived hub now catch up on real machines, and where does a phone's time go on a crowded one, the kernel's and the disk's included?
 One machine has no tunnels and no shared disks. The third rehearsal is made again at 369cd44b, with the whole of four machines profiled.
+
+**The second question.** That run was two seconds behind everywhere for its first half minute. Is that the hubs' steps, their lines, TCP after a calm, or the search for doubted operations? And which pace is cheapest for a phone?
+Short runs on the same 29 machines log each second of the hubs, and give the phones of each machine five variants side by side.
