@@ -44,6 +44,9 @@ type punctuality struct {
 	// These describe the period that is being counted.
 	since            time.Time
 	expected, listed int
+	// endedAt is zero until the period has ended. What was expected by then is owed, and the hub has punctualWithin more to list that.
+	endedAt time.Time
+	owed    int
 }
 
 const (
@@ -54,7 +57,7 @@ const (
 	punctualWithin = 2 * time.Second
 )
 
-// reviewPunctuality ends a period if that is due. A device that fetches a backlog admits operations long before most hubs list them.
+// reviewPunctuality ends or judges a period if that is due. A device that fetches a backlog admits operations long before most hubs list them.
 func (l *link) reviewPunctuality(now time.Time) {
 	p := &l.punctuality
 	isFetching := func(other *link) bool {
@@ -65,8 +68,12 @@ func (l *link) reviewPunctuality(now time.Time) {
 		*p = punctuality{}
 	case p.since.IsZero() || l.list.Choked() || slices.ContainsFunc(l.engine.links, isFetching):
 		*p = punctuality{isLate: p.isLate, since: now}
-	case p.expected >= punctualityOps && now.Sub(p.since) >= punctualityPeriod:
-		*p = punctuality{isLate: 2*p.listed < p.expected, since: now}
+	case p.endedAt.IsZero():
+		if p.expected >= punctualityOps && now.Sub(p.since) >= punctualityPeriod {
+			p.endedAt, p.owed = now, p.expected
+		}
+	case now.Sub(p.endedAt) >= punctualWithin:
+		*p = punctuality{isLate: 2*p.listed < p.owed, since: now}
 	}
 }
 

@@ -237,6 +237,27 @@ func TestAHubThatListsLateOrNeverIsOfNoUse(t *testing.T) {
 	}
 }
 
+// Some hub is always a moment behind another. Phones that took that for lateness would all call other hubs just as the load began.
+func TestABurstAfterACalmMakesNoHubUseless(t *testing.T) {
+	t.Parallel()
+	for _, calm := range []time.Duration{time.Minute, 18 * time.Second} {
+		n := newHubNet(t, simnet.FieldPath, 4)
+		n.Run(calm)
+		for _, l := range n.hubs[0].Links() {
+			l.Stall(700 * time.Millisecond)
+		}
+		n.Poisson(200, n.Now().Add(4*time.Second), func() { n.phones[0].Write() })
+		for range 50 {
+			n.Run(100 * time.Millisecond)
+			for _, phone := range n.phones {
+				if slices.ContainsFunc(n.hubs, func(hub *replica) bool { return phone.Peer(hub).Useless }) {
+					t.Fatalf("after a calm of %v, an honest hub is of no use", calm)
+				}
+			}
+		}
+	}
+}
+
 func TestAHubClosesTheLinksThatTakeMostOfItsMemory(t *testing.T) {
 	t.Parallel()
 	const liars, room = 10, 3
