@@ -99,7 +99,7 @@ type attention struct{ waiters atomic.Int32 }
 // apply has a replica that someone waits for go by its own spare time alone, unless it has a hub's many links.
 func (a *attention) apply(c pace.Conditions, links int) pace.Conditions {
 	if a.waiters.Load() > 0 && links <= limit.StepLinks {
-		c.Cadence.IsThrifty, c.MachineLoad = false, 0
+		c.Cadence.IsThrifty, c.Cadence.IsLastHop, c.MachineLoad = false, false, 0
 	}
 	return c
 }

@@ -8,6 +8,8 @@
 //     The gap goes as the share over the rest of the time, and saves are spaced out faster still.
 //   - A replica on a crowded machine takes the gaps that cost least for its traffic (engine.Cadence), since the time that it
 //     finds spare is another process's. So does a leaf or a hub, for which each frame is dear.
+//   - A phone whose only peers are hubs relays nothing, so it takes a step only as often as it would save, and saves at each.
+//     Its share is small even on a machine that is full, so its gap grows with the share from the start, and with a slow disk.
 //
 // So a replica with time to spare acts within a millisecond, and one that is short gets cheaper before it falls behind. Beyond
 // shortShare it also does less for its peers (engine.Strain). See journal/one-rule-of-pacing.md.
@@ -60,6 +62,8 @@ const (
 	savesPerShare = 6
 	// diskRest is how many times as long as a save takes the disk is left to local writes, which would wait for that save.
 	diskRest = 4
+	// A last hop's gap is longer by lastHopStretch times its share, and is at least lastHopDiskRest times as long as a save takes the disk.
+	lastHopStretch, lastHopDiskRest = 6, 2
 	// A machine counts as empty up to emptyLoad, and takes just the engine's cadence at crowdedLoad.
 	emptyLoad, crowdedLoad = 0.25, 0.6
 	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
@@ -108,13 +112,19 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 	ownSave := min(scale(own, savesPerShare*p.share), limit.LongestShowEvery)
 	crowdedSave := max(scale(2*limit.Step, crowding), scale(c.Cadence.Save, min(crowding, 1)))
 	diskSave := min(diskRest*c.DiskTakes, c.Cadence.Save)
-	return Gaps{
+	gaps := Gaps{
 		News:   news,
 		Write:  busy - min(busy/2, limit.Step), // Such a step comes early and splits a batch in two, so it too waits longer as time gets scarce.
 		Delay:  max(scale(busy, 2*(1+p.share))-limit.Step, 0),
 		Upkeep: max(news, c.Cadence.Step),
 		Save:   max(ownSave, crowdedSave, diskSave, limit.QuickestStep/2),
 	}
+	if c.Cadence.IsLastHop {
+		both := max(scale(c.Cadence.Save, 1+lastHopStretch*p.share), lastHopDiskRest*c.DiskTakes)
+		gaps.News = max(min(both, limit.LongestLastStep), news)
+		gaps.Upkeep, gaps.Delay, gaps.Save = gaps.News, gaps.News, gaps.News/2 // The save must be due, however late the last one began.
+	}
+	return gaps
 }
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(by * float64(d)) }

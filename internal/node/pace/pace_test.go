@@ -65,6 +65,22 @@ func TestTimeThatIsDearIsNotSpare(t *testing.T) {
 	}
 }
 
+func TestALastHopSavesAtEachStepAndTakesFewerAsItsMachineFills(t *testing.T) {
+	c := Conditions{Cadence: engine.Cadence{Step: 2 * limit.Step, Save: 4 * limit.Step, IsThrifty: true, IsLastHop: true}}
+	r := replica{now: time.Unix(1, 0)}
+	easy := r.run(c, 100*time.Microsecond, 0)
+	if easy.News.Round(10*time.Millisecond) != c.Cadence.Save || easy.Upkeep != easy.News || easy.Save >= easy.News || easy.Write > limit.Step {
+		t.Errorf("with time to spare: %+v", easy)
+	}
+	if waiting := r.run(c, 30*time.Millisecond, 0); waiting.News < 2*easy.News || waiting.Write > limit.Step {
+		t.Errorf("when each step waits 30 ms for a processor: %+v", waiting)
+	}
+	c.DiskTakes = time.Second
+	if slow := r.run(c, 100*time.Microsecond, 0); slow.News != limit.LongestLastStep {
+		t.Errorf("on a slow disk: %+v", slow)
+	}
+}
+
 func TestOnlyNewsIsActedOnAtOnce(t *testing.T) {
 	var p Pacer
 	if got := p.Gaps(Conditions{Cadence: quiet}); got.News != limit.QuickestStep || got.Upkeep != quiet.Step || got.Save <= 0 {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -20,6 +21,8 @@ type Cadence struct {
 	List time.Duration // between two frames on a link that have only entries or credit, unless the peer waits for those
 	// IsThrifty is set for a leaf or a hub, whose frames are too dear for steps to be any closer, even with time to spare.
 	IsThrifty bool
+	// IsLastHop is set for a device whose only peers are the hubs on which it relies. No peer waits for what its steps admit.
+	IsLastHop bool
 }
 
 // Cadence is as of the last Flush.
@@ -62,6 +65,9 @@ func (e *Engine) reviewCadence(now time.Time) {
 	e.traffic.endStep(now, e.feeds.Served)
 	longest := e.longestStep(now)
 	e.cadence = e.traffic.cadence(len(e.links), longest, e.isLeaf(now))
+	if longest > limit.Step && len(e.links) > 0 && !slices.ContainsFunc(e.links, func(l *link) bool { return !l.isToHub() }) {
+		e.cadence.IsLastHop, e.cadence.IsThrifty = true, true
+	}
 	if e.workingLinks < len(e.links) { // The links that rest make a step no dearer.
 		e.cadence.Step = e.traffic.cadence(max(e.workingLinks, limit.StepLinks), longest, e.isLeaf(now)).Step
 	}

@@ -157,6 +157,18 @@ func TestAPhoneHandsItsHubsTheWritesOfANeighbourThatHasNone(t *testing.T) {
 	}
 }
 
+func TestOnlyAPhoneWithNoNeighbourIsALastHop(t *testing.T) {
+	t.Parallel()
+	n := newHubNet(t, syncnet.Lossless, 3)
+	n.Link(n.phones[1], n.phones[2])
+	n.load(30, 5*time.Second)
+	for i, r := range slices.Concat(n.phones, n.hubs) {
+		if got := r.Engine.Cadence().IsLastHop; got != (i == 0) {
+			t.Errorf("for replica %d, IsLastHop is %t", i, got)
+		}
+	}
+}
+
 // crowdedHub is one hub of so many phones that it rests their links. The author writes in another group.
 func crowdedHub(t *testing.T) (n *hubNet, author *replica) { return hubOf(t, limit.StepLinks+12) }
 
