@@ -30,8 +30,9 @@ type seeker struct {
 	hasSought bool
 
 	// Only the seeker's goroutine uses the rest.
-	search *engine.Question // the last that was put to the peers
-	sought []op.ID          // what that asks for
+	search  *engine.Question // the last that was put to the peers
+	sought  []op.ID          // what that asks for
+	hearsay hearsayWait
 	// patience is how long the answers to a question are waited for. It doubles when some are late, since
 	// a descent begins afresh in each round, and so could never end on a link that is slower than that.
 	patience time.Duration
@@ -182,10 +183,14 @@ func (s *seeker) ask(owed []op.ID) (isFurther, isAsking bool, err error) {
 			}
 		}
 	}
+	isAsking = len(owed)+len(told) > 0
+	if n.engine.Cadence().IsThrifty && n.floor.IsOpen() && s.repair == nil {
+		s.hearsay.putOff(time.Now(), n.history.Len(), told)
+	}
 	n.mu.Unlock()
 	live, isFurther := s.sift(told)
 	hasSaved, err := s.fetch(append(owed, live...))
-	return isFurther || hasSaved, len(owed)+len(told) > 0, err
+	return isFurther || hasSaved, isAsking, err
 }
 
 // sift asks for operations that only others have named, and saves none. It has the floor put the parents of the
