@@ -9,7 +9,7 @@
 //   - A replica on a crowded machine takes the gaps that cost least for its traffic (engine.Cadence), since the time that it
 //     finds spare is another process's. So does a leaf or a hub, for which each frame is dear.
 //   - A phone whose only peers are hubs relays nothing, so it takes a step only as often as it would save, and saves at each.
-//     Its share is small even on a machine that is full, so its gap grows with the share from the start, and with a slow disk.
+//     Its share is small even on a machine that is full, so its gap grows with the share from the start, with the crowding, and with a slow disk.
 //
 // So a replica with time to spare acts within a millisecond, and one that is short gets cheaper before it falls behind. Beyond
 // shortShare it also does less for its peers (engine.Strain). See journal/one-rule-of-pacing.md.
@@ -63,7 +63,7 @@ const (
 	// diskRest is how many times as long as a save takes the disk is left to local writes, which would wait for that save.
 	diskRest = 4
 	// A last hop's gap is longer by lastHopStretch times its share, and is at least lastHopDiskRest times as long as a save takes the disk.
-	lastHopStretch, lastHopDiskRest = 6, 2
+	lastHopStretch, lastHopDiskRest = 4, 2
 	// A machine counts as empty up to emptyLoad, and takes just the engine's cadence at crowdedLoad.
 	emptyLoad, crowdedLoad = 0.25, 0.6
 	// starvedShare is the share beyond which the processor counts as the replica's bottleneck.
@@ -120,7 +120,8 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 		Save:   max(ownSave, crowdedSave, diskSave, limit.QuickestStep/2),
 	}
 	if c.Cadence.IsLastHop {
-		both := max(scale(c.Cadence.Save, 1+lastHopStretch*p.share), lastHopDiskRest*c.DiskTakes)
+		stretch := (1 + lastHopStretch*p.share) * crowding * crowding
+		both := max(scale(c.Cadence.Save, stretch), lastHopDiskRest*c.DiskTakes)
 		gaps.News = max(min(both, limit.LongestLastStep), news)
 		gaps.Upkeep, gaps.Delay, gaps.Save = gaps.News, gaps.News, gaps.News/2 // The save must be due, however late the last one began.
 	}

@@ -72,10 +72,14 @@ func TestALastHopSavesAtEachStepAndTakesFewerAsItsMachineFills(t *testing.T) {
 	if easy.News.Round(10*time.Millisecond) != c.Cadence.Save || easy.Upkeep != easy.News || easy.Save >= easy.News || easy.Write > limit.Step {
 		t.Errorf("with time to spare: %+v", easy)
 	}
-	if waiting := r.run(c, 30*time.Millisecond, 0); waiting.News < 2*easy.News || waiting.Write > limit.Step {
+	if waiting := r.run(c, 30*time.Millisecond, 0); waiting.News < easy.News*3/2 || waiting.Write > limit.Step {
 		t.Errorf("when each step waits 30 ms for a processor: %+v", waiting)
 	}
-	c.DiskTakes = time.Second
+	c.MachineLoad = 0.85
+	if crowded := r.run(c, 100*time.Microsecond, 0); crowded.News < 2*easy.News {
+		t.Errorf("on a machine that is nearly full: %+v", crowded)
+	}
+	c.MachineLoad, c.DiskTakes = 0, time.Second
 	if slow := r.run(c, 100*time.Microsecond, 0); slow.News != limit.LongestLastStep {
 		t.Errorf("on a slow disk: %+v", slow)
 	}
