@@ -131,3 +131,6 @@ One machine has no tunnels and no shared disks. The third rehearsal is made agai
 
 **The second question.** That run was two seconds behind everywhere for its first half minute. Is that the hubs' steps, their lines, TCP after a calm, or the search for doubted operations? And which pace is cheapest for a phone?
 Short runs on the same 29 machines log each second of the hubs, and give the phones of each machine five variants side by side.
+
+**The third question.** A hub's tunnel takes 0.5 to 0.65 of its one core with 22 machines of phones, and gathers the packets for each machine. Is it full with the large run's 226?
+The same 3,900 nodes and the same number of cores answer that, as 176 machines of one core.
