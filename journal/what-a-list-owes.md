@@ -27,7 +27,7 @@ A short name is stored as an id whose first 16 bytes are zero, so the floor's en
 
 ## What it costs
 
-Nothing that shows. These are three runs each, alternately, on 32 quiet cores, and all were `ok`. Neither benchmark has a long backlog, so they do not time `Heads` under overload.
+Nothing that shows. These are three runs each, alternately, on 32 quiet cores, and all were `ok`.
 
     tidewatch-lab bench field --nodes 20 --history 5000 --seconds 12 --seed 1 --count-synced
     tidewatch-lab bench hubs --cores 2 --history 2000 --seconds 12 --seed 1
@@ -41,6 +41,17 @@ Nothing that shows. These are three runs each, alternately, on 32 quiet cores, a
 | hubs, with 2,000 phones: cores | 0.75, 0.67, 0.68 | 0.70, 0.65, 0.66 |
 | hubs: Mbit/s out | 102.5, 102.0, 101.7 | 102.2, 101.5, 101.7 |
 | hubs: p99, ms | 619, 472, 522 | 571, 447, 465 |
+
+Neither has a long backlog. In a surge, fewer bytes go than when readers asked for statements. The times vary too much to show a change: the host took processor time in the second pair.
+
+    tidewatch-lab bench field --schema groups --nodes 16 --writers 40000 --cores 0.5 --liars 0 --history 2000 \
+        --surge 4 --surge-at 3 --surge-for 8 --seconds 40 --seed 1 --count-synced
+
+| | before, 6e6fc517 | after, 3260d36c |
+| --- | --- | --- |
+| bytes an operation | 487, 635, 542 | 444, 372, 490 |
+| µs an operation | 135, 198, 111 | 131, 170, 119 |
+| p99, s | 13.2, 32.2, 8.1 | 14.1, 24.2, 11.5 |
 
 One of four hubs lost power under 20 members behind NAT, at 300 writes a second. The members said `synced` 100% of the time, to the nearest point, at 369cd44b and at 813018e6. That is one run each, on a busy machine.
 
@@ -60,6 +71,12 @@ The price is in the promise itself. A phone that lists a write and vanishes, bef
 
 A member could already leave a doubt by stating an invented head on a new link. It can now do the same by listing an invented entry, within the same bounds. A bare count no longer clears `synced`, since an honest sender names its heads first.
 A link that is closed for a lie leaves no new doubt. Nor does a list that no statement came before, since only a statement lets its sender take a doubt back.
+
+## A search
+
+A throwaway search played 400 seeded stories on the fake clock: one to three writers, backlogs of up to 6,500 operations, first downloads, both kinds of scope, and a break with or without a restart.
+In each the replica had to stay unsynced beside a stale neighbour, and become synced once that neighbour had all. 397 passed. In three it said `synced` one or two operations short of `position` plus `behind`.
+Each time that was just the number that had overtaken the backlog, and `behind` counts those too. So the judge seems to have been wrong. The three were not traced further.
 
 ## Wrong guesses
 
