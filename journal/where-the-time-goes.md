@@ -217,3 +217,9 @@ Most of them [followed a feeder](following-a-feeder.md) for most of the run. The
 - **The frontier was holding operations back at three saves in four.** The wait for it and a save is 85 ms, of which the gap between saves explains about 30. In the model, a frontier of 256 heads gains 20 ms at the median and 35 at the p99, for 30 more parents. It has not been run on machines.
 - **A replica whose host takes half of its time has a median of 800 to 900 ms,** and every stage is slow there. It takes 13 to 17 steps and 6 to 8 saves a second, of 60 to 75 ms each. A tenth of the machines decides the p99, so this is the target's main obstacle.
 - **An operation takes 131 µs, which is 3.6 times the limit.** That leaves such a machine a tenth of its time, and 0.16 cores allow 80 µs. This run had no replica with that limit.
+
+## The last runs
+
+**The first question.** 3,900 phones on machines as crowded as the large run's were `ok`, with a p99 under a second. Do 40,000 on 60 hubs meet the target, where a write crosses more hubs, and each hub's tunnel has ten times as many peers? That takes 286 machines, once.
+
+**The second question.** 800 replicas had a p99 under a second once they had settled. Do 1,000, and do they when a tenth are starved, or after a partition? That takes 80 machines, for all three.
