@@ -14,7 +14,7 @@ func TestAReplicaWhoseStepsAllWorkThroughABacklogIsShortUntilItHasRoom(t *testin
 	for _, phase := range []struct {
 		load float64
 		want engine.Strain
-	}{{0.5, engine.Easy}, {1, engine.Short}, {0.5, engine.Short}, {0.3, engine.Easy}} {
+	}{{0.5, engine.Easy}, {0.8, engine.Short}, {1, engine.Short}, {0.5, engine.Short}, {0.3, engine.Easy}} {
 		var strain engine.Strain
 		for range 2 * strainMemory / gap {
 			now = now.Add(gap)
@@ -23,8 +23,8 @@ func TestAReplicaWhoseStepsAllWorkThroughABacklogIsShortUntilItHasRoom(t *testin
 			p.Skip(began, now)
 			strain = p.Strain(now, false)
 		}
-		if strain != phase.want {
-			t.Errorf("after %+v, the strain is %v", phase, strain)
+		if strain != phase.want || p.IsCoping() != (phase.load < 1) {
+			t.Errorf("after %+v, the strain is %v; it copes: %t", phase, strain, p.IsCoping())
 		}
 	}
 }
