@@ -190,8 +190,9 @@ func TestTheFrontierIsWiderWhileFewOperationsCome(t *testing.T) {
 		c.now = c.now.Add(1540 * time.Microsecond)
 	}
 	c.fixture.wantSaved(0, true)
-	if heads := len(c.replica.Heads()); heads != 3*fewHeads {
-		t.Errorf("at a third of the peak rate it shows %d heads, want %d", heads, 3*fewHeads)
+	const want = 384 * fewHeads / limit.ShownHeads // two for each millisecond that limit.PaceOps take, at the test's scale
+	if heads := len(c.replica.Heads()); heads != want {
+		t.Errorf("at a third of the peak rate it shows %d heads, want %d", heads, want)
 	}
 }
 
