@@ -4,7 +4,7 @@
 
 [On 1,000 replicas](where-the-time-goes.md#the-third-table) the p99 was 1,345 ms, and the target is 1,000. Seven causes were suspected, and none had been tried on machines.
 
-Hosts differ too much for runs to compare. So each run here used [a build with counters and settings](experiments/stage-stamps.patch), and changed its settings every 6 or 8 s.
+Hosts differ too much for runs to compare. So each run here used a build with counters and settings ([most are here](experiments/settings-in-turn.patch), for 369cd44b), and changed its settings every 6 or 8 s.
 Each setting was on in half of the turns, in a balanced design, and its *effect* is the difference between the two halves. In each turn the machines were ranked by their mean delay from signing to showing.
 **Each table is from one run.** Effects under about 10 ms are noise for the quickest machines, under 40 for the next, and under 200 for the last. The lines had a round trip of 100 ms, and lost 2%.
 
@@ -32,7 +32,7 @@ The build was 369cd44b. **The records of 20 machines were lost,** being too larg
 | two threads | +1 | +28 | +119 |
 
 - **A feeder costs its follower, and everyone else.** About a tenth of the replicas had one. Without them, 9% of the operations came in four hops, and not 15%.
-- **Replicas kept a feeder long after they needed one.** On a machine whose host took half of its time for 40 s, four fifths still had one 20 s after that had fallen to 7%. Two relapses make a spell last 80 s.
+- **Replicas kept a feeder long after they needed one.** On a machine whose host took half of its time for 40 s, three quarters still had one when that had fallen to 7%. Two relapses make a spell last 80 s.
 - **A starved replica took its late receipts for a full line.** On the worst machine up to a third were thrifty, and so had no feeder and pulled everything. One stayed so for the whole run.
 - **A machine is saturated from about 45% stolen.** It then spoils its own share of the pairs twice: by what it reads, and by its writes, which take 350 to 900 ms to commit. One such machine in 80 is about 1% of the pairs.
 - Three links for each route, in a short run of their own, were 7 ms quicker than two in the turn after. They take a third more pushes.
@@ -59,7 +59,7 @@ No setting there beat the noise, which a setting that changed nothing put at 155
 
 ## A feeder's link
 
-A feeder sends about 13 MB in 20 s, so the rule that restarts BBR on quiet links left it out. These are the ms until a frame was read, on ten of the lab's field links for each row ([the test](experiments/tcp-delay_test.go.txt), with frames every 25 ms for 50 s).
+A feeder sends about 10 MB in 20 s, so the rule that restarts BBR on quiet links left it out. These are the ms until a frame was read, on ten of the lab's field links for each row ([the test](experiments/tcp-delay_test.go.txt), with frames every 25 ms for 50 s).
 
 | | mean | 90% | 99% |
 | --- | --- | --- | --- |
@@ -102,6 +102,12 @@ With 256 heads a write named 150 parents and not 115, and an operation cost no m
 - **A spell of being short ends** once steps have taken under 30% of the time for 2 s. On machines this was not measured apart.
 - **A saturated replica does not blame its line,** unless it is a hub. No replica was thrifty on the three small machines, which had this rule.
 - **BBR starts afresh at each tick** of 5 s, on a link that has carried only live traffic.
+- **192 heads.** In the model of 1,000 replicas, a fifth of them slow, 128, 192 and 256 heads give medians of 341, 311 and 308 ms, and p99s of 543, 504 and 497. The smaller of the two bounds the parents of the first seconds, when every place is taken.
+  A replica that is behind still shows 32, and lower rates have what they had. The simulated surge among 40,000 writers drains as before. The simulated partition healed in 28.75 s, and **in 30.25 with 128 heads, which misses its 30.** We take that difference for chance.
+  `overload --writers 40000` was not run again. Its writers always fill the frontier, so an operation may cost up to 6 µs more there.
+- **A feeder is taken only once steps take 85% of the time,** or the replica is behind. The trial put off all of being short until then. We put off only the feeder, so that hubs and phones keep their larger batches.
+
+**The last two were run on machines only in the forms that the tables give, and never from the start of a run.**
 
 ## What was not
 

@@ -210,6 +210,8 @@ Most of them [followed a feeder](following-a-feeder.md) for most of the run. The
 
 ## What stands in the way
 
+[The last third of a second](the-last-third-of-a-second.md) has since tried each of these on machines.
+
 - **The median is 3.3 times the limit, and the machines still mostly wait.** The [model](routes-by-pruning.md) gives 291 ms, and the run's last half about 450. A third of the operations came in four hops or more, where the graph needs that for a twentieth.
   The likely cause is that a tenth of the replicas followed a feeder and so did not relay, besides the liars. That was not measured apart.
 - **The network takes 20 s to settle.** In its first ten seconds 31% of the operations were pulled, and half of the entries went on links that counted as queued. In the next ten, half of the operations had routes, and afterwards four fifths.
