@@ -17,7 +17,7 @@ Timed by themselves, an operation's primitives take 36 µs: 21 for a signature i
 
 ## The first table: 9044cead
 
-The run was `field --nodes 1000 --warmup 10 --seconds 60 --settle 60 --cores 0.16 --limited 10`, once, on 80 shared machines of 8 cores, with stamps on one write in 256 ([the patch](experiments/stage-stamps.patch) is a later form, for 88c4a81c).
+The run was `field --nodes 1000 --warmup 10 --seconds 60 --settle 60 --cores 0.16 --limited 10`, once, on 80 shared machines of 8 cores, with stamps on one write in 256 ([the patch](experiments/stage-stamps.patch) is a later form, for f41de328, with scripts that make these tables).
 It was **not `ok`**: a log held every saved write, but most limited machines had not caught up a minute after the last write. The median was 1.6 s, and 5% of the pairs never arrived in that time.
 
 Each cell is the seconds from a write's signing, for the typical write, and in brackets for the slowest 1% of 475. Pairs that never arrived are left out, so the last column is too low.
