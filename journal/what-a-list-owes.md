@@ -81,4 +81,5 @@ Each time that was just the number that had overtaken the backlog, and `behind` 
 ## Wrong guesses
 
 - The first build gave an ended link's names the same two seconds as a live link's, so that the flag would not blink when a busy link closes. An outside story linked the phone to a stale neighbour within those seconds, and got the wrong answer. Now only the alert waits.
+- The first build gave each new debt its two seconds, even on a list that was overdue. When large writes held up the next entries, the flag was true for two seconds after each. `TestABacklogOfLargeWritesIsNotCalledSynced` showed that, but only in the long tests, after 3260d36c had landed. A list now stays overdue until a debt has come in time.
 - Going by places in the list, as before, would have made every choked list overdue for good. The statement had hidden that, since its heads had all come by other links. The test is now whether the names have come.

@@ -17,7 +17,8 @@ import (
 //
 // A member names all that it tells of: by a statement when a list opens, and then by the list's entries and heads. The floor hears
 // a new link's statement at once, and all that a list owes as soon as its link ends or the replica stops. While the link lasts, what the list
-// has named is on its way for arrearsAfter. If any of that is still missing then, the floor hears all that the list owes, and so on.
+// has named is on its way for arrearsAfter. If any of that is still missing then, the floor hears all that the list owes, and goes on
+// doing so until the list has kept up again.
 type arrears struct {
 	lists lists
 	// links has the members' links that are new, or that owe something.
@@ -44,6 +45,8 @@ type arrear struct {
 	owedAt time.Time
 	// isOverdue is set from when a debt has taken too long to come, until another has not.
 	isOverdue bool
+	// followsLate is set if the debt has replaced a late one. It may have some of that, so to pay it is not yet to have kept up.
+	followsLate bool
 	// fetched is how many operations the link had brought at movedAt, when the last of them was noticed.
 	fetched uint64
 	movedAt time.Time
@@ -77,26 +80,46 @@ func (a *arrears) review(now time.Time, peers []engine.PeerStatus) (heard []engi
 		if !p.CaughtUp && p.StatedUpTo == 0 && r.heard != p.Statements {
 			r.heard, heard = p.Statements, append(heard, engine.Heard{Source: p.Key, Parts: p.Statement.Parts})
 		}
-		switch {
-		case len(r.debt) == 0 || isDue && a.isPaid(r.debt):
-			r.debt, r.owedAt, r.isOverdue = a.lists.Owed(p.Link), now, false
-			if p.CaughtUp {
+		if a.renew(now, isDue, p.Link, &r) {
+			if r.isOverdue {
+				heard = append(heard, engine.Heard{Source: p.Key, Parts: r.debt})
+			} else if p.CaughtUp {
 				r.movedAt = now
 			}
-		case isDue && now.Sub(r.owedAt) >= arrearsAfter:
-			r.debt, r.owedAt, r.isOverdue = a.lists.Owed(p.Link), now, true
-			heard = append(heard, engine.Heard{Source: p.Key, Parts: r.debt})
 		}
 		if (!p.CaughtUp || r.isOverdue) && now.Sub(r.movedAt) < limit.CatchUpOvertime {
 			a.delivering = append(a.delivering, p.Key)
 		}
-		if !p.CaughtUp || len(r.debt) > 0 {
+		if !p.CaughtUp || r.isOpen() {
 			a.links[p.Link] = r
 		}
 	}
 	slices.SortFunc(a.delivering, op.Key.Compare)
 	return heard
 }
+
+// renew replaces a link's debt by what the list owes now, if the debt is paid or late. It reports whether it has.
+func (a *arrears) renew(now time.Time, isDue bool, link engine.LinkID, r *arrear) bool {
+	isOld := now.Sub(r.owedAt) >= arrearsAfter
+	switch {
+	case len(r.debt) == 0 && r.isOverdue && !isOld: // More entries may have queued behind the last operation.
+		r.debt, r.followsLate = a.lists.Owed(link), false
+		return len(r.debt) > 0
+	case len(r.debt) == 0:
+		r.isOverdue, r.followsLate = false, false
+	case (isDue || r.isOverdue) && a.isPaid(r.debt):
+		r.isOverdue, r.followsLate = r.followsLate, false
+	case isDue && isOld:
+		r.isOverdue, r.followsLate = true, true
+	default:
+		return false
+	}
+	r.debt, r.owedAt = a.lists.Owed(link), now
+	return true
+}
+
+// isOpen reports whether time alone can change anything.
+func (r *arrear) isOpen() bool { return len(r.debt) > 0 || r.isOverdue }
 
 // reviewLeavers takes in the debts of the links that have just ended, and returns the members that still count as delivering.
 // So a busy link that closes raises no alert, and starts no search.
@@ -113,8 +136,14 @@ func (a *arrears) reviewLeavers(now time.Time, ended []engine.Heard) []op.Key {
 
 // isPaid reports whether all of a debt has been admitted.
 func (a *arrears) isPaid(debt []coverage.Part) bool {
-	isMissing := func(id op.ID) bool { return a.lists.Find(id) == 0 }
-	return !slices.ContainsFunc(debt, func(p coverage.Part) bool { return slices.ContainsFunc(p.Heads, isMissing) })
+	for _, part := range debt {
+		for _, id := range slices.Backward(part.Heads) { // The latest are the likeliest to be missing.
+			if a.lists.Find(id) == 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // due is when to review again at the latest, or zero.
@@ -123,7 +152,7 @@ func (a *arrears) due() time.Time {
 		return a.dueAt
 	}
 	for _, r := range a.links {
-		if len(r.debt) > 0 {
+		if r.isOpen() {
 			return a.dueAt
 		}
 	}

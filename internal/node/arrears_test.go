@@ -103,3 +103,27 @@ func TestTheFloorHearsNothingOfWhatComesInTime(t *testing.T) {
 		}
 	}
 }
+
+// Each operation takes five seconds to come, and the entry of the next has queued behind it.
+func TestAListThatIsOverdueGetsNoTimeForItsNextOperation(t *testing.T) {
+	peers, lists := []engine.PeerStatus{{Link: 1, Member: true, CaughtUp: true}}, &playedLists{owed: map[engine.LinkID][]op.ID{}}
+	a := arrears{lists: lists}
+	for n := range 3 {
+		listedAt := after(5 * n).Add(time.Millisecond)
+		lists.owed[1] = append(lists.owed[1], op.ID{byte(1 + n)})
+		if heard := a.review(listedAt, peers); (len(heard) > 0) != (n > 0) {
+			t.Fatalf("when operation %d is listed, the floor hears %v", n, heard)
+		}
+		for second := 1; second < 5; second++ {
+			a.review(listedAt.Add(time.Duration(second)*time.Second), peers)
+		}
+		lists.held = lists.owed[1]
+		a.review(after(5*n+5), peers)
+	}
+	for now := a.due(); !now.IsZero(); now = a.due() {
+		a.review(now, peers)
+	}
+	if a.links[1].isOverdue {
+		t.Error("a list that owes nothing stays overdue")
+	}
+}
