@@ -134,3 +134,5 @@ Short runs on the same 29 machines log each second of the hubs, and give the pho
 
 **The third question.** A hub's tunnel takes 0.5 to 0.65 of its one core with 22 machines of phones, and gathers the packets for each machine. Is it full with the large run's 226?
 The same 3,900 nodes and the same number of cores answer that, as 176 machines of one core.
+
+**The fourth question.** With all the changes, what is the p99 at this density? And do 60 hubs on 60 machines, of which three lie and six die, add more than a hop to it? The same 22 machines of phones answer both.
