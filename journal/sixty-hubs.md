@@ -5,7 +5,8 @@
 The whole network is 40,000 phones on 60 hubs, and can be run only once. No run had had more than six hubs, more than one hub on a machine, or more than 100 phones on one.
 The plan was 15 machines for the hubs and 241 for the phones. This page has what the rehearsals broke, and what is still in the way.
 
-**That plan would have collapsed.** With a machine for each hub, the hubs now hold. **The p99 of a second is still unlikely,** since the phones' machines are too full: see [the end](#what-stands-in-the-way).
+**That plan would have collapsed.** With a machine for each hub, and after [six more rehearsals](#six-more-rehearsals), 3,900 nodes at the true density are `ok`, with a p99 of 866 ms.
+**A second is still less likely than not for all 40,000:** see [the forecast](#the-forecast).
 
 ## Sixty hubs need no new design
 
@@ -82,7 +83,7 @@ Changes 2 to 5 were not timed one by one, and the third rehearsal had no full li
 - **That hubs would sign a useful address.** The lab had them listen on every interface, one of which looks public and leads nowhere. Phones then went by hearsay, and 7 of 24 had one hub after two minutes. The lab now listens on the machine's own address, and [the guide](../docs/groups.md#running-hubs) warns of it.
 - **That a lying hub could share a machine.** The lab now lets one have a machine to itself.
 
-## What stands in the way
+## What stood in the way after the third
 
 **The phones' machines.** A phone takes 4.5% of a core in the largest group, 0.8% in a small one, and 2.0% on average. So a machine's 166 honest ones take 3.4 cores, the lab 0.35 and the tunnel 0.6, and the mean machine was 32% idle.
 Hosts took over a fifth of 8 machines of 22 in some minute, and 57% of one, whose fsyncs took up to 4.8 s. Its writes were then late everywhere. This table is from the stamps of the third rehearsal, and is only a diagnosis:
@@ -97,7 +98,7 @@ Hosts took over a fifth of 8 machines of 22 in some minute, and 57% of one, whos
 Sixty hubs add about one hop to that. These phones wrote ten times as often as 40,000 will, which is about 4% of their time. One machine in a hundred is enough to decide the p99, so **expect `ok` to depend on the slowest machine, and the p99 to miss.**
 With 100 phones a machine it was 780 ms, which would take 3,400 cores. A phone would have to cost about 40% less.
 
-Next, in order:
+These came next:
 
 1. **Rehearse the third run again,** since change 6 came after it, and the dead hub must catch up in 30 s.
 2. **Let a phone's saves spread out when its disk is slow.** The pacer stops at 150 ms, so a machine makes up to 1,100 fsyncs a second whatever they cost, and the mean phone was saving for 180 ms in each second. Saving and showing are over a third of a small group's phone.
@@ -112,7 +113,7 @@ Take 60 machines of 4 cores, first in `--hosts`, and 226 of 8, with an MTU of 1,
         --unreachable 100 --discovery --warmup 10 --seconds 120 --settle 40 --seed SEED --start START \
         --hosts HOSTS --index INDEX --binary ./tidewatch --data DATA --cache CACHE --out RECORDS
 
-Then gather the records, and run `tidewatch-lab report RECORDS`. No run has had more than 256 machines, or more than eight hubs across machines.
+Then gather the records, and run `tidewatch-lab report RECORDS`. No run has had more than 256 machines.
 
 | what | measured with 177 phones a machine | allow |
 | --- | --- | --- |
@@ -124,15 +125,77 @@ Then gather the records, and run `tidewatch-lab report RECORDS`. No run has had 
 
 If the p99 matters more than the size, 22,000 nodes on the same machines are 100 to each.
 
-## A fourth rehearsal, and cheaper phones
+## Six more rehearsals
 
-**The question.** Does the revived hub now catch up on real machines, and where does a phone's time go on a crowded one, the kernel's and the disk's included?
-One machine has no tunnels and no shared disks. The third rehearsal is made again at 369cd44b, with the whole of four machines profiled.
+**The questions,** each of which was written here before its machines were borrowed. One machine has no tunnels, no shared disks and no hosts that steal.
 
-**The second question.** That run was two seconds behind everywhere for its first half minute. Is that the hubs' steps, their lines, TCP after a calm, or the search for doubted operations? And which pace is cheapest for a phone?
-Short runs on the same 29 machines log each second of the hubs, and give the phones of each machine five variants side by side.
+- The fourth: does the revived hub now catch up, and where does a crowded machine's time go, the kernel's included?
+- The fifth and sixth: why was the fourth two seconds behind for half a minute, and which pace is cheapest for a phone?
+- The seventh: a hub's tunnel gathers the packets for each machine. Is it full with as many machines as the large run has?
+- The last two: what is the p99 with all the changes, and do 60 real hubs add more than a hop?
 
-**The third question.** A hub's tunnel takes 0.5 to 0.65 of its one core with 22 machines of phones, and gathers the packets for each machine. Is it full with the large run's 226?
-The same 3,900 nodes and the same number of cores answer that, as 176 machines of one core.
+Each was one run, on other machines than the last. All had about 3,900 nodes at 2,000 writes a second.
+Unless the table says otherwise, 22 machines of 8 cores held 177 phones each, and of 7 hubs on 4 cores each, one lied and one died.
 
-**The fourth question.** With all the changes, what is the p99 at this density? And do 60 hubs on 60 machines, of which three lie and six die, add more than a hop to it? The same 22 machines of phones answer both.
+| | build | seconds | hosts took | `ok` | median; p99, ms | all agree, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 369cd44b | 75 | up to 47% | yes, barely | 535; 3,732 | 33 |
+| 5 | the same, with [a log of each second](experiments/hub-seconds.patch) and trial paces | 30 | 26 to 50% of four hubs | no | about 7,000; unbounded | no |
+| 6 | a trial with changes 1 and 2, the hubs' first changes, and five paces side by side | 60 | 17% of the mean phones' machine, and up to 42% | yes | 359; 1,400 | 6 |
+| 7 | a trial with 1 to 3, and the phones on 176 machines of one core | 42 | | no | 684; 36,000 | no |
+| 8 | baeed22d | 120 | 13%, and up to 38% | **yes** | **339; 866** | 11 |
+| 9 | baeed22d, with 60 hubs on 3 cores each, of which 3 lie and 6 die | 45 | 11%, and up to 26% | **yes** | **313; 862** | 5 |
+
+**Part of the gain is not the product's.** From the fifth run on, the replicas' folders were on the machines' own disks, where the median fsync takes 0.8 ms. They had been on a loop device over that disk, where it takes 3 to 6.
+The fourth had half of its machines each way. Between those that lost under 5% to their hosts, that made a difference of about 10 ms to the median, and a phone was saving for two to four times as long on the loop device.
+The eighth and ninth runs also have [the changes to hubs](a-hub-comes-back.md), which are what mended the revival.
+
+### The slow start was a wrong verdict
+
+In the fourth run the median rose to 2 s within ten seconds, stayed there for twenty more, and then fell to 340 ms by itself. The fifth run's log showed why: in the first five seconds each hub went from 1,600 links to 2,200.
+A phone judges a hub over 20 s and at least eight writes. After a calm the time had long passed, so the eighth write ended the period, a few milliseconds into the load, before the other hubs could have listed it.
+Three phones in four called one or two more hubs, and kept the old links for half a minute. A hub's step, which is half busy at a steady peak, had no room for that.
+
+### The changes
+
+1. **A hub has 2 s to list the end of a period** (`engine/hubs.go`). Links then grew by a twentieth, and the sixth run was at its steady delay within four seconds. That run also had the hubs' first changes, so this was not timed by itself.
+2. **Hearsay is not sought while the lists are flowing,** for up to 10 s, on hubs and their phones (`node/hearsay.go`). Two seconds behind, every replica has doubts, and a search asks every link for up to 256 KB.
+   One hub took in 130 MB in three seconds, which we put down to that, and another sent up to 7 MB of answers a second. No later run with the change was as far behind, so its gain is not measured.
+3. **A phone that has only hubs saves at each step** (`node/pace`). It relays nothing, yet took 19 steps a second for 6 saves. Its gap is now 80 to 100 ms, times the square of the machine's crowding, and longer with its own waits and fsyncs, up to 400.
+4. **A standby is asked after 300 ms,** not 150. A pull that the push then overtakes costs both ends, and there are most of those just when the hubs are late.
+5. **The lab takes a clock's offset from the median pair of machines.** One write that died with its hub had moved four clocks by 0.9 s, and the fourth run's p99 by 270 ms.
+
+The sixth run gave each machine's phones five paces, so that all met the same hosts. The processor time is the mean phone's.
+
+| pace | ms of a core each second | median; p99, ms | second copies in the largest group |
+| --- | --- | --- | --- |
+| as it was | 22.4 | 341; 1,400 | 7% |
+| a save at each step, 80 to 100 ms apart | 21.8 | 343; 1,365 | 6% |
+| and longer by six times the step's share of the time | 20.6 | 359; 1,450 | 4% |
+| that, from 150 ms | 18.0 | 400; 1,421 | 3% |
+| the third, with a grace of 300 ms | 20.3 | 359; 1,443 | 1% |
+
+The p99 is the same in each row, since four full machines decided it, and a phone gains only when its neighbours give way too. Between the 17 machines that lost under 15% it was 691 ms.
+So the pace that was kept is short on a machine with room, and long on one without. The rule's constants were not tuned any further.
+In the eighth run, machines that lost 27 to 38% kept a fifth idle, and had a p99 of 807 to 1,771 ms. In the sixth those had been 10 to 20% idle, with 967 to 3,770.
+
+**A phone costs about a fifth less, and not the 40% that we had asked for.** It took 18.4 ms a second in the eighth run, on other machines. What is left is flat.
+In the largest group signatures take 21%, assembling and admitting 23, saving 13, the fold 11, the two clients 12 and the collector 5. The lab takes 0.45 cores of a machine, of which its liars are two fifths.
+`GOGC=200` saved 5% in the fifth run, for 20 MB more in the largest group, and was not kept.
+
+### Wrong guesses
+
+- **That fsyncs were the phones' trouble.** They are 1 to 4% of a phone's processor time. A machine that is short of processors has slow fsyncs too.
+- **That the slow start was BBR's,** after a calm, or the hubs' tunnels. `ss` showed round trips of 105 to 120 ms and no queue, and a tunnel took half a core.
+- **That fewer steps would save much by themselves.** Most of the gain is in fewer saves and larger batches, and needs longer gaps.
+
+### The forecast
+
+The density and the number of hubs have each passed once, and never together: the ninth run's hubs had only 250 links. The margin is 134 ms.
+
+- **A hub has little room.** Its step is one goroutine, and is half busy on a good host. With 176 machines of phones its tunnel took 0.6 to 0.8 of a core, where it takes 0.45 to 0.65 with 22, and its step was 75 to 95% busy.
+  The p99 between that run's good machines was 1.6 s. But machines of one core, some of which never caught up, and the shorter grace both made more work for the hubs.
+- **Hosts differ.** One set of machines in six took a quarter to a half from most hubs. No run with all the changes has met such a set.
+- **Not tried:** ten times as many authors behind NAT, and more than 256 machines. One machine that is lost, or late, fails the run.
+
+So we guess that 40,000 are `ok` seven times in ten, with a p99 of 1 to 2 s, and within the second one time in four. For 30,000 on the same machines we guess 0.8 to 1.1 s.
