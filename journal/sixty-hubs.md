@@ -147,7 +147,7 @@ Unless the table says otherwise, 22 machines of 8 cores held 177 phones each, an
 | 9 | baeed22d, with 60 hubs on 3 cores each, of which 3 lie and 6 die | 45 | 11%, and up to 26% | **yes** | **313; 862** | 5 |
 
 **Part of the gain is not the product's.** From the fifth run on, the replicas' folders were on the machines' own disks, where the median fsync takes 0.8 ms. They had been on a loop device over that disk, where it takes 3 to 6.
-The fourth had half of its machines each way. Between those that lost under 5% to their hosts, that made a difference of about 10 ms to the median, and a phone was saving for two to four times as long on the loop device.
+The fourth had half of its machines each way. Between those that lost under 5% to their hosts, that made a difference of about 15 ms to the median, and a phone was saving for three times as long on the loop device.
 The eighth and ninth runs also have [the changes to hubs](a-hub-comes-back.md), which are what mended the revival.
 
 ### The slow start was a wrong verdict
