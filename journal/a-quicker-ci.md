@@ -7,16 +7,25 @@ All figures are from one machine of 32 cores that other work kept at a load of 1
 
 ## Where the time goes
 
-These are seconds of processor in a run of a5edaa80, with a cache that had only the dependencies.
+These are from a run of 071e7c39 in a fresh clone, with a warm build cache. It took 1,523 s.
 
-| job | seconds |
-| --- | --- |
-| `test`, with its build | 9,356, of which `check` 2,317, `scenario` 872, `released` 852, `sim` 643 |
-| `arm` | over 3,600, of which `ledger` over 1,670 and `tables` over 1,450 |
-| `race_tables` | over 1,130 |
-| `cross`, `fuzz`, `encrypted`, `race_urgent` | 1,241, 537, 389, 387 |
+| stage | seconds | seconds of processor | its largest parts, in seconds of processor |
+| --- | --- | --- | --- |
+| `test` | 1,039 | 9,531 | `check` 2,001, `released` 850, `scenario` 747, `engine` 620 |
+| `arm` | 1,111 | 7,076 | `tables` 3,158, `ledger` 2,846 |
+| `race` | 1,266 | 3,617 | `node` 640 |
+| `race_tables` | 1,176 | 3,047 | one of the four shards 1,803, and the smallest 167 |
+| `cross` | 241 | 1,401 | |
+| the other six | 23 to 143 | 1,964 | |
 
-With `race`, that is over 20,000 s, and ten minutes of 32 cores is 19,200. So no order of the jobs gives ten minutes unless most of the build is in the cache.
+**Why ten minutes is missed:**
+
+- The sum is 26,600 s, which is 14 minutes of 32 cores. Ten minutes is 19,200 s. So no order of the jobs meets the bar, unless idle cores do the same work in a quarter less, which is not measured.
+- Shards are dealt by the tests' order, and not by their cost. The longest took 1,064 s under the race detector, and 996 s under the emulator.
+- Four stages run at once, since [more made tests miss their deadlines](#fewer-jobs-at-once). The seven short stages began only from 1,047 s, and the last of them runs alone.
+
+The emulator and the tables under the race detector are 38% of the sum. Running those less would give ten minutes a chance, but the bar asks for every test.
+Even shards might save a few minutes. They were not tried, since they crowd the minutes in which the real clocks' tests run.
 
 ## What was built
 
@@ -40,12 +49,14 @@ With `race`, that is over 20,000 s, and ten minutes of 32 cores is 19,200. So no
 | `TestPromises`, once, at 2f309bff | A replica with an empty disk never answered again, and the output cut off its reason. One of the liar's random messages can claim that it keeps a log. A restored replica then waits for that member, as the manual says, and the check's owner never ended that wait. Forcing the message gave the same three lines. So the cause is likely, and not proved. Wrong guesses: a download that had stalled at 24 operations, and the 60 that were lost, which is usual. Thirty-five replays of the same faults and eight whole runs did not fail. The first fix covered only the list of keepers, and a run with nothing but random messages showed that a statement or an acknowledgement does the same |
 | `TestAPhoneThatLacksAGroupRevokesOnlyPartially` | Not found. It passed 2,660 times under load. cf00fcc9 had mended one race in it |
 | `TestFortyThousandGrants`, `TestALargeSortLeavesNoValueInTheTablesFile` | The product's ten seconds for a statement, on a machine with ten times more work than cores. Other jobs now give way to the first |
+| `TestPausedPeerKeepsItsLink`, once at a load of 250 | The test stopped its child as soon as the dialler had the link, while the child's handshake could still time out. A hundred runs on two crowded cores did not show that. With 300 ms added to the end of that handshake it failed with the same lines, and so did `TestAPeerWhoseWindowIsShutKeepsItsLink`. Both now wait for the child's end (c847e999), and pass with the delay |
+| The second of those, once, with "signal: hangup" | Not the test's. The shell that had started the loop ended while the child was stopped, and a stopped `sleep` dies in the same way. A job of `.ci/run` outlives its processes |
 
 ## What is left
 
 - Memory. Under the race detector `node` took 38 GB, and under the emulator `tables` took 27. A run was seen at 69 GB.
   Package `testing` keeps a parallel test's cleanups until all tests end, and those held whole disks. Both packages' cleanups now let go.
-  Without the race detector, `node`'s heap then peaked at 2.1 GB in place of 8. A whole run has not been measured since.
+  Without the race detector, `node`'s heap then peaked at 2.1 GB in place of 8. [Later runs](#the-last-runs) were measured only together with other work.
 - The other tests that go by the real clock: the large statements of `acceptance/rows` and `api/hrana`, the five tries in `testing/released`, and the deadlines of `node`, `transport` and the browsers' tests.
 
 ## Fewer jobs at once
@@ -56,3 +67,21 @@ With the build in the cache, eight stages began together and the load average re
 The run was no quicker for it, since `race`'s package `node`, `race_tables` and `arm` each took about 20 minutes beside other work. So four stages run at once, with half as many packages each, and `race_urgent` runs alone again.
 `node` was slow because each grant of a request read all of its key's grants, to look for an identity. That is now asked once for each key.
 The emulated tests of `tables` were seen at 53 GB.
+
+## What is still left to chance
+
+Each source was run far more often than CI runs it, at loads of up to 260, on commits from 369cd44b to 72658afc.
+
+| source | what one run of CI draws | the search | failures |
+| --- | --- | --- | --- |
+| `TestChaos` | 8 fresh seeds | 1,670 fresh seeds, over four commits | **2** |
+| The 34 fuzz targets | 2,000 inputs each | at 369cd44b, 100 s each, 6 minutes more for 13 of them, and 606 runs of 2,000 from an empty corpus: over 25 million inputs | 0 |
+| `FuzzConversation`, whose input is a seed | seeds near its first 150, since the fuzzer moves an integer by at most 100 at a time | every seed below 3,000, at three commits, the last being 72658afc | 0 |
+| Counts of allocations | one run of each | 8 to 1,800 runs of each, and 5 to 83 of those that run under the race detector | 0 |
+| New tests on the real clock, in `node`, `transport`, `cli`, `acceptance`, `lab` and `e2e` | one run, or two | from 2 runs of the slowest to hundreds, and fewer under the race detector | 0 |
+| Whole packages, with their random keys | one run, or two | `groups` 23 times, `transport` 12, `catchup` 9, `lab/bench` 7, `members` and `values` 4 | the hangup above |
+| The checker's liars and pauses | each run and story once | its four short runs under load 3 times, and `TestPhones` 5 times | 0 |
+
+**So `TestChaos` fails about one run of CI in a hundred,** as far as two failures can say. Both are the open bug [slow-seeds](bugs/slow-seeds.md), whose page has the seeds.
+Fixed seeds or a wider bound would end that, and would hide a fault of the product, so the test is unchanged.
+A few runs of a slow test show only that it does not fail often. The checker's stories, the older tests of the browser, the emulator and the clients were not looped.

@@ -28,6 +28,11 @@ That is no cure, a thief earns it with one write, and it puts newcomers last. It
 Four of the eleven seeds then took 41 to 90 s. In each, the busiest of the compared replicas sent at least two thirds of its operations' bytes to other readers, and under a tenth were second copies.
 Counted from when a compared replica first had it, the slowest operation of each took 31, 33, 56 and 89 s. So they miss the bound by that measure too, and look like the phone with six readers.
 
+**Two of 1,670 fresh seeds of `TestChaos` missed the loosened bound,** by 6 and 7%: 3802225121182 at 369cd44b, and 28432160212400 at af8f07fa.
+Neither has a phone. Both have CUBIC, 4.9% loss and 3 MB of heavy chains, and a relay with several readers that have no other source. In the second, that relay's four readers got about 45 operations in 10 s between them,
+where single links of another relay carried 30 to 50. Its line was almost idle. The likely cause, which was read from the code and not tested: loss makes receipts late, the uplink takes that for a queue, and the readers' shared window stays small.
+That delay is not one of the unavoidable kind.
+
 **Test.** `TestBugSlowSeeds` in internal/testing/sim/bug_slow_seeds_test.go, which holds the eleven seeds to 30 s, is expected to fail. `TestEveryReaderOfACrowdedPhoneIsServedInTheEnd` in internal/sync/engine/stated_limits_test.go has the phone with six readers, which takes 84 s.
 
 **Cost.** None.
