@@ -81,3 +81,16 @@ So a hub with time to spare recovers no sooner than before, and the gain is in t
 
 A hub's step takes about half of a core at the peak, on one goroutine. If its host takes more than half, the hub still falls behind, and only moving its phones to other hubs helps.
 A lying hub's invented entries keep an idle hub looking at all its links about ten times a second, which took a fifth of a core with 1,600 links.
+
+## The bars afterwards
+
+On 32 quiet cores with the lossy link, three runs each, all `ok`, at af8f07fa or at 2039b006, which has the same code. The `field` runs have `--schema groups --phones 66 --unreachable 100 --discovery`.
+
+| run | result | bar |
+| --- | --- | --- |
+| `hubs --cores 2 --hubs 2 --phones 1000 --rate 100` | p99 452, 404 and 409 ms; 0.13 to 0.15 cores; 72 to 77 KB a link | 500; 0.3; 150 |
+| `hubs --cores 2 --kill` | worst delay 1,611, 1,651 and 1,579 ms | 2,000 |
+| `field --nodes 400 --hubs 6 --seconds 30` | p99 494, 489 and 487 ms; 1.01 to 1.02 copies | 700; 1.3 |
+| `field --nodes 100 --rate 1000 --hubs 3 --history 20000 --seconds 15`, and the same seed with `--lying-hubs 1` | p99 577 and 610 ms; 385 and 394; 447 and **760** | a rise of 150 |
+
+**The liar's bar was missed in one pair of three,** with seed 25701. The cause was not sought. A phone now waits 300 ms for its pusher, not 150, which is the first suspect.
