@@ -112,6 +112,11 @@ func SlowLink(t *testing.T, to string, perSecond int) string {
 	if fakeclock.IsOn() {
 		return fakeclock.SlowLink(to, perSecond)
 	}
+	return Proxy(t, to, perSecond).Addr().String()
+}
+
+// Proxy is the listener of a SlowLink on real sockets. Closing it refuses new connections, and keeps those that it has.
+func Proxy(t *testing.T, to string, perSecond int) net.Listener {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { l.Close() })
 	go func() {
@@ -139,7 +144,7 @@ func SlowLink(t *testing.T, to string, perSecond int) string {
 			}()
 		}
 	}()
-	return l.Addr().String()
+	return l
 }
 
 // These tests hold that what is live, what is taken from peers, what shows and what is hashed agree.

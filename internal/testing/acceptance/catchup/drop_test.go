@@ -191,11 +191,26 @@ func TestADropTakesBackItsAcknowledgements(t *testing.T) {
 	Await(t, c.Hub, ofAway)
 	must(0, away.Close())
 
-	laptop = OnlyNorth(c, laptop, dir, c.Hub)
-	Eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
-	if isNamed(c.Hub, south) || !isNamed(c.Hub, north) {
-		t.Fatal("acked_by names a peer that has deleted the write, or not one that has kept it")
+	wantOnlyNorthNamed := func(when string) {
+		if isNamed(c.Hub, south) || !isNamed(c.Hub, north) {
+			t.Fatalf("%s, acked_by names a peer that has deleted the write, or not one that has kept it", when)
+		}
 	}
+	// On the laptop's next link the hub learns that its log has got shorter, and forgets all its acknowledgements until it repeats them.
+	// So that link is put off, and the hub has only the drop's own word.
+	laptop = OnlyNorth(c, laptop, dir)
+	proxy := Proxy(t, must(c.Hub.Status()).Addrs[0], 1e9)
+	must(0, errors.Join(laptop.Resume(), laptop.AddPeer(proxy.Addr().String())))
+	Eventually(t, "the laptop is linked", func() bool { return len(must(laptop.Status()).Peers) > 0 })
+	proxy.Close()
+	Eventually(t, "south is dropped", func() bool { return laptop.DropGroup(t.Context(), "south") == nil })
+	wantOnlyNorthNamed("after the drop")
+
+	Link(laptop, c.Hub)
+	later := must(AddTask(t, c.Hub, "north", "rest"))
+	Eventually(t, "the laptop acknowledges on its next link", func() bool { return isNamed(c.Hub, later) })
+	wantOnlyNorthNamed("on the next link")
+
 	away = c.Open(awayDir, tidewatch.Options{Peers: must(laptop.Status()).Addrs})
 	Eventually(t, "the writer that was away hears of it", func() bool { return !isNamed(away, ofAway) })
 
