@@ -80,13 +80,23 @@ func card(self wire.Key, db wire.ID, addr multiaddr.Multiaddr) []byte {
 	return append(fields, ed25519.Sign(self.PrivateKey, append(wire.Buffer("tidewatch hub card\x00").ID(db), fields...))...)
 }
 
-// Introduce links to a replica, which then asks for the hub's card and passes it on.
+// Introduce links to a replica, which then asks for the hub's card and passes it on. A replica that has been passed the card may
+// call first. It then refuses a second stream on its own connection, and needs no introduction.
 func (h *Hub) Introduce(ctx context.Context, to Target) error {
 	stream, err := openStream(ctx, h.host, linkProtocol(h.world.DB), to)
 	if err == nil {
 		go h.serve(stream)
+	} else if h.isCalledBy(to.Key) {
+		return nil
 	}
 	return err
+}
+
+func (h *Hub) isCalledBy(key wire.ID) bool {
+	return slices.ContainsFunc(h.host.Network().Conns(), func(c network.Conn) bool {
+		theirs, _ := c.RemotePublicKey().Raw() // That cannot fail for an Ed25519 key.
+		return c.Stat().Direction == network.DirInbound && slices.Equal(theirs, key[:])
+	})
 }
 
 // Close hangs up on everyone.
