@@ -51,6 +51,8 @@ Even shards might save a few minutes. They were not tried, since they crowd the 
 | `TestFortyThousandGrants`, `TestALargeSortLeavesNoValueInTheTablesFile` | The product's ten seconds for a statement, on a machine with ten times more work than cores. Other jobs now give way to the first |
 | `TestPausedPeerKeepsItsLink`, once at a load of 250 | The test stopped its child as soon as the dialler had the link, while the child's handshake could still time out. A hundred runs on two crowded cores did not show that. With 300 ms added to the end of that handshake it failed with the same lines, and so did `TestAPeerWhoseWindowIsShutKeepsItsLink`. Both now wait for the child's end (c847e999), and pass with the delay |
 | The second of those, once, with "signal: hangup" | Not the test's. The shell that had started the loop ended while the child was stopped, and a stopped `sleep` dies in the same way. A job of `.ci/run` outlives its processes |
+| `TestADropTakesBackItsAcknowledgements`, at 6c07f287 | A drop shortens the log, so on the next link the hub forgets all of that device's acknowledgements, until the device repeats them a few milliseconds later. The test could look in between: 33 times in 640 with 16 copies at once, though nine runs of the whole package had passed. It now puts that link off, and looks both before and after it: 0 in 640, and 0 in 120 under the race detector. It still fails if the hub ignores the retraction. A hub that takes back every group's acknowledgements passes, since the open link restores them at once. The earlier guess, the second for which a drop waits, was wrong: some failing runs took less than that in all |
+| `TestTheCoreFusesNoFloats`, at 6c07f287 | Large files had been deleted from Go's build cache by hand, to free the disk. The compiler's saved listings of 8 packages in 16 were gone, and `go build` left those out without a word. The test noticed, as it should. It passed after a `go build -a` |
 
 ## What is left
 
@@ -62,7 +64,7 @@ Even shards might save a few minutes. They were not tried, since they crowd the 
 ## Fewer jobs at once
 
 With the build in the cache, eight stages began together and the load average reached 270. Three tests then failed that had passed in three earlier runs:
-`TestHiddenRowsMayExceedOneResult` met the product's 10 s under the race detector, `TestADropTakesBackItsAcknowledgements` probably met the second for which a drop waits, and
+`TestHiddenRowsMayExceedOneResult` met the product's 10 s under the race detector, `TestADropTakesBackItsAcknowledgements` probably met [its own race](#unsteady-tests), and
 `TestCallsOfAbsentPeersDoNotKeepABrowserFromItsLaptop` never converged, which is not explained.
 The run was no quicker for it, since `race`'s package `node`, `race_tables` and `arm` each took about 20 minutes beside other work. So four stages run at once, with half as many packages each, and `race_urgent` runs alone again.
 `node` was slow because each grant of a request read all of its key's grants, to look for an identity. That is now asked once for each key.
@@ -70,13 +72,13 @@ The emulated tests of `tables` were seen at 53 GB.
 
 ## What is still left to chance
 
-Each source was run far more often than CI runs it, at loads of up to 260, on commits from 369cd44b to 72658afc.
+Each source was run again and again, at loads of up to 260, on commits from 369cd44b to 6c07f287.
 
 | source | what one run of CI draws | the search | failures |
 | --- | --- | --- | --- |
 | `TestChaos` | 8 fresh seeds | 1,670 fresh seeds, over four commits | **2** |
 | The 34 fuzz targets | 2,000 inputs each | at 369cd44b, 100 s each, 6 minutes more for 13 of them, and 606 runs of 2,000 from an empty corpus: over 25 million inputs | 0 |
-| `FuzzConversation`, whose input is a seed | seeds near its first 150, since the fuzzer moves an integer by at most 100 at a time | every seed below 3,000, at three commits, the last being 72658afc | 0 |
+| `FuzzConversation`, whose input is a seed | seeds near its first 150, since the fuzzer moves an integer by at most 100 at a time | every seed below 3,000, at four commits, the last being 6c07f287 | 0 |
 | Counts of allocations | one run of each | 8 to 1,800 runs of each, and 5 to 83 of those that run under the race detector | 0 |
 | New tests on the real clock, in `node`, `transport`, `cli`, `acceptance`, `lab` and `e2e` | one run, or two | from 2 runs of the slowest to hundreds, and fewer under the race detector | 0 |
 | Whole packages, with their random keys | one run, or two | `groups` 23 times, `transport` 12, `catchup` 9, `lab/bench` 7, `members` and `values` 4 | the hangup above |
@@ -84,4 +86,17 @@ Each source was run far more often than CI runs it, at loads of up to 260, on co
 
 **So `TestChaos` fails about one run of CI in a hundred,** as far as two failures can say. Both are the open bug [slow-seeds](bugs/slow-seeds.md), whose page has the seeds.
 Fixed seeds or a wider bound would end that, and would hide a fault of the product, so the test is unchanged.
-A few runs of a slow test show only that it does not fail often. The checker's stories, the older tests of the browser, the emulator and the clients were not looped.
+A few runs of a test show only that it does not fail often: these missed the race in the test of a drop. The checker's stories, the older tests of the browser, the emulator and the clients were not looped.
+
+## The last runs
+
+Each was a whole `.ci/run` in a fresh clone, beside other work. The memory is the whole machine's, that work included.
+
+| commit | result | seconds | seconds of processor | peak memory |
+| --- | --- | --- | --- | --- |
+| 369cd44b | stopped to free the cores, with 153 jobs passed and none failed | 1,777 | | 78 GB |
+| 071e7c39 | passed | 1,523 | 26,600 | 85 GB |
+| 72658afc | stopped for a later commit, with no test failed | 101 | | 23 GB |
+| 6c07f287 | **failed:** `TestADropTakesBackItsAcknowledgements` and `TestTheCoreFusesNoFloats`, for [these causes](#unsteady-tests) | 1,330 | 25,600 | 65 GB |
+
+So five passes in a row are not shown either.

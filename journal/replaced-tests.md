@@ -602,3 +602,4 @@ That write is an interactive transaction, so the test no longer shows a single c
 | The searches of values, by `isHandedOn` | A new excuse: a sync may end well if the recorded keeper has been wiped and a third device has a sound, lasting copy. The story goes on demanding that copy |
 | `TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger` | Its relieved load is 0.35 and not 0, since an idle replica's spell now ends. A new test has the idle case |
 | `TestPausedPeerKeepsItsLink` and `TestAPeerWhoseWindowIsShutKeepsItsLink` | As strict. The peer is paused once its own end of the link is up |
+| `TestADropTakesBackItsAcknowledgements` | As strict. Its assertion is made twice, before and after the device's next link, where it had raced with that link |
