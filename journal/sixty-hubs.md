@@ -3,10 +3,10 @@
 ## The problem
 
 The whole network is 40,000 phones on 60 hubs, and can be run only once. No run had had more than six hubs, more than one hub on a machine, or more than 100 phones on one.
-The plan was 15 machines for the hubs and 241 for the phones. This page has what the rehearsals broke, and what is still in the way.
+The plan was 15 machines for the hubs and 241 for the phones. This page has what the rehearsals broke, what the run itself showed, and what is still in the way.
 
 **That plan would have collapsed.** With a machine for each hub, and after [six more rehearsals](#six-more-rehearsals), 3,900 nodes at the true density are `ok`, with a p99 of 866 ms.
-**A second is still less likely than not for all 40,000:** see [the forecast](#the-forecast).
+**[The run of 40,000](#the-run-of-40000) was not `ok`, and missed the second:** its median was 507 ms and its p99 2,980. No write was lost, but one hub and one phone stalled, and had not caught up 40 s after the load.
 
 ## Sixty hubs need no new design
 
@@ -113,7 +113,7 @@ Take 60 machines of 4 cores, first in `--hosts`, and 226 of 8, with an MTU of 1,
         --unreachable 100 --discovery --warmup 10 --seconds 120 --settle 40 --seed SEED --start START \
         --hosts HOSTS --index INDEX --binary ./tidewatch --data DATA --cache CACHE --out RECORDS
 
-Then gather the records, and run `tidewatch-lab report RECORDS`. No run has had more than 256 machines.
+Then gather the records, and run `tidewatch-lab report RECORDS`. The run also had `--crowded`.
 
 | what | measured with 177 phones a machine | allow |
 | --- | --- | --- |
@@ -199,3 +199,70 @@ The density and the number of hubs have each passed once, and never together: th
 - **Not tried:** ten times as many authors behind NAT, and more than 256 machines. One machine that is lost, or late, fails the run.
 
 So we guess that 40,000 are `ok` seven times in ten, with a p99 of 1 to 2 s, and within the second one time in four. For 30,000 on the same machines we guess 0.8 to 1.1 s.
+
+## The run of 40,000
+
+It was made once, at 6c07f287 with seed 40417, by [the commands](#the-commands) above. Its report, `groups-largest`, is **not `ok`**.
+The median was 507 ms and the p99 **2,980**, and all 260,268 saved writes were in the other hubs' logs. [Where the time goes](where-the-time-goes.md#40000-phones) explains the tail.
+
+**The forecast was too hopeful.** It gave `ok` seven chances in ten, and a p99 of 1 to 2 s. In the last two rehearsals the hosts had taken at most 38% of a phones' machine. Here they took 35 to 62% of 28 machines in 226.
+Ten times as many machines and hubs also meet ten times as many rare faults, and one is enough to fail the run.
+
+Seconds below count from the start of the warm-up. The load ended at 130, and the answers were checked from 170.
+
+### What the checks found
+
+Of 37,997 honest replicas, 37,995 had the oracle's tables and their group's hash. The six hubs that had lost power were level 20 to 22 s after their return. The other two replicas account for all 64 problems:
+
+| problems | what they say | whose |
+| --- | --- | --- |
+| 56 | another hub's log has 260,268 writes, and the first machine's has 81,710 | hub 0 |
+| 1 | clients were told of more writes than the first machine's log has | hub 0 |
+| 5 | a table is not the oracle's, on two replicas | hub 0 and phone 6200 |
+| 2 | the hubs have two hashes, and so has the largest group | the same |
+
+Of the 1,965 sampled pairs that never arrived, 1,660 were hub 0's and 305 the phone's.
+Both lacked writes, which explains their tables. **Whether the rows that they did show were right was not checked, and whether they said `synced` was not recorded.** Neither gave its metrics within the lab's second, and the run did not sample them.
+
+**`unreachable_without_peers`, at 1,576, is the lab's timeout.** The lab gives all the replicas of a machine one second for their statuses, and counts one that does not answer as having no peers.
+Those phones were on 27 machines, most of which were short of time. None gave its metrics either, each showed writes around the load's end, and none missed a sampled write.
+Hub 0's `links` and `saving` are 0 for the same reason. The report's `parents_per_op` is from hub 0's short log, and the timeline has 52 to 60.
+
+### Hub 0 stalled
+
+| measured | hub 0 | the 50 other honest hubs that stayed up |
+| --- | --- | --- |
+| operations shown in the first 8 s | 6,590 | 12,487 to 15,497 |
+| longest time without showing any | 11 s | 1 s |
+| computing; in the kernel, ms a second | 1,214; 167 | 740; 233 on average |
+| packets a second | 6,000 | 17,000 to 48,000 |
+| memory at the start; at most, MB | 335; 868 | 316 to 345; 474 to 651 |
+| its host took | 18% | 1 to 41% |
+
+It was late from the first second, had come within 3,500 operations by second 20, and then fell behind for good. It never stopped: it saved up to 3,500 operations at a time, and three of its own writes took 9 to 13 s to save.
+It had 59,376 writes just after the load, and gained only about 22,000 in the quiet that followed. Its machine was 30% idle. Its phones had other hubs, and the p99 without it is 2,849 ms.
+
+**The cause is inferred,** since there is no profile, and it gave no metrics. Much computing, few packets and slow local writes suggest steps that took seconds.
+The code allows that: a step takes in every frame that has come before it admits anything, and a hub [defers its phones](a-hub-comes-back.md) only in the 20 s after it has had no link at all.
+So a hub that falls behind with its links up trades its backlog with every phone, as a revived hub used to. Why this one was late at first is unknown.
+Hub 5 lost half of its time for 15 s, grew by 170 MB, and was level again within seconds. So being late is not always enough.
+
+### A phone stalled too
+
+Phone 6200 was in the largest group, on the worst machine, and was far behind, as others of that group there were. From second 59 it showed nothing but its own four writes, and used about 1% of a core.
+It had three links when the load ended, and those writes reached other machines within half a second. The machine's 166 other phones were level by second 138, and it was still behind at 170.
+So it was waiting for something, and not just starved. **The cause is unknown.** Six hubs had lost power at second 50, and the records do not say which hubs were its own.
+In the simulator, a phone with steps of 1, 3 or 8 s, of whose hubs none, one or two then fell silent or withheld, caught up in all 36 trials.
+
+### Wrong guesses
+
+- **That hub 0 was the one address that every phone is given.** The lab draws each phone's first address evenly from the 57 honest hubs, and hub 0 began with as much memory as the others.
+- **That its host was to blame.** Twelve hubs lost more, and kept up.
+- **That hub 0 was the only replica behind.** The report prints ten problems, and the first 56 were the same one.
+
+## What stands in the way
+
+1. **A hub that is behind must defer its phones,** whenever that happens and not only on its return. A step should also bound the frames that it takes in.
+2. **The phone's stall must be found.** Rehearse with a starved machine whose phones lose a hub, and keep the status of each replica that is behind at the end. The lab should tell a status that timed out from one with no peers.
+3. **A phone of the largest group cannot keep up on a machine whose host takes half.** It needs 4% of a core, and there are about 30 such among a machine's 168. Its own writes are then late everywhere.
+4. **Even the good machines have no margin.** Between those that lost under a fifth the p99 was 986 ms, and the median 472 where the rehearsals had 313 and 339. Hubs now show a write after 465 ms at the median, and a write names about 57 parents. The run had no stamps, so the rise is not explained.

@@ -225,3 +225,44 @@ Most of them [followed a feeder](following-a-feeder.md) for most of the run. The
 **The first question.** 3,900 phones on machines as crowded as the large run's were `ok`, with a p99 under a second. Do 40,000 on 60 hubs meet the target, where a write crosses more hubs, and each hub's tunnel has ten times as many peers? That takes 286 machines, once.
 
 **The second question.** 800 replicas had a p99 under a second once they had settled. Do 1,000, and do they when a tenth are starved, or after a partition? That takes 80 machines, for all three.
+
+### 40,000 phones
+
+**They do not meet the target.** The run was 6c07f287, once, for two minutes: 60 hubs on machines of 4 cores, and 168 honest phones on each of 226 machines of 8.
+It was **not `ok`**, since [one hub and one phone stalled](sixty-hubs.md#the-run-of-40000). No write was lost.
+
+**The limit** counts lines, at 50 ms each, and nothing for lost packets, processors or disks. A phone has three hubs, so about one pair of phones in seven shares a hub, and is two lines apart.
+A hub links to about 16 others, so most pairs are three lines apart, and nearly all the rest four. That is arithmetic, since the run's links were not recorded.
+At 36 µs an operation, the mean phone's 100 operations a second need 4 ms of a core, and a hub's 2,000 need 72 before it sends any.
+
+| ms until a write is readable, over 4.3 million sampled pairs | half | 90% | 99% | the last |
+| --- | --- | --- | --- | --- |
+| the limit | 150 | 150 to 200 | 200 | about 200 |
+| **measured** | **507** | **791** | **2,980** | never, for 1,965 pairs |
+
+| ms in each second | a phone of the median machine | of the five slowest | the mean hub that kept up | hub 0, which stalled |
+| --- | --- | --- | --- | --- |
+| computing | 13 | 14 to 18 | 740 | 1,214 |
+| in the kernel | 4 | 5 to 6 | 233 | 167 |
+| saving | 13 | 86 to 241 | 97 | not known |
+| its threads wait for a core | 25 | 263 to 670 | 767 | 818 |
+| the machine is idle | 42% | 3 to 16% | 18 to 47% | 30% |
+| its host takes | 11% | 43 to 62% | 1 to 41% | 18% |
+| the p99 there, ms | 1,365 | 8,225 and more | 1,502 | never |
+
+**The last were last** because their hosts took half of their time. Their phones did about the same work as the others, and waited 10 to 27 times as long for a core.
+The next table picks machines after the fact, so it is **only a diagnosis, and no result.** It leaves out hub 0, which by itself moves the p99 only to 2,849 ms.
+
+| phones' machines whose hosts took | machines | to them, ms: median; p99 | from them: p99 | among themselves: p99 |
+| --- | --- | --- | --- | --- |
+| under 5% | 34 | 468; 1,292 | 1,727 | 875 |
+| 5 to 10% | 48 | 475; 1,352 | 1,710 | 910 |
+| 10 to 20% | 83 | 494; 1,517 | 1,909 | 1,058 |
+| 20 to 35% | 33 | 549; 1,563 | 1,771 | 1,248 |
+| 35% or more | 28 | 688; 18,123 | 5,767 | 19,437 |
+| all under 35% | 198 | 492; 1,457 | 1,807 | 1,047 |
+
+Those 28 machines received an eighth of the pairs, and half of those that took over a second. They also made the good machines' tail: of the pairs that took over 2 s to reach a machine that lost under a fifth, three quarters were written on just four of them.
+
+**The largest group had a p99 of 4,145 ms, and the groups from the seventeenth down about 1,060.** Its phones take about 360 operations a second, and theirs about 10. So only its phones build a backlog when a machine is short of time.
+On the 28 machines its p99 was 24 s, and the small groups' 1.3 s. Among the other 198 those were 1,101 and 929 ms. It has a sixth of the phones but 62% of the pairs, and so decides the whole run's p99.
