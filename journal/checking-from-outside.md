@@ -626,7 +626,7 @@ With the first wait allowed, and that peer brought back, 60 fresh seeds passed i
 Four stories show [broken-link-forgets-listed-writes](bugs/fixed/broken-link-forgets-listed-writes.md) from outside. At 369cd44b all four failed in three runs of four, and one did in the other. They hold since 3260d36c.
 In a fifth, the liar names 20,000 false heads. A stranger's word changes nothing. A member's stops no write, does not spread to the phone's peer, and ends with the member's revocation.
 
-One of the four failed once on the fixed build, and the story was at fault. It asked the phone before the phone had seen its link end, which is within the three seconds that a live link has.
+One of the four failed once on the fixed build, and the story was at fault. It asked the phone before the phone had seen its link end, which is within the few seconds that a live link has.
 A copy of the story that printed the links failed 2 runs of 150, both at the first read and with the hub still linked. The story now waits until the link is gone.
 
 ### The runs
@@ -637,5 +637,20 @@ At 813018e6, with `SEED=5201`, twelve of the fourteen held. Other work kept the 
 | --- | --- | --- |
 | `phones -phones 120` | The story ran out of its five minutes in its last checks, after all ten faults had held. Starting the phones took 106 s | It held, at a load of about 100 |
 | `values` | The longest story ran out of its five minutes | It held, at a load of about 100 |
+
+At 6c07f287, with `SEED=6301`, the runs shared the machine with a whole CI run of higher priority. In one sample of five seconds, their 47 processes got five cores. Eight held.
+Each of the others had one control, with the same seed and binary, at a load of 20 to 110. **All six controls held.** Those of `values` and `stories` played only the story that had failed.
+
+| run | what failed |
+| --- | --- |
+| `floods` | 20,000 operations took over 30 s to reach every replica |
+| `eclipse` | Two replicas ended without about 8,700 of 41,546 operations. Both said that they were limited by the processor, and not synced |
+| `authority` | A replica repaired its tables in about 10 s, and `verify` had not ended when the 60 s were up |
+| `values` and `stories` | In one story of each, a deadline passed while a replica was starting. The other 33 and 183 held |
+| `phones -phones 120` | **The checker was wrong.** A hub had been passed a lying hub's card, and had called it. The liar then opened its introduction on that connection, and the hub refused the stream |
+
+With four seconds between introductions, the old checker failed in that way and the mended one did not. CI's `TestPhones` had the same race. The control used the mended checker.
+
+**The last check** was of the same product code, with `SEED=7401` and the mended checker, once CI had ended. **All fourteen runs held,** in 380 s.
 
 **Next:** run the browser's attacks and the power cuts on separate machines, which no recent build has had. Run the engine's searches on fresh seeds after each feature: CI's fixed seeds had hidden a wrong answer.

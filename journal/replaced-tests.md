@@ -603,3 +603,5 @@ That write is an interactive transaction, so the test no longer shows a single c
 | `TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger` | Its relieved load is 0.35 and not 0, since an idle replica's spell now ends. A new test has the idle case |
 | `TestPausedPeerKeepsItsLink` and `TestAPeerWhoseWindowIsShutKeepsItsLink` | As strict. The peer is paused once its own end of the link is up |
 | `TestADropTakesBackItsAcknowledgements` | As strict. Its assertion is made twice, before and after the device's next link, where it had raced with that link |
+| `TestTheFrontierIsWiderWhileFewOperationsCome` | As strict. It still asks for the product's 384 heads, which are now twice `ShownHeads` |
+| `TestADropTakesBackItsAcknowledgements` | As strict. It makes the same assertion before the device's next link and after it, and no longer in between |
