@@ -208,7 +208,7 @@ A replica took two copies of each operation, and pulled 2% where it had pulled 2
 **The last were last** because their hosts took a fifth to a half of their time. Their replicas did the same work as the others, and waited up to three times as long for a core and for a save.
 Most of them [followed a feeder](following-a-feeder.md) for most of the run. They so kept up, but got their bytes 110 to 160 ms after another peer had listed them.
 
-## What stands in the way
+## What stood in the way at 88c4a81c
 
 [The last third of a second](the-last-third-of-a-second.md) has since tried each of these on machines.
 
@@ -266,3 +266,54 @@ Those 28 machines received an eighth of the pairs, and half of those that took o
 
 **The largest group had a p99 of 4,145 ms, and the groups from the seventeenth down about 1,060.** Its phones take about 360 operations a second, and theirs about 10. So only its phones build a backlog when a machine is short of time.
 On the 28 machines its p99 was 24 s, and the small groups' 1.3 s. Among the other 198 those were 1,101 and 929 ms. It has a sixth of the phones but 62% of the pairs, and so decides the whole run's p99.
+
+### 1,000 replicas: the fourth table
+
+**They meet the target, unless some are starved or cut off.** These are all four runs that were made of 6c07f287, in their order, on the same 80 machines of 8 cores. Each had 10 s of warm-up.
+
+| run | `ok` | p50 | p90 | p99 | the last pair, ms | the worst host took |
+| --- | --- | --- | --- | --- | --- | --- |
+| `field --nodes 1000 --seconds 60` | yes | 310 | 443 | **709** | 2,252 | 41% |
+| [the same](figures/thousand/field-1000-stamped-6c07f287.json), with [stamps](experiments/stage-stamps.patch) | yes | 331 | 480 | **845** | 3,360 | 36% |
+| with `--cores 0.16 --limited 10` | **no** | 373 | 11,327 | **never** | never | 48% |
+| for 90 s, cut in half from the 13th to the 44th | yes | 472 | 21,162 | 31,413 | 70,262 | 56% |
+
+[The third table's run](figures/thousand/field-1000-88c4a81c.json) had 497 and 1,345. **Part of the gain is the hosts':** they took 2 to 5% from the median machine here, and 11% there. The two builds did not run on the same machines.
+[the-last-third-of-a-second.md](the-last-third-of-a-second.md) has what each change gained where they did.
+
+Each cell is the ms for the typical write of the stamped run, and in brackets for the slowest 1% of 893. The limit is counted [as before](#the-limit).
+
+| the write is | on half of the replicas | on 90% | on the last |
+| --- | --- | --- | --- |
+| the limit | 150 | 150 | 200 |
+| listed by a peer | 259 (363) | 309 (422) | 470 (827) |
+| received | 277 (405) | 361 (532) | 675 (1,214) |
+| verified, with its parents | 283 (408) | 369 (549) | 862 (1,827) |
+| chosen for a save | 308 (447) | 414 (605) | 1,042 (2,351) |
+| **saved and readable** | **315 (453)** | **429 (623)** | **1,259 (2,550)** |
+
+| mean waits, ms | for earlier hops to list it | for its bytes | for its parents and its check | for the frontier and a save | for the fsync and the fold |
+| --- | --- | --- | --- | --- | --- |
+| the quickest 90% of pairs | 253 | 21 | 6 | 26 | 7 |
+| the next 9% | 323 | 87 | 22 | 79 | 36 |
+| the last 1% | 364 | 135 | 151 | 180 | 190 |
+
+| where the stamped run's time went | the median machine | the slowest eight |
+| --- | --- | --- |
+| their p99, ms | 601 | 1,037 to 1,890 |
+| a replica computes, ms a second | 197 | 195 to 221 |
+| it is in the kernel | 38 | 45 to 53 |
+| it is saving | 77 | 144 to 256 |
+| its threads wait for a core | 129 | 331 to 495 |
+| the machine is idle | 35% | 16 to 24% |
+| its host takes | 2% | 13 to 36% |
+
+**The last were last** because their hosts took up to a third of their time. They did the same work, and waited three times as long for a core.
+
+### What stands in the way
+
+- **The median is 2.1 times the limit,** and four fifths of it is the hops. 23% of the pairs took four hops or more, where the graph needs that for 5%.
+- **The warm-up misses the target,** with a p99 of 2.2 s in the first ten seconds of each run without a limit. A sudden peak would too.
+- **An operation takes 117 µs, and 0.16 cores allow 80.** So the limited replicas fell 17 to 72 s behind at the median, and seven of their eight machines had not caught up 40 s after the load. No write was lost, and between the other replicas the p99 was 803 ms.
+- **A partition heals slowly on a short machine.** The median was back at 370 ms within 40 s. But the p99 was still 22 s when the load ended, 46 s after the healing, and one hash took 78 s. The three slowest machines lost 31 to 47% to their hosts. The bar is 30 s, and the bug is [peak-backlog](bugs/peak-backlog.md).
+- For the phones, see [sixty-hubs.md](sixty-hubs.md#what-stands-in-the-way).
