@@ -94,3 +94,7 @@ On 32 quiet cores with the lossy link, three runs each, all `ok`, at af8f07fa or
 | `field --nodes 100 --rate 1000 --hubs 3 --history 20000 --seconds 15`, and the same seed with `--lying-hubs 1` | p99 577 and 610 ms; 385 and 394; 447 and **760** | a rise of 150 |
 
 **The liar's bar was missed in one pair of three,** with seed 25701. The cause was not sought. A phone now waits 300 ms for its pusher, not 150, which is the first suspect.
+
+The table of [the benchmarks](../docs/benchmarks.md) has later runs, at 6c07f287. It leaves out two things from the same sitting.
+`field --seconds 30` at 369cd44b, run in turn with its rows, had a p99 of 2,630, 671 and 756 ms, against 373, 436 and 346.
+And `overload --writers 40000 --nodes 20 --cores 0.5 --surge 4` was stopped after 260 s, with seed 546618438, before it had given a result.
