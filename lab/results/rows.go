@@ -73,7 +73,7 @@ var Rows = []Row{
 		most("p99_ms", 800), ofBaseline("phone_net_bytes_per_op", 1)}},
 	{Name: "groups", Title: "400 replicas that follow only their own groups",
 		Args: "field --schema groups --nodes 400 --phones 66 --discovery --seconds 30", Bars: []Bar{most("p99_ms", 700), report("phone_rss_mb")}},
-	{Name: "groups-nat", Title: "The same behind NAT, on six hubs",
+	{Name: "groups-nat", Title: "400 replicas in groups behind NAT, on six hubs",
 		Args: "field --schema groups --nodes 400 --phones 66 --unreachable 100 --hubs 6 --discovery --seconds 30", Bars: []Bar{
 			most("p99_ms", 700), most("unreachable_copies", 1.3)}},
 	{Name: "groups-idle", Title: "An idle phone with three hubs, for ten minutes",
