@@ -6,9 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +15,7 @@ import (
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/cli/client"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/testing/ports"
 )
 
 // patience is for what should take a moment, on a machine that may be very busy.
@@ -24,8 +23,11 @@ const patience = time.Minute
 
 // TestMain puts this binary on the PATH as tidewatch.
 func TestMain(m *testing.M) {
-	os.Setenv("TIDEWATCH_LISTEN", "127.0.0.1:0") // so that no test leaves the machine
-	os.Setenv("GORACE", "atexit_sleep_ms=0")     // or the race detector adds a second to each command
+	// No test may leave the machine. The scripts' commands come through here too, and keep a port that their script has set.
+	if !strings.HasPrefix(os.Getenv("TIDEWATCH_LISTEN"), "127.0.0.1:") {
+		os.Setenv("TIDEWATCH_LISTEN", "127.0.0.1:0")
+	}
+	os.Setenv("GORACE", "atexit_sleep_ms=0") // or the race detector adds a second to each command
 	testscript.Main(m, map[string]func(){"tidewatch": Main})
 }
 
@@ -140,18 +142,8 @@ func TestParseTime(t *testing.T) {
 	}
 }
 
-var portsTried atomic.Int32
-
-// lastingPort finds a free port below the range from which the system gives ports to other sockets.
-// A replica that restarts can count on getting it back, however busy the other tests are.
+// lastingPort is a port that a replica can count on getting back after a restart, however busy the other tests are.
 func lastingPort() string {
-	const first, count = 10_000, 10_000
-	for range count {
-		port := strconv.Itoa(first + (os.Getpid()*100+int(portsTried.Add(1)))%count)
-		if l, err := net.Listen("tcp", "127.0.0.1:"+port); err == nil {
-			l.Close()
-			return port
-		}
-	}
-	return "0"
+	_, port, _ := net.SplitHostPort(ports.Listen()[0])
+	return port
 }
