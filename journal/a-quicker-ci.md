@@ -53,6 +53,9 @@ Even shards might save a few minutes. They were not tried, since they crowd the 
 | The second of those, once, with "signal: hangup" | Not the test's. The shell that had started the loop ended while the child was stopped, and a stopped `sleep` dies in the same way. A job of `.ci/run` outlives its processes |
 | `TestADropTakesBackItsAcknowledgements`, at 6c07f287 | A drop shortens the log, so on the next link the hub forgets all of that device's acknowledgements, until the device repeats them a few milliseconds later. The test could look in between: 33 times in 640 with 16 copies at once, though nine runs of the whole package had passed. It now puts that link off, and looks both before and after it: 0 in 640, and 0 in 120 under the race detector. It still fails if the hub ignores the retraction. A hub that takes back every group's acknowledgements passes, since the open link restores them at once. The earlier guess, the second for which a drop waits, was wrong: some failing runs took less than that in all |
 | `TestTheCoreFusesNoFloats`, at 6c07f287 | Large files had been deleted from Go's build cache by hand, to free the disk. The compiler's saved listings of 8 packages in 16 were gone, and `go build` left those out without a word. The test noticed, as it should. It passed after a `go build -a` |
+| `TestScripts/contacts` | The script stopped its phone before that had finished syncing, and then expected nothing unsent. It failed 8 times in 90 under load, and at 369cd44b too. The phone now syncs first (38069a8c): 0 in 160 |
+| `TestScripts/basics`, at aa08a3bf | A replica that was killed came back on another port. The system had chosen the first, and most likely gave it to another socket meanwhile. `invite` had the same gap. Both now begin on a port from `testing/ports`. The first try changed nothing, because `TestMain` runs in each command too and set the variable back. So the same cure in `replace-only-peer` had never worked |
+| `TestScripts/rowfiles`, once in 13 runs | An insert of 9,000 rows met the product's ten seconds, with six packages' tests on eight cores beside a run of CI. It is unchanged |
 
 ## What is left
 
