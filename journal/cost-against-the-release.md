@@ -22,6 +22,8 @@ The rows of `thief`, `hostile`, `backlog` and `rejoin --missing 10` in the bench
 **A batch that was thrown away.** `equivocate` was put on 8 cores too, by mistake: it has 100 replicas. Its calm p99 was 1 to 21 s, and all six runs with nested forks ran out of time before they had converged.
 The runs beside it shared its disk, so that a join made 13,000 to 32,000 operations a second, and one restart took 44 s. None of these is published.
 
+At 6c07f287, on 10 cores beside a surge, `crowd --history 1000000 --authors 40000 --seconds 20` took 150, 144 and 140 µs an operation, and 128 to 133 MB.
+
 ## From d1b82ab3 to 24fb7ae7
 
 The benchmarks had its figures, and those that were replaced are in [figures/d1b82ab3](figures/d1b82ab3/). Every run of the newer build that ended was `ok`, but for the surge. Two of the release's did not converge in time.

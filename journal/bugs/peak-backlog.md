@@ -17,6 +17,7 @@ Five loops also made an operation dearer as the backlog grew: see [draining-a-ba
 
 **What is left.**
 - In [one run each](../following-a-feeder.md#where-it-stands), a stall of 5 s healed in 8 s, a partition of 30 s in 30, and a surge on half a core in 55. With groups, that surge had not drained after 64 s.
+- At 6c07f287 that surge took 138 s, in one run on a busy host, and an earlier run was ended at 260 s without a verdict. The two builds were not run in turn, so a loss from the later feeder is not ruled out.
 - Among 1,000 replicas on shared machines, the slowest [had not caught up](../where-the-time-goes.md#what-stands-in-the-way) 46 s after a partition of 30 s.
 - Both bounds remain. We estimate that an operation waits for three times the network's lag, so a lag of over 100 s would have the same end as before. A cure needs someone to cover the held operations once, for everybody.
 - A replica that keeps up, while its hub is behind, does not count as behind. It shows the backlog's heads 8 s after their authors' last writes, and its own writes then need merges. No benchmark has such replicas. The hub could state its own lag.
