@@ -101,5 +101,10 @@ Each was a whole `.ci/run` in a fresh clone, beside other work. The memory is th
 | 071e7c39 | passed | 1,523 | 26,600 | 85 GB |
 | 72658afc | stopped for a later commit, with no test failed | 101 | | 23 GB |
 | 6c07f287 | **failed:** `TestADropTakesBackItsAcknowledgements` and `TestTheCoreFusesNoFloats`, for [these causes](#unsteady-tests) | 1,330 | 25,600 | 65 GB |
+| aa08a3bf | **failed:** `TestScripts/basics`, and was then stopped | 817 | | 60 GB |
+| aff22473 | **failed:** the checker hung in `TestRules2`, and was ended after 26 minutes | | | |
+
+In that hang the replicas answered throughout. The liar was blocked in the write of a flood, long past its deadline. By yamux's code, a stream that closes wakes one blocked writer and clears the deadline, and the flood was written beside the link's beats.
+It is now written under the link's lock. The hang was seen once and not reproduced.
 
 So five passes in a row are not shown either.

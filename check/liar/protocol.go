@@ -21,10 +21,12 @@ func raw(name string, build func(*attempt) wire.Buffer) Attack {
 		if s.err != nil {
 			return
 		}
-		var data wire.Buffer
-		s.link.locked(func() { data = build(s) })
-		s.link.stream.SetWriteDeadline(time.Now().Add(s.patience / 10)) // The replica may stop reading.
-		s.link.stream.Write(data)
+		// A stream that closes wakes only one blocked writer, and clears its deadline. So this write holds the lock, as a beat does.
+		s.link.locked(func() {
+			data := build(s)
+			s.link.stream.SetWriteDeadline(time.Now().Add(s.patience / 10)) // The replica may stop reading.
+			s.link.stream.Write(data)
+		})
 		s.event.Refused = s.wait(100*time.Millisecond, s.link.hungUp)
 		s.hangUp()
 		s.sendValid(s.report(s.accomplice))
