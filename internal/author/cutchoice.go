@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
@@ -37,6 +38,8 @@ type Keep struct {
 	Move bool
 	// Role and Scope, if set, leave the key's grants of other roles, and in other scopes, alone.
 	Role, Scope string
+	// Only, if it is not nil, leaves every grant but these alone. To revoke a base is also to revoke its top-ups.
+	Only []op.GrantRef
 }
 
 // ways says, for each way of choosing a cut, whether it is used.

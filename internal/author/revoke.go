@@ -72,7 +72,7 @@ func (a *Author) PlanFoundersRevocation(target op.Key, keep Keep) (Plan, error) 
 // planRevocation proposes a cut, and then plans from its tips alone. So a
 // caller who hands those tips back gets the cut that was proposed, whatever has arrived since.
 func (a *Author) planRevocation(by op.Key, mine []authority.Grant, target op.Key, keep Keep) (Plan, error) {
-	r := &revoker{a: a, key: by, mine: mine, target: target, moves: keep.Move, role: keep.Role, scope: keep.Scope, standbyOn: map[authority.Terms][]oplog.Author{}}
+	r := &revoker{a: a, key: by, mine: mine, target: target, moves: keep.Move, role: keep.Role, scope: keep.Scope, only: keep.Only, standbyOn: map[authority.Terms][]oplog.Author{}}
 	p := planner{revoker: r, keep: keep}
 	proposed, err := r.proposeCut(keep)
 	if err == nil {
@@ -121,7 +121,8 @@ type revoker struct {
 	target op.Key
 	moves  bool // see Keep.Move
 
-	role, scope string // see Keep.Role
+	role, scope string        // see Keep.Role
+	only        []op.GrantRef // see Keep.Only
 
 	usedOn    map[oplog.Author][]authority.Grant // see grantsUsedOn; nil until it is needed
 	standbyOn map[authority.Terms][]oplog.Author // what standbyChains has answered
@@ -145,7 +146,7 @@ func (r *revoker) grantsToEnd(cutOf func(authority.Grant) cut) (theirs []authori
 	if len(theirs) == 0 && !a.desk.IsFounder(r.target) {
 		return nil, nil, fmt.Errorf("%w: key %s has never been granted a role", ledger.ErrNotFound, r.target.Short())
 	}
-	if theirs = slices.DeleteFunc(theirs, r.isOfOtherRole); len(theirs) == 0 && r.role+r.scope != "" {
+	if theirs = slices.DeleteFunc(theirs, r.isUnchosen); len(theirs) == 0 && (r.role+r.scope != "" || r.only != nil) {
 		return nil, nil, fmt.Errorf("%w: key %s has never been granted %s in %s", ledger.ErrNotFound, r.target.Short(), cmp.Or(r.role, "a role"), cmp.Or(r.scope, "any scope"))
 	}
 	theirs = slices.DeleteFunc(theirs, func(g authority.Grant) bool { return a.firstAble(r.mine, g) < 0 })
@@ -325,14 +326,16 @@ func (p *planner) leftIn(g authority.Grant, paying ledger.Account) uint64 {
 	return left
 }
 
-// isOfOtherRole reports whether the revocation is of one role or one scope, which a grant is not of.
-func (r *revoker) isOfOtherRole(g authority.Grant) bool {
-	return r.role != "" && r.a.desk.Catalog().RoleName(g.Role) != r.role || r.scope != "" && g.Scope != r.scope
+// isUnchosen reports whether the revocation is of one role, one scope or some chosen grants, and leaves a grant out.
+func (r *revoker) isUnchosen(g authority.Grant) bool {
+	isOfOtherRole := r.role != "" && r.a.desk.Catalog().RoleName(g.Role) != r.role
+	isOfOtherScope := r.scope != "" && g.Scope != r.scope
+	return isOfOtherRole || isOfOtherScope || r.only != nil && !slices.Contains(r.only, r.a.desk.Ref(g.ID))
 }
 
 // isOutOfReach reports whether the revocation is not about a grant, or the revoker is not above the grant or cannot write where it was made.
 func (r *revoker) isOutOfReach(g authority.Grant) bool {
-	return r.isOfOtherRole(g) || r.a.firstAble(r.mine, g) < 0 || r.a.desk.CheckFollowed(g.Partition) != nil
+	return r.isUnchosen(g) || r.a.firstAble(r.mine, g) < 0 || r.a.desk.CheckFollowed(g.Partition) != nil
 }
 
 // grantsEverMade is a key's grants, but for those of some operations. The live ones come first, so that

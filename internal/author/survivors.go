@@ -13,7 +13,7 @@ func (p *planner) warnOfGrantsLeft() {
 	a := p.a
 	var roles []string
 	for _, g := range a.grantsEverMade(p.target, p.doomed(p.cutOf)) {
-		if p.isOfOtherRole(g) || a.firstAble(p.mine, g) >= 0 || a.desk.IsRevoked(g.ID) || a.desk.Now().Cancelled.Has(g.ID.Pos()) {
+		if p.isUnchosen(g) || a.firstAble(p.mine, g) >= 0 || a.desk.IsRevoked(g.ID) || a.desk.Now().Cancelled.Has(g.ID.Pos()) {
 			continue
 		}
 		role := fmt.Sprintf("%s in %q", a.desk.Catalog().RoleName(g.Role), g.Scope)

@@ -22,6 +22,19 @@ type Effect struct {
 	Cancelled, Revived []Pos // ascending
 }
 
+// An Outcome is the effect of operations that are staged, with the verdicts on either side of them.
+type Outcome struct {
+	Effect
+	Before, After View
+}
+
+// Staged says what would change if all that is staged were committed. The outcome is good until the next Commit or Abort.
+func (r Reviewer) Staged() (Outcome, error) {
+	l := r.l
+	l.settle()
+	return Outcome{effectBetween(l.view, l.now), l.view, l.now}, l.failure()
+}
+
 // Preview says what would change if the bodies were written now, by someone
 // entitled to. Only revocations and withdrawals change anything: a new policy
 // bars nothing that it descends from.

@@ -83,6 +83,15 @@ func (v View) InForce(p Pos) bool { return !v.Cancelled.Has(p) && !v.Lapsed.Has(
 // IsFounders reports whether an operation uses the founders' grant.
 func (v View) IsFounders(p Pos) bool { return slices.Contains(v.source.Op(p).Uses, authority.Founders) }
 
+// GrantsUsedBy describes the grants that the operation at p uses.
+func (v View) GrantsUsedBy(p Pos) (used []Grant) {
+	var acts actCache
+	for _, id := range v.source.Op(p).Uses {
+		used = append(used, v.grantAt(id, &acts))
+	}
+	return used
+}
+
 // A Grant describes one grant. The founders' has no Key.
 type Grant struct {
 	Ref       op.GrantRef

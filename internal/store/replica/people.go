@@ -74,7 +74,7 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 	}
 	warnings := []string{p.warning}
 	for _, device := range moving {
-		leaving, err := r.planRevocation(now, apitype.Revocation{Key: device.Key, Role: m.Role, Scope: m.From, KeepAll: true}, by)
+		leaving, err := r.planRevocation(now, apitype.Revocation{Key: device.Key, Role: m.Role, Scope: m.From, KeepAll: true}, nil, by)
 		if err != nil {
 			return plan{}, err
 		}

@@ -58,7 +58,7 @@ func (r *Replica) keepOf(rev apitype.Revocation) (keep author.Keep, err error) {
 	return keep, err
 }
 
-func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, by actor) (plan, error) {
+func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, only []op.GrantRef, by actor) (plan, error) {
 	if err := checkCut(rev, now); err != nil {
 		return plan{}, err
 	}
@@ -69,6 +69,7 @@ func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, by actor
 	if err != nil {
 		return plan{}, err
 	}
+	keep.Only = only
 	var planned author.Plan
 	if by == byFounders {
 		planned, err = r.Author.PlanFoundersRevocation(rev.Key, keep)
