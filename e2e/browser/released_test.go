@@ -38,7 +38,7 @@ func (p *phone) admit(id string, size int) {
 func TestTheFolderOfAReleasedBuildOpensWholeInABrowser(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for _, release := range []string{"d1b82ab3", "caf34bae"} {
+	for _, release := range []string{"d1b82ab3", "caf34bae", "b0b9117f"} {
 		t.Run(release, func(t *testing.T) { checkOpensWhole(t, "testdata/"+release+".json.gz") })
 	}
 }

@@ -16,19 +16,28 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/released"
 )
 
-// A folder gains one operation when it is first opened: the standard raise. This file says how that changes the recorded answers.
+// A folder under earlier rules gains one operation when it is first opened: the standard raise. This file says how that changes the recorded answers.
 
 // expectRaise edits the answers that were recorded of a device. It returns the state hash that the device had alone, which the raise changes.
 func expectRaise(d *released.Device) (oldHash string) {
 	var db op.ID
+	isCurrent := false
 	for _, c := range d.Alone {
 		var status struct {
-			DB   op.ID
-			Hash string `json:"state_hash"`
+			DB    op.ID
+			Hash  string `json:"state_hash"`
+			Rules uint64
 		}
-		if c.Path == "/v1/status" && json.Unmarshal(c.Answer, &status) == nil && status.Hash != "" {
+		if c.Path != "/v1/status" || json.Unmarshal(c.Answer, &status) != nil {
+			continue
+		}
+		if status.Hash != "" {
 			db, oldHash = status.DB, status.Hash
 		}
+		isCurrent = isCurrent || status.Rules == limit.Rules
+	}
+	if isCurrent {
+		return oldHash
 	}
 	raise := must(schema.StandardRaise(db, limit.Rules)).Op().ID.String()
 	editAnswers(d.Alone, "/v1/log", func(page map[string]any) {

@@ -222,13 +222,13 @@ func requestsStory(w *world) {
 // note marks an operation as a moment for past views.
 func (w *world) note(op string) { w.moments = append(w.moments, op) }
 
-// partBytes is how much a link carries before it fails, which is less than addBulk writes.
-const partBytes = 90_000
+// partBytes is how much a link carries before it fails, which is less than addBulk's rows take when they are packed.
+const partBytes = 50_000
 
 // addBulk makes a database large enough to be fetched in part. It deletes the rows again, to keep the record small.
 func (w *world) addBulk(d *device) {
 	for range 12 {
-		d.post("/v1/execute", object{"statements": []object{{"sql": `INSERT INTO notes VALUES (hex(zeroblob(5000)))`}}})
+		d.post("/v1/execute", object{"statements": []object{{"sql": `INSERT INTO notes VALUES (hex(randomblob(5000)))`}}})
 	}
 	d.write(`DELETE FROM notes WHERE length(body) > 1000`)
 }
