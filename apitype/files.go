@@ -8,8 +8,13 @@ type Holdings struct {
 	Tips  []Tip   `json:"tips"`
 	// Checkpoints are earlier operations, for an exporter that lacks the tips.
 	Checkpoints []op.ID `json:"checkpoints,omitempty"`
-	// Key, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation.
-	Key *op.Key `json:"key,omitempty"`
+	// Key is the device for which the exporter's owner makes the file. That device is given only the groups that its grants cover, and
+	// nothing beyond its revocation. Holdings are not signed, so JSON never sets Key: a program that has read some must name the device itself.
+	Key *op.Key `json:"-"`
+	// ForAnyone takes the place of Key, and lets the file have every group. It is for a file that adds to a backup.
+	ForAnyone bool `json:"-"`
+	// ClaimedKey is whose the holdings say that they are. An export for another device is refused.
+	ClaimedKey *op.Key `json:"key,omitempty"`
 	// Credentials show that the key has a grant, to an exporter that does not follow the group in which that was made.
 	Credentials [][]byte `json:"credentials,omitempty"`
 	// MissingValues has the tags of erasable values that the replica's rows name and that it lacks. The export has those that the exporter holds.
@@ -88,5 +93,5 @@ type LineProblem struct {
 
 // IsZero reports whether the holdings leave nothing out of an export.
 func (h Holdings) IsZero() bool {
-	return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil
+	return len(h.Heads)+len(h.Tips)+len(h.Checkpoints) == 0 && h.Key == nil && h.ClaimedKey == nil && !h.ForAnyone
 }

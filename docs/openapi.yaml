@@ -695,14 +695,16 @@ paths:
         `GET /v1/holdings` gives the tips, or the newest 46,000 of them, and a few thousand checkpoints: earlier operations, which keep the file
         small when the exporter lacks the tips. Heads, as in `/v1/status`, are shorter, but those that the exporter does not have tell it nothing.
 
-        Holdings also have the device's `key`, and up to 256 KiB of `credentials`: the operations that made its grants. In a database with groups, the file then has only the root and the groups that the key's live grants cover. For a former member the file ends at the revocation.
-        A key is refused if neither this replica nor the credentials show a grant. Without `key` the file has every group that is held.
+        Holdings are not signed, so the query must name the device in `for`, and holdings whose `key` is another's are refused. In a database with groups, the file then has only the root and the groups that the device's live grants cover. For a former member the file ends at the revocation.
+        A device is refused if neither this replica nor the holdings' `credentials`, up to 256 KiB of the operations that made its grants, show a grant.
 
         `missing_values` has the [tags](protocol/links.md#erasable-values) of the values that the device lacks, and the file brings those too.
         A whole export fails with `catching_up` if the device has lost one of its own values, and any export breaks off at a damaged value. With `"without_lost_values": true` it succeeds, and the file lists them.
 
-        A file that may have [confidential values](values.md#values-that-only-a-role-may-read) is refused with `forbidden`, unless the query has `confidential=true`. With holdings it has only those that their `key` may read.
+        A file that may have [confidential values](values.md#values-that-only-a-role-may-read) is refused with `forbidden`, unless the query has `confidential=true`. With `for` it has only those that the device may read by this replica's log, and the header `Tidewatch-Withheld` counts the others of its groups.
+        The read-only token is refused `confidential=true`, and any file that would have a group which this replica holds and does not show.
       parameters:
+        - {name: for, in: query, description: "The key of the device that will read the file, as the owner knows it. With `anyone` the file has every group that is held.", schema: {type: string}}
         - {name: confidential, in: query, description: Lets the file have values that are for a role., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}
@@ -1645,7 +1647,7 @@ components:
         heads: {items: {$ref: '#/components/schemas/Hex'}, type: array}
         tips: {items: {$ref: '#/components/schemas/Tip'}, type: array}
         checkpoints: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`checkpoints` are earlier operations, for an exporter that lacks the tips.'}
-        key: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`key`, if set, is the replica''s. It is then given only the groups that its grants cover, and nothing beyond its revocation.'}
+        key: {allOf: [{$ref: '#/components/schemas/Hex'}], description: '`key` is whose the holdings say that they are. An export for another device is refused.'}
         credentials: {items: {type: string, format: byte}, type: array, description: '`credentials` show that the key has a grant, to an exporter that does not follow the group in which that was made.'}
         missing_values: {items: {type: string}, type: array, description: '`missing_values` has the tags of erasable values that the replica''s rows name and that it lacks. The export has those that the exporter holds.'}
         without_lost_values: {type: boolean, description: '`without_lost_values` lets an export succeed though the exporter lacks some of its own erasable values, or finds one damaged. The file lists them.'}

@@ -169,6 +169,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [what-a-list-owes.md](what-a-list-owes.md): how a replica remembers a backlog whose link has broken
 - [one-meaning-of-synced.md](one-meaning-of-synced.md): one set of what is missing, and when a replica says that it is synced
 - [the-session-token.md](the-session-token.md): how a client's memory finds out a disk that has gone back
+- [proved-readers.md](proved-readers.md): the owner names an export's reader, and the read-only token has no role
 - [one-wire-version.md](one-wire-version.md): why builds no longer agree on features
 - [the-floor.md](the-floor.md): the floor: a replica records what it lacks
 - [one-rule-for-old-disks.md](one-rule-for-old-disks.md): only arrival or the owner ends a wait for what a folder had

@@ -221,10 +221,14 @@ func (a *Agent) Heads(ctx context.Context) (heads []wire.ID) {
 	return heads
 }
 
-// Export is the replica's operations, less those that some holdings cover.
-func (a *Agent) Export(ctx context.Context, holdings []byte) (ops []*wire.Op, err error) {
+// Export is the replica's operations, less those that a reader's holdings cover. With no reader it is a backup.
+func (a *Agent) Export(ctx context.Context, reader *Agent, holdings []byte) (ops []*wire.Op, err error) {
+	call := "POST /v1/export"
+	if reader != nil {
+		call += "?for=" + reader.Key().ID().String()
+	}
 	err = a.retry(ctx, func(ctx context.Context, s *session) error {
-		file, err := s.API.Fetch(ctx, "POST /v1/export", holdings)
+		file, err := s.API.Fetch(ctx, call, holdings)
 		if err == nil {
 			ops, err = wire.Import(file)
 		}

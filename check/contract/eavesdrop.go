@@ -456,7 +456,7 @@ func (d *device) exportLacks(secrets []*wire.Op, other *device) error {
 	if err != nil {
 		return err
 	}
-	file, err := d.API.Fetch(d.ctx, "POST /v1/export", holdings)
+	file, err := d.API.Fetch(d.ctx, "POST /v1/export?for="+other.key.ID().String(), holdings)
 	if revealsAny(file, secrets) {
 		return errors.New("an export for a device of south has an operation of north")
 	}

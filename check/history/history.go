@@ -124,7 +124,7 @@ func (x *Index) Fetch(ctx context.Context, api *replica.API, key, id wire.ID) er
 		heads = append(heads, head.String())
 	}
 	x.mu.Unlock()
-	file, err := api.Fetch(ctx, "POST /v1/export", map[string]any{"heads": heads})
+	file, err := api.Fetch(ctx, "POST /v1/export?for=anyone", map[string]any{"heads": heads})
 	if err != nil {
 		return err
 	}

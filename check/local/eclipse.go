@@ -152,7 +152,7 @@ func (s *eclipse) lacks(fromBackup bool) (opening, backlog []*wire.Op, err error
 	for _, op := range held {
 		has[op.ID()] = true
 	}
-	backlog, err = s.peer.Export(s.ctx, nil)
+	backlog, err = s.peer.Export(s.ctx, nil, nil)
 	for _, op := range backlog {
 		s.world.History.Add(op.ID(), op) // so that the liars can name them
 	}

@@ -117,7 +117,7 @@ func (t *scenario) carryTo(away, home *agent.Agent, byHeads bool) error {
 	if err != nil {
 		return err
 	}
-	ops, err := home.Export(t.ctx, holdings)
+	ops, err := home.Export(t.ctx, away, holdings)
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (t *scenario) carryFrom(away, home *agent.Agent, wanted []wire.ID) error {
 	except := t.tempFile()
 	file := t.tempFile()
 	holdings, err := home.Process().API.Fetch(t.ctx, "GET /v1/holdings", nil)
-	if err := cmp.Or(err, os.WriteFile(except, holdings, 0o600), away.Folder.Run("export", file, "--except", except)); err != nil {
+	if err := cmp.Or(err, os.WriteFile(except, holdings, 0o600), away.Folder.Run("export", file, "--except", except, "--for", home.Key().ID().String())); err != nil {
 		return err
 	}
 	data, err := os.ReadFile(file)
@@ -143,7 +143,7 @@ func (t *scenario) carryFrom(away, home *agent.Agent, wanted []wire.ID) error {
 	if err != nil {
 		return err
 	}
-	held, err := home.Export(t.ctx, nil)
+	held, err := home.Export(t.ctx, nil, nil)
 	return cmp.Or(err, includes(held, wanted))
 }
 

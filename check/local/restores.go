@@ -169,7 +169,7 @@ func (k *restoredKey) recover() error {
 
 // longestBranches is as many of the key's branches at the peer as a cut may keep.
 func (k *restoredKey) longestBranches() (cut []wire.ID, err error) {
-	ops, err := k.peer.Export(k.ctx, nil)
+	ops, err := k.peer.Export(k.ctx, nil, nil)
 	key := k.victim.Key().ID()
 	tips := map[wire.ID]uint64{} // their seqs
 	for _, op := range ops {

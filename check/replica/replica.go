@@ -106,7 +106,7 @@ func (f Folder) ExportCopy(mayBePartial bool) (file []byte, missesOwnWrite bool,
 	if missesOwnWrite || err != nil && mayBePartial && strings.Contains(err.Error(), "no whole backup") {
 		// An export for some holdings is no backup, and these leave nothing out.
 		holdings := filepath.Join(scratch, "holdings.json")
-		err = errors.Join(os.WriteFile(holdings, fmt.Appendf(nil, `{"heads": ["%064x"], "tips": []}`, 1), 0o600), twin.Run("export", "--except", holdings, export))
+		err = errors.Join(os.WriteFile(holdings, fmt.Appendf(nil, `{"heads": ["%064x"], "tips": []}`, 1), 0o600), twin.Run("export", "--except", holdings, "--for", "anyone", export))
 	}
 	if err != nil {
 		return nil, false, err

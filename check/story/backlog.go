@@ -41,7 +41,7 @@ func (o outrun) play(s *stage) {
 	hub.grant(s.device("volunteer"), "member", "north")
 	phone, neighbour := hub.enrol("phone", "member", scope), hub.enrol("neighbour", "member", scope)
 	spare := hub.enrol("spare hub", "member", "*")
-	carry := func(to *device) { to.call("POST /v1/import", hub.fetch("POST /v1/export", object{"key": to.key})) }
+	carry := func(to *device) { to.call("POST /v1/import", hub.fetch("POST /v1/export?for="+to.key, nil)) }
 	carry(neighbour)
 	carry(phone)
 	slow := hub.gate()

@@ -138,7 +138,7 @@ func valuesOfAnotherRole(s *stage) {
 	for _, d := range []*device{volunteer, hub, both} {
 		d.refuses("403 forbidden", secrets[1].get(), nil)
 		d.hides(secrets...)
-		file := founder.fetch("POST /v1/export?confidential=true", d.call("GET /v1/holdings", nil))
+		file := founder.fetch("POST /v1/export?confidential=true&for="+d.key, d.call("GET /v1/holdings", nil))
 		require(!bytes.Contains(file, []byte(secrets[0].mark)) && !bytes.Contains(file, []byte(secrets[1].mark)), "a file for %s has a confidential value", d.name)
 		d.lacks(secrets...)
 	}

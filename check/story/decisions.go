@@ -35,7 +35,7 @@ func (o *office) newDeskOf(lead *device) *device {
 	d := o.device(fmt.Sprint("desk ", o.desks))
 	d.moveToImage()
 	lead.grant(d, "volunteer", "north")
-	d.run("import", o.file("import.ops", lead.fetch("POST /v1/export", object{"key": d.key})))
+	d.run("import", o.file("import.ops", lead.fetch("POST /v1/export?for="+d.key, nil)))
 	o.restart(d)
 	d.awaitStatus("synced", "true")
 	return d

@@ -289,7 +289,7 @@ func (d *device) awaitAlert(kind string) {
 func (d *device) enrol(name, role, scope string) *device {
 	member := d.device(name)
 	d.grant(member, role, scope)
-	member.startWith(d.fetch("POST /v1/export", object{"key": member.key}))
+	member.startWith(d.fetch("POST /v1/export?for="+member.key, nil))
 	return member
 }
 

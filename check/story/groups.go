@@ -317,7 +317,7 @@ func anotherGroupInAFile(s *stage) {
 	// It is kept all the same, and shows once its group is followed.
 	member.restart()
 	founder.grant(member, "member", "south")
-	member.call("POST /v1/import", founder.fetch("POST /v1/export", object{"heads": []string{theirs}}))
+	member.call("POST /v1/import", founder.fetch("POST /v1/export?for=anyone", object{"heads": []string{theirs}}))
 	member.await(allTasks, "[[north ours] [south theirs]]")
 }
 
@@ -345,7 +345,7 @@ func staleCopyOfAGroup(s *stage) {
 	for _, peer := range []*device{hub, north} {
 		site := "of the " + peer.name
 		founder.write(fmt.Sprintf("INSERT INTO sites VALUES ('%s')", site))
-		peer.call("POST /v1/import", founder.fetch("POST /v1/export", object{"key": north.key}))
+		peer.call("POST /v1/import", founder.fetch("POST /v1/export?for="+north.key, nil))
 		south.link(peer)
 		south.await(fmt.Sprintf("SELECT count(*) FROM sites WHERE id = '%s'", site), "[[1]]")
 		time.Sleep(time.Second)
@@ -462,7 +462,7 @@ func fileForARevokedMember(s *stage) {
 	phone := founder.enrol("phone", "member", "north")
 	founder.revoke(phone, "")
 	founder.write("INSERT INTO sites VALUES ('after the revocation')")
-	file := founder.fetch("POST /v1/export", object{"key": phone.key})
+	file := founder.fetch("POST /v1/export?for="+phone.key, nil)
 	require(!bytes.Contains(file, []byte("after the revocation")), "the file has a write that followed the revocation")
 	phone.call("POST /v1/import", file)
 	phone.awaitStatus("waiting", "0")

@@ -109,7 +109,7 @@ func (f *field) setUp(net *internet, phones int) {
 		if n >= honestHubs && n%2 == 0 {
 			flags = append(flags, "--peer", liarAddr(n/2%2))
 		}
-		d.startWith(founder.fetch("POST /v1/export", object{"key": d.key}), flags...)
+		d.startWith(founder.fetch("POST /v1/export?for="+d.key, nil), flags...)
 		if n == honestHubs-1 {
 			f.introduceLiars()
 		}

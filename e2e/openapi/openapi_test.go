@@ -284,7 +284,7 @@ func (c *contract) tourReplica(a, b *apitest.Replica) {
 		c.call(a, 200, "GET "+path, "")
 	}
 
-	c.call(a, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(b, 200, "GET /v1/holdings", "").Value)))
+	c.call(a, 200, "POST /v1/export?for="+b.Key, "%s", must(json.Marshal(c.call(b, 200, "GET /v1/holdings", "").Value)))
 	file := c.call(a, 200, "POST /v1/export", "").Value.(string)
 	c.drain(b, "POST /v1/import", file)
 	stranger := apitest.NewDevice(c.t)
@@ -387,7 +387,7 @@ func (c *contract) tourGroups() {
 	written := r.Exec(`INSERT INTO reports (org, shelter) VALUES ('north', 'gym')`)
 	volunteer := r.Enrol("volunteer")
 	apitest.Eventually(c.t, "the write is acknowledged", func() bool { return r.OK("GET /v1/ops/"+written, "").At("acked_by.len") == "1" })
-	c.call(r, 200, "POST /v1/export", "%s", must(json.Marshal(c.call(volunteer, 200, "GET /v1/holdings", "").Value)))
+	c.call(r, 200, "POST /v1/export?for="+volunteer.Key, "%s", must(json.Marshal(c.call(volunteer, 200, "GET /v1/holdings", "").Value)))
 	c.call(r, 200, "POST /v1/query", `{"sql": "SELECT * FROM reports"}`)
 	c.call(r, 200, "GET /v1/status", "")
 	apitest.Eventually(c.t, "the hub is synced", func() bool { return must(r.DB.Status()).Synced })

@@ -11,9 +11,10 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/value"
 )
 
-// ReadOnlyToken derives from a replica's token one that cannot write. Nothing is
+// ReadOnlyToken derives from a replica's token one that cannot write, and reads no confidential value. Nothing is
 // stored for it, and it stops working when the replica's token is replaced.
 func ReadOnlyToken(token string) string { return "ro-" + macOf(token, "tidewatch read-only token") }
 
@@ -40,7 +41,7 @@ func (s *server) guarded(w http.ResponseWriter, r *http.Request) error {
 	case slices.Contains(s.Origins, origin):
 		h := w.Header()
 		h.Set("Access-Control-Allow-Origin", origin)
-		h.Set("Access-Control-Expose-Headers", RunHeader+", "+ResumeHeader+", "+SessionHeader)
+		h.Set("Access-Control-Expose-Headers", RunHeader+", "+ResumeHeader+", "+SessionHeader+", "+WithheldHeader)
 		h.Set("Vary", "Origin")
 		if r.Method == http.MethodOptions { // the browser asks before it sends a token
 			h.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
@@ -89,6 +90,9 @@ func (s *server) authorized(next handler) handler {
 				w.Header().Set(RunHeader, s.Run.name())
 			}
 			return errorf(tidewatch.ErrUnauthorized, "send the header Authorization: Bearer TOKEN, with the token in the replica's api-token file")
+		}
+		if !bears(r, s.Token) {
+			r = r.WithContext(value.AsGuest(r.Context()))
 		}
 		return next(w, r)
 	}

@@ -297,7 +297,7 @@ func TestFilesCarryOperations(t *testing.T) {
 	b.Refused("503 catching_up", "POST /v1/query", `{"sql": "SELECT 1", "stale": true}`)
 	carry := func() apitest.Answer {
 		_, holdings := apitest.Send(b.Request("GET /v1/holdings", ""))
-		_, file := apitest.Send(a.Request("POST /v1/export", string(holdings)))
+		_, file := apitest.Send(a.Request("POST /v1/export?for="+b.Key, string(holdings)))
 		b.Refused("400 bad_request", "POST /v1/import", "%s", file[:20])
 		return b.OK("POST /v1/import", "%s", file)
 	}

@@ -67,7 +67,7 @@ func (s *backupStory) tell() {
 			s.run("hq", "sql", fmt.Sprintf("ALTER TABLE damage ADD COLUMN c%d TEXT", s.rng.Uint32()))
 		},
 		s.loseAPhoto, s.decay, s.restore, s.restore, s.backUp, s.backUp, s.backUp,
-		func(name string) { s.exportLess(name, "export", name, "--except", "phone.json") },
+		func(name string) { s.exportLess(name, "export", name, "--except", "phone.json", "--for", phone) },
 		func(name string) { s.exportLess(name, "export", "--sqlite", name) },
 	}
 	s.photograph("hq")

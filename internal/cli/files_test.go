@@ -82,6 +82,8 @@ func TestAnInterruptedImportSaysThatRowsMayBeSaved(t *testing.T) {
 	}()
 	if err := g.importCSV(ctx, csvFlags{file: standard, table: "t"}); !errors.Is(err, errPartlySaved) {
 		t.Errorf("the import ended with %v", err)
+	} else if !strings.Contains(err.Error(), "the whole file again with --update") { // Rows are not saved in the file's order.
+		t.Errorf("the advice is %q", err)
 	}
 }
 

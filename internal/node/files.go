@@ -11,6 +11,8 @@ import (
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
@@ -39,6 +41,10 @@ var errNoBackupOfCopy = fmt.Errorf("this would be no whole backup, so keep the l
 // errNoBackupOfPart does the same for a folder that began empty, and has yet to be filled.
 var errNoBackupOfPart = fmt.Errorf("%w: this would be no whole backup, so keep the last one; the folder has only a part of the database, "+
 	"so sync it first, or start it with --accept-old-disk", ErrCatchingUp)
+
+// ErrGuest refuses what only the device's owner may have: see value.AsGuest.
+var ErrGuest = fmt.Errorf("%w: the read-only token gets no confidential value, and no export of a device that holds a group which it does not show; "+
+	"use the token in the replica's api-token file", schema.ErrForbidden)
 
 // Export writes the operations that a replica with these holdings lacks. With no holdings
 // that is a backup, which it refuses while operations that were cut from the log are missing,
@@ -78,6 +84,9 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings,
 		export, err := n.replica.PlanExport(except)
 		if err != nil {
 			return nil, err
+		}
+		if value.IsGuest(ctx) && (isConfidential || export.HasAnyBeyond(n.replica.Ledger.View().Following)) {
+			return nil, ErrGuest
 		}
 		export.Statement = n.floor.state(export.Gives).WithoutWasFilled()
 		return export, nil

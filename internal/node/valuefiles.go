@@ -52,9 +52,7 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 		chosen.Gives = func(h value.Handle, n values.Naming) bool {
 			return file.GivesValues(n.Group) && (file.HasWritten(replica.Pos(n.Written)) || isMissing[h.Tag()])
 		}
-		if except.Key != nil {
-			chosen.Clearance = v.Clearance(*except.Key)
-		}
+		chosen.Clearance = v.clearanceOf(except)
 	}
 	if err := keeper.CheckExport(ctx, chosen); err != nil {
 		return err
@@ -64,6 +62,29 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 		return err
 	}
 	return keeper.Export(ctx, w, chosen)
+}
+
+// Withheld counts the confidential values that a file for some holdings lacks, in the groups that the file has.
+func Withheld(ctx context.Context, n *Node, except apitype.Holdings) (int, error) {
+	return call(ctx, n, func(context.Context) (count int, err error) {
+		file, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
+		if err != nil || except.IsZero() {
+			return 0, err
+		}
+		err = n.values.use(func(keeper *values.Keeper) error {
+			count = keeper.Withheld(n.values.clearanceOf(except), file.GivesValues)
+			return nil
+		})
+		return count, err
+	})
+}
+
+// clearanceOf goes by this device's own log. The holdings' credentials cannot show that a grant is still live.
+func (v *valueHost) clearanceOf(except apitype.Holdings) value.Clearance {
+	if except.Key == nil {
+		return value.Clearance{}
+	}
+	return v.Clearance(*except.Key)
 }
 
 // importAll stores the values that follow a file's operations. One value that is damaged or beyond a quota fails the import, but keeps out no other.

@@ -128,3 +128,13 @@ func (k *Keeper) refuseConfidential(x Export) error {
 	}
 	return nil
 }
+
+// Withheld counts the confidential values in some groups that a reader may not be given.
+func (k *Keeper) Withheld(reader value.Clearance, hasGroup func(string) bool) (count int) {
+	for h, e := range k.vault.Confidential() {
+		if e.IsWhole && hasGroup(e.Group) && !reader.Admits(h) {
+			count++
+		}
+	}
+	return count
+}

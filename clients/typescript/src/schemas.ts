@@ -521,7 +521,7 @@ export interface components {
             tips?: components["schemas"]["Tip"][];
             /** `checkpoints` are earlier operations, for an exporter that lacks the tips. */
             checkpoints?: components["schemas"]["Hex"][];
-            /** `key`, if set, is the replica's. It is then given only the groups that its grants cover, and nothing beyond its revocation. */
+            /** `key` is whose the holdings say that they are. An export for another device is refused. */
             key?: components["schemas"]["Hex"];
             /** `credentials` show that the key has a grant, to an exporter that does not follow the group in which that was made. */
             credentials?: string[];

@@ -104,8 +104,14 @@ func Call[Out any](ctx context.Context, c *Client, method, path string, in any) 
 	return out, nil
 }
 
+// An Answer is the body and the headers of a call that has succeeded. The caller closes it.
+type Answer struct {
+	io.ReadCloser
+	Header http.Header
+}
+
 // Open is Call for an answer that is not one JSON value.
-func (c *Client) Open(ctx context.Context, method, path string, in any) (_ io.ReadCloser, err error) {
+func (c *Client) Open(ctx context.Context, method, path string, in any) (_ *Answer, err error) {
 	var text []byte
 	if in != nil {
 		if text, err = apijson.Encode(in); err != nil {
@@ -121,7 +127,7 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (_ io.Re
 	}
 }
 
-func (c *Client) send(ctx context.Context, method, path string, body io.Reader, size int64) (io.ReadCloser, error) {
+func (c *Client) send(ctx context.Context, method, path string, body io.Reader, size int64) (*Answer, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.addr+path, body)
 	if err != nil {
 		return nil, err
@@ -133,7 +139,7 @@ func (c *Client) send(ctx context.Context, method, path string, body io.Reader, 
 		return nil, fmt.Errorf("no answer from the replica: %w", err)
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return &Answer{response.Body, response.Header}, nil
 	}
 	defer response.Body.Close()
 	var failure api.Failure

@@ -48,7 +48,7 @@ func verifyCredentials(h apitype.Holdings) (credentials []op.Verified, err error
 // Holdings sums up the log by its tips and checkpoints. Nothing may be staged.
 func (r *Replica) Holdings() (apitype.Holdings, error) {
 	h := apitype.Holdings{Heads: []op.ID{}, Tips: []apitype.Tip{}, Checkpoints: r.Log.AppendIDs(nil, checkpoints(r.Log.Len()))}
-	h.Key = new(r.Signer.Key())
+	h.Key, h.ClaimedKey = new(r.Signer.Key()), new(r.Signer.Key())
 	if r.Log.Len() > 0 && r.Ledger.Partitioned() {
 		for _, p := range r.credentials(*h.Key) {
 			o, err := r.Log.Op(p)
@@ -197,6 +197,14 @@ func (e *Export) limitTo(l *ledger.Ledger, except apitype.Holdings) error {
 
 // Gives reports whether the file may have all that the log has of a partition.
 func (e *Export) Gives(partition string) bool { return e.mayHave(e.log.Len(), partition) }
+
+// HasAnyBeyond reports whether the file may have an operation of a partition that is not followed.
+func (e *Export) HasAnyBeyond(followed ledger.Following) bool {
+	return followed.Limited && slices.ContainsFunc(e.tips, func(p Pos) bool {
+		partition := e.log.PartitionOf(e.log.Entry(p).Author)
+		return !followed.Has(partition) && e.mayHave(1, partition)
+	})
+}
 
 // GivesValues reports whether the file's reader may go on reading a partition, as it must to get the erasable values there.
 func (e *Export) GivesValues(partition string) bool { return !e.hasEnd && e.readable.Has(partition) }

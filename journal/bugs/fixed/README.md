@@ -1186,3 +1186,11 @@ A † marks a fix that has had no independent check yet.
 - [commands-without-serve-do-not-wait](commands-without-serve-do-not-wait.md) †: with no serve running, `call`, `appoint` and `--to NAME` failed at once
 - [raise-spoils-old-import](raise-spoils-old-import.md): the standard raise kept a file of the first release from counting as whole, so a restore could wait for ever †
 - [handed-back-value-counts-as-shared](handed-back-value-counts-as-shared.md): an author took its value for shared after the only keeper had handed it back and gone †
+
+## Found at b0b9117f or later
+
+- [cut-import-advice-skips-rows](cut-import-advice-skips-rows.md): the advice after a CSV import was cut off left rows out
+- [export-for-new-medic-omits-notes](export-for-new-medic-omits-notes.md): an export left out confidential values in silence
+- [forged-holdings-get-other-group](forged-holdings-get-other-group.md): edited holdings got another group's rows from `export --except`
+- [read-only-token-exports-confidential](read-only-token-exports-confidential.md): the read-only token exported confidential values
+- [read-only-token-reads-confidential](read-only-token-reads-confidential.md): the read-only token read every confidential value
