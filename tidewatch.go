@@ -60,6 +60,9 @@ func ParseKey(s string) (Key, error) {
 // DeviceKey returns the key of the device whose folder is dir, making both if
 // need be.
 func DeviceKey(dir string) (Key, error) {
+	if _, err := FinishWipe(dir); err != nil {
+		return Key{}, err
+	}
 	folder, err := openFolder(dir)
 	if err != nil {
 		return Key{}, wrap(err)
@@ -114,6 +117,9 @@ func InitShared(dir, schema string, others []Key, threshold int) (ID, error) {
 
 // claim locks a folder, and gives it a key if it has none.
 func claim(dir string) (disk.FS, io.Closer, *op.Signer, error) {
+	if _, err := FinishWipe(dir); err != nil {
+		return nil, nil, nil, err
+	}
 	folder, err := openFolder(dir)
 	if err != nil {
 		return nil, nil, nil, err
@@ -246,6 +252,11 @@ type DB struct {
 // what they have, or has given up on them. [DB.Ready] waits for that. A folder
 // that has been copied or restored does not give up: see [Options.AcceptOldDisk].
 func Open(dir string, o Options) (*DB, error) {
+	if wasCut, err := FinishWipe(dir); err != nil {
+		return nil, err
+	} else if wasCut {
+		return nil, errorf(ErrNotFound, "there is no replica in %s: a wipe had been cut off there, and is now finished", dir)
+	}
 	if !disk.HasDir(dir) && o.DB == (ID{}) {
 		return nil, errorf(ErrNotFound, "there is no replica in %s: found a database, or give the id of one to fetch", dir)
 	}
@@ -301,7 +312,7 @@ func Open(dir string, o Options) (*DB, error) {
 		switch {
 		case db.wiping.Load():
 			defer close(db.wiped)
-			err = deleteFolder(dir, lock) // Whatever the node failed to save goes anyway.
+			err = markAndDelete(dir, lock) // Whatever the node failed to save goes anyway.
 		case err == nil && !db.IsCopy():
 			local.MarkClosed(dir)
 			fallthrough

@@ -1,22 +1,26 @@
 package tidewatch
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // Wipe hands over what only this device has, closes the DB and deletes its folder, with the device's key. Files that are not the replica's stay.
 //
-// It fails with [ErrConstraint], and deletes nothing, unless a trusted keeper confirms each erasable value and a linked member confirms the
-// operations. It waits for as long as values are moving. It also refuses a founder without whom the founders could not act.
+// It fails with [ErrConstraint], and deletes nothing, unless trusted keepers confirm each erasable value and all the
+// operations. It waits for as long as values are moving. It also refuses a founder that has not been retired.
 // It does not end the key's grants, so have a superior revoke the device first.
 func (db *DB) Wipe(ctx context.Context, w Wipe) error {
 	db.replacing.Lock()
@@ -35,10 +39,60 @@ func (db *DB) Wipe(ctx context.Context, w Wipe) error {
 // Wiped is closed once [DB.Wipe] has closed the DB.
 func (db *DB) Wiped() <-chan struct{} { return db.wiped }
 
-// deleteFolder removes a replica's files and lets go of their lock. The key and what unlocks it go last, so a wipe that is cut off can be repeated.
+// wipeMark is the file that says that a folder may be deleted. It has the hash of the file of the key, so that it condemns no other replica.
+const wipeMark = "wiping"
+
+func markOf(folder disk.FS) ([]byte, error) {
+	key, err := disk.ReadFile(folder, "key")
+	sum := sha256.Sum256(key)
+	return sum[:], err
+}
+
+// FinishWipe deletes what is left in dir if a [DB.Wipe] was cut off after it had been allowed, and reports whether that was so.
+// [Open], [Init] and [DeviceKey] begin with it.
+func FinishWipe(dir string) (wasCut bool, err error) {
+	if !disk.HasDir(dir) {
+		return false, nil
+	}
+	folder, err := disk.Dir(dir)
+	if err != nil {
+		return false, wrap(err)
+	}
+	if _, err := disk.ReadFile(folder, wipeMark); err != nil {
+		return false, nil
+	}
+	lock, err := replica.Lock(dir)
+	if err != nil {
+		return false, wrap(err)
+	}
+	mark, err := disk.ReadFile(folder, wipeMark) // The lock's last holder may have finished.
+	if err != nil {
+		return false, wrap(lock.Close())
+	}
+	switch present, err := markOf(folder); {
+	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(mark, present):
+		return true, wrap(deleteFolder(dir, lock))
+	case err != nil:
+		return false, wrap(errors.Join(err, lock.Close()))
+	}
+	return false, wrap(errors.Join(folder.Remove(wipeMark), lock.Close()))
+}
+
+// markAndDelete is the end of a wipe. A full disk does not stop it, since the mark serves only a wipe that is cut off.
+func markAndDelete(dir string, lock io.Closer) error {
+	if folder, err := disk.Dir(dir); err == nil {
+		if mark, err := markOf(folder); err == nil {
+			_ = disk.WriteFile(folder, wipeMark, mark)
+		}
+	}
+	return deleteFolder(dir, lock)
+}
+
+// deleteFolder removes a replica's files and lets go of their lock. The key, what unlocks it and the mark go last.
 func deleteFolder(dir string, lock io.Closer) error {
 	const lockFile = "lock"
-	isLast := func(name string) bool { return name == "key" || strings.HasPrefix(name, "encryption") }
+	unlocks := func(name string) bool { return strings.HasPrefix(name, "encryption") }
+	isLast := func(name string) bool { return name == "key" || unlocks(name) || name == wipeMark }
 	inValues := filepath.Join(dir, valuesFolder)
 	var err error
 	if disk.HasDir(inValues) {
@@ -48,6 +102,7 @@ func deleteFolder(dir string, lock io.Closer) error {
 	for _, isChosen := range []func(string) bool{
 		func(name string) bool { return !isLast(name) && name != lockFile },
 		func(name string) bool { return name == "key" },
+		unlocks,
 		isLast,
 	} {
 		if err == nil {

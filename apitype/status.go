@@ -152,6 +152,8 @@ type SyncState struct {
 	Unreached []string `json:"unreached"`
 	// Unshared counts the device's own erasable values that no peer keeps yet, if nothing else keeps Done from being true.
 	Unshared int `json:"unshared,omitempty"`
+	// OnlyHere counts the device's own cancelled writes that no peer is known to have, once the rows are in sync. Those travel only in an export.
+	OnlyHere int `json:"only_here,omitempty"`
 }
 
 // ValueStatus counts a device's erasable values.

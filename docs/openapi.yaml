@@ -2231,6 +2231,7 @@ components:
         awaited: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`awaited` is the peers that it has yet to catch up with.'}
         unreached: {items: {type: string}, type: array, description: '`unreached` is the named addresses at which no peer is linked.'}
         unshared: {type: integer, format: int64, description: '`unshared` counts the device''s own erasable values that no peer keeps yet, if nothing else keeps `done` from being true.'}
+        only_here: {type: integer, format: int64, description: '`only_here` counts the device''s own cancelled writes that no peer is known to have, once the rows are in sync. Those travel only in an export.'}
       type: object
       required: [since, done, awaited, unreached]
       description: A SyncState is the answer of tidewatch.DB.CheckSync.
@@ -2304,7 +2305,8 @@ components:
       properties:
         to: {items: {$ref: '#/components/schemas/Prefix'}, type: array, maxItems: 32, description: 'The devices that are trusted to keep values, besides a founder who can act alone.'}
         abandon_values: {type: boolean, description: Give the values up without asking anybody.}
-        abandon_writes: {type: boolean, description: Go ahead although the device may have writes that no peer has.}
+        abandon_writes: {type: boolean, description: Go ahead although the device may have writes that no trusted keeper has.}
+        abandon_key: {type: boolean, description: 'Go ahead although the device''s key is a founder''s, or may be.'}
       type: object
     Writer:
       properties:

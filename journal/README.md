@@ -86,6 +86,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [opening-released-data.md](opening-released-data.md): keeping released data readable
 - [encrypted-folder.md](encrypted-folder.md): XTS with no header, and what a bad bit then costs
 - [checking-values.md](checking-values.md): a check from outside lost values that a sync had called safe
+- [what-a-wipe-lists.md](what-a-wipe-lists.md): a wipe lists what is on the disk, and strikes an item only on a trusted keeper's word
 - [the-holder-decides.md](the-holder-decides.md): the two ways in which a copy of a value may go, and why a revoker checks nothing
 - [confidential-values.md](confidential-values.md): values that only a role may read, and every route by which bytes leave a device
 - [custody-of-values.md](custody-of-values.md): an earlier rule for that, what an import takes, and how an author knows who keeps its values

@@ -50,10 +50,14 @@ func (s *server) dropGroup(r *http.Request) (any, error) {
 
 type wipeRequest struct {
 	handOverRequest
-	// Go ahead although the device may have writes that no peer has.
+	// Go ahead although the device may have writes that no trusted keeper has.
 	//
 	// tidewatch.Wipe says what this gains, why it is off and when to turn it on. See journal/the-holder-decides.md.
 	AbandonWrites bool `json:"abandon_writes"`
+	// Go ahead although the device's key is a founder's, or may be.
+	//
+	// tidewatch.Wipe says what this gains, why it is off and when to turn it on. See journal/what-a-wipe-lists.md.
+	AbandonKey bool `json:"abandon_key"`
 }
 
 func (s *server) wipe(r *http.Request, in wipeRequest) (any, error) {
@@ -61,7 +65,7 @@ func (s *server) wipe(r *http.Request, in wipeRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return struct{}{}, s.db.Wipe(r.Context(), tidewatch.Wipe{HandOver: h, AbandonWrites: in.AbandonWrites})
+	return struct{}{}, s.db.Wipe(r.Context(), tidewatch.Wipe{HandOver: h, AbandonWrites: in.AbandonWrites, AbandonKey: in.AbandonKey})
 }
 
 type askRequest struct {

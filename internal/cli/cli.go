@@ -60,7 +60,7 @@ func Main() {
 			os.Exit(int(status))
 		}
 		g.report(err)
-		if errors.Is(err, errDoNotWipe) {
+		if errors.Is(err, errDoNotWipe) || errors.Is(err, errOnlyHere) {
 			os.Exit(exitDoNotWipe)
 		}
 		os.Exit(1)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,34 +20,46 @@ const pollGap = 50 * time.Millisecond
 func syncCommand(g *globals) *cobra.Command {
 	var peers []string
 	var options tidewatch.Options
+	var abandonsWrites bool
 	cmd := &cobra.Command{
 		Use:   "sync",
 		Short: "Trade changes with the peers, and stop once that is done",
 		Long: `Wait until this device has all that its peers had, and a peer has saved all this device's
 writes. If serve is not running, sync connects to the peers itself, and then disconnects.
-It fails if it makes no progress for as long as --wait.`,
+It fails if it makes no progress for as long as --wait. The exit status is 3 if all else is
+done, and this device has cancelled writes of its own that no peer has.`,
 		Example: "  tidewatch sync\n  tidewatch sync --peer hq.example.org:7400 && poweroff",
 		Args:    takes(0, 0),
 		RunE: withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {
-			return g.sync(ctx, c, peers)
+			return g.sync(ctx, c, peers, abandonsWrites)
 		}),
 	}
 	peerFlag(cmd, &peers)
 	followFlag(cmd, &options)
 	valueFlags(cmd, &options.Values)
+	// This lets a script end well on a device whose cancelled work is not wanted. It is off because that work is lost with the device.
+	// The gain was not measured. See journal/bugs/fixed/sync-ends-well-with-only-copy.md.
+	cmd.Flags().BoolVar(&abandonsWrites, "abandon-writes", false, "end well although no peer has this device's cancelled writes")
 	return cmd
 }
 
-func (g *globals) sync(ctx context.Context, c *client.Client, peers []string) error {
+// errOnlyHere ends a sync that has done all that a sync can. Its exit status is exitDoNotWipe.
+var errOnlyHere = errors.New("this device has all that its peers have, but do not wipe it")
+
+func (g *globals) sync(ctx context.Context, c *client.Client, peers []string, abandonsWrites bool) error {
 	if err := addPeers(ctx, c, peers); err != nil {
 		return err
 	}
-	s, err := awaitLevel(ctx, c, g.wait, peers)
+	s, state, err := awaitLevel(ctx, c, g.wait, peers)
 	if err == nil && s.Values != nil {
 		s, err = g.awaitValues(ctx, c)
 	}
 	if err != nil {
 		return err
+	}
+	if state.OnlyHere > 0 && !abandonsWrites {
+		return fmt.Errorf("%w: it has the only copy of %s of its own, with any photos, since no peer takes cancelled work. "+
+			"Have a member import this device's export, or add --abandon-writes", errOnlyHere, terminal.Count(state.OnlyHere, "cancelled write"))
 	}
 	return g.showSynced(s)
 }
@@ -63,10 +76,9 @@ func (g *globals) showSynced(s tidewatch.Status) error {
 
 // awaitLevel shows the progress until the replica has what its peers had at the call, the named
 // ones among them, or until nothing that it waits for has moved for as long as patience.
-func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, named []string) (s tidewatch.Status, err error) {
+func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, named []string) (s tidewatch.Status, state tidewatch.SyncState, err error) {
 	bar := terminal.NewBar("syncing")
 	defer bar.Clear()
-	var state tidewatch.SyncState
 	var last progress
 	var record highWater
 	for moved := time.Now(); ; time.Sleep(pollGap) {
@@ -75,7 +87,7 @@ func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, n
 			s, err = c.Status(ctx)
 		}
 		if err != nil || state.Done || state.Unshared > 0 {
-			return s, err
+			return s, state, err
 		}
 		if present := progressOf(s, state); present.hasMovedFrom(last) {
 			last = present
@@ -84,7 +96,7 @@ func awaitLevel(ctx context.Context, c *client.Client, patience time.Duration, n
 			}
 		}
 		if time.Since(moved) > patience {
-			return s, stalledAt(s, state, patience)
+			return s, state, stalledAt(s, state, patience)
 		}
 		bar.Show(s.Position, syncedShare(s), s.SecondsLeft)
 	}

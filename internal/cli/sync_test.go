@@ -72,7 +72,7 @@ func (f *field) sync(wait time.Duration, peers ...string) error {
 	f.check(err)
 	defer c.Close()
 	g := &globals{dir: f.t.TempDir(), wait: wait, out: io.Discard, notes: io.Discard}
-	return g.sync(f.t.Context(), c, peers)
+	return g.sync(f.t.Context(), c, peers, false)
 }
 
 func (f *field) wantNotes(db *tidewatch.DB, want int) {

@@ -15,7 +15,7 @@ import (
 // errDoNotWipe ends a command that has revoked a device which is leaving, and that cannot tell that the device's values are safe.
 var errDoNotWipe = errors.New("revoked; do not wipe the device yet")
 
-// exitDoNotWipe is the exit status for errDoNotWipe. Any other failure has the status 1.
+// exitDoNotWipe is the exit status for errDoNotWipe and errOnlyHere. Any other failure has the status 1.
 const exitDoNotWipe = 3
 
 // handOverFlags says on whose word a device may give up its values.
@@ -64,30 +64,34 @@ func peerFlag(cmd *cobra.Command, peers *[]string) {
 func wipeCommand(g *globals) *cobra.Command {
 	var options tidewatch.Options
 	var peers []string
-	var abandonsWrites, yes bool
+	var abandonsWrites, abandonsKey, yes bool
 	cmd := &cobra.Command{
 		Use:   "wipe",
 		Short: "Hand over what only this device has, and delete its folder",
 		Long: `Delete this device's replica, with its key. Other files in the folder stay. A serve that
 is running stops. If none is, wipe connects to the peers itself.
 
-Nothing is deleted until a linked member has confirmed that it has all this device's
-operations, and a trusted keeper that it has each photo or other value. A keeper is
-trusted if you name it with --to, or if it is a founder who can act alone.
+Nothing is deleted until trusted keepers have confirmed that they have all this device's
+operations, and each photo or other value. A keeper is trusted if you name it with --to,
+or if it is a founder who can act alone.
 
-The key keeps its grants, so have a superior revoke the device first.`,
+The key keeps its grants, so have a superior revoke the device first. A founder must be
+retired first.`,
 		Example: "  tidewatch wipe\n  tidewatch wipe --to hub --peer hub.example.org:7400 --yes",
 		Args:    takes(0, 0),
 	}
 	handOver := addHandOverFlags(cmd, abandonsOwn)
 	// tidewatch.Wipe says what this gains, why it is off and when to turn it on. See journal/the-holder-decides.md.
-	cmd.Flags().BoolVar(&abandonsWrites, "abandon-writes", false, "go ahead although this device may have writes that no peer has")
+	cmd.Flags().BoolVar(&abandonsWrites, "abandon-writes", false, "go ahead although this device may have writes that no trusted keeper has")
+	// tidewatch.Wipe says what this gains, why it is off and when to turn it on. See journal/what-a-wipe-lists.md.
+	cmd.Flags().BoolVar(&abandonsKey, "abandon-key", false, "go ahead although this device's key is a founder's, or may be")
 	// This lets a script run unattended. It is off because the folder may be the wrong one. Set it once that is known.
 	// The gain was not measured. See journal/command-line.md.
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	peerFlag(cmd, &peers)
 	followFlag(cmd, &options)
-	cmd.RunE = withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {
+	showWiped := func() error { return g.showf(struct{}{}, "Wiped the replica in %s.\n", g.dir) }
+	wipe := withClient(g.attachOnline(&options), func(ctx context.Context, c *client.Client, _ []string) error {
 		if err := addPeers(ctx, c, peers); err != nil {
 			return err
 		}
@@ -100,12 +104,21 @@ The key keeps its grants, so have a superior revoke the device first.`,
 		case !yes && !terminal.Ask(ctx, fmt.Sprintf("Delete the replica in %s, with this device's key?", g.dir)):
 			return errors.New("nothing was wiped")
 		}
-		answer, err := client.Post[struct{}](ctx, c, "/v1/wipe", client.Object{"to": keepers, "abandon_values": handOver.abandons, "abandon_writes": abandonsWrites})
-		if err != nil {
+		request := client.Object{"to": keepers, "abandon_values": handOver.abandons, "abandon_writes": abandonsWrites, "abandon_key": abandonsKey}
+		if _, err := client.Post[struct{}](ctx, c, "/v1/wipe", request); err != nil {
 			return err
 		}
-		return g.showf(answer, "Wiped the replica in %s.\n", g.dir)
+		return showWiped()
 	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		switch wasCut, err := tidewatch.FinishWipe(g.dir); {
+		case err != nil:
+			return err
+		case wasCut:
+			return showWiped()
+		}
+		return wipe(cmd, args)
+	}
 	return cmd
 }
 

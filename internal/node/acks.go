@@ -273,15 +273,16 @@ func (b *ackBook) unacknowledgedByPartition() map[string]int {
 	return counts
 }
 
-// partitionsWithLeftovers is those in which one of the device's chains ends in a leftover.
-func (b *ackBook) partitionsWithLeftovers() map[string]bool {
-	partitions := map[string]bool{}
+// leftoverTips has, by partition, the leftovers in which the device's chains end.
+func (b *ackBook) leftoverTips() map[string][]op.ID {
+	tips := map[string][]op.ID{}
 	for tip := range b.ownTips {
 		if entry := b.history.Entry(tip); entry.Leftover {
-			partitions[b.history.PartitionOf(entry.Author)] = true
+			partition := b.history.PartitionOf(entry.Author)
+			tips[partition] = append(tips[partition], entry.ID)
 		}
 	}
-	return partitions
+	return tips
 }
 
 // awaitsAck reports whether a peer may yet acknowledge more of the device's operations. None takes a leftover.

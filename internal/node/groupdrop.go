@@ -24,6 +24,8 @@ type groupDrop struct {
 	readiness *readiness
 
 	confirmed map[op.ID]bool
+	// isTrusted chooses the peers whose word counts. It is nil in a drop, which sets aside what a liar could make it lose.
+	isTrusted func(op.Key) bool
 }
 
 func newGroupDrop(n *Node, group string) *groupDrop {
@@ -31,21 +33,12 @@ func newGroupDrop(n *Node, group string) *groupDrop {
 }
 
 // unconfirmed returns the operations that a peer has yet to confirm, if the group may be dropped at all.
-func (d *groupDrop) unconfirmed() ([]op.ID, error) {
+func (d *groupDrop) unconfirmed() (unconfirmed []op.ID, err error) {
 	if err := d.check(); err != nil {
 		return nil, err
 	}
-	return d.unconfirmedEnds()
-}
-
-func (d *groupDrop) unconfirmedEnds() (unconfirmed []op.ID, err error) {
-	// A peer that has an operation has its ancestors. Leftovers are never sent, so only the device's own count.
-	last := d.replica.Log.AppendIDs(nil, d.replica.Ledger.HeadsIn(d.group))
-	for tip := range d.acks.ownTips {
-		if e := d.history.Entry(tip); e.Leftover && d.history.PartitionOf(e.Author) == d.group {
-			last = append(last, e.ID)
-		}
-	}
+	// A peer that has an operation has its ancestors. Leftovers are never sent, and the drop sets them aside, so only the device's own count.
+	last := d.replica.Log.AppendIDs(d.acks.leftoverTips()[d.group], d.replica.Ledger.HeadsIn(d.group))
 	unconfirmed = slices.DeleteFunc(last, func(id op.ID) bool { return d.confirmed[id] })
 	return unconfirmed, d.history.Err()
 }
@@ -64,13 +57,13 @@ func (d *groupDrop) had() (had []coverage.Had) {
 }
 
 // signedHeaders reads those of some operations that are held.
-func (d *groupDrop) signedHeaders(ids []op.ID) (headers []op.SignedHeader, err error) {
+func signedHeaders(h *history.History, ids []op.ID) (headers []op.SignedHeader, err error) {
 	for _, id := range ids {
-		i := d.history.Find(id)
+		i := h.Find(id)
 		if i == 0 {
-			return nil, cmp.Or(d.history.Err(), fmt.Errorf("the operation %s was lost with a failed save; try again", id.Short()))
+			return nil, cmp.Or(h.Err(), fmt.Errorf("the operation %s was lost with a failed save; try again", id.Short()))
 		}
-		o, err := d.history.Op(i)
+		o, err := h.Op(i)
 		if err != nil {
 			return nil, err
 		}

@@ -83,6 +83,15 @@ func (f *following) isSynced(group string) bool {
 	return f.has(group) && !unsynced
 }
 
+// standIn is the partition in which a hub must be synced to know a group's rows. That is the root if all the group's grants and work are
+// cancelled, since no list has such a group, and only an operation of the root can revive it.
+func (f *following) standIn(group string) string {
+	if f.All && !f.has(group) && !f.mayLackGroups {
+		return schema.Root
+	}
+	return group
+}
+
 // lacksCarrier reports whether a followed group is on no peer's list.
 func (f *following) lacksCarrier(peers []engine.PeerStatus) bool {
 	return slices.ContainsFunc(f.groups, func(group string) bool {
@@ -153,10 +162,10 @@ func (h *hubGrants) anyIn(l *ledger.Ledger) bool {
 	return len(h.revocations) > 0
 }
 
-// isVouchedIn reports whether the replica has caught up in a group with one of some peers.
-func isVouchedIn(group string, peers []engine.PeerStatus) bool {
+// isVouchedIn reports whether the replica has caught up in a partition with one of some peers.
+func isVouchedIn(partition string, peers []engine.PeerStatus) bool {
 	return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool {
-		return isCaughtUp(p) && p.CaughtUpIn.Has(group) && !p.WaitsIn.Has(group)
+		return isCaughtUp(p) && (partition == schema.Root || p.CaughtUpIn.Has(partition) && !p.WaitsIn.Has(partition))
 	})
 }
 
@@ -196,9 +205,9 @@ func (n *Node) reviewLingering() {
 
 	// The device can send a write without reading the write's group, whose backlog would hold up the device's own groups. But no peer
 	// takes a cancelled write, and only reading the group can tell the device that the write is live again.
-	cancelled := n.peers.acks.partitionsWithLeftovers()
+	cancelled := n.peers.acks.leftoverTips()
 	isNeeded := func(group string) bool {
-		return slices.Contains(needed, group) || cancelled[group] && slices.Contains(unsent, group)
+		return slices.Contains(needed, group) || len(cancelled[group]) > 0 && slices.Contains(unsent, group)
 	}
 	n.engine.SetHandedOver(time.Now(), slices.DeleteFunc(slices.Clone(lingering), isNeeded))
 }

@@ -12,6 +12,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/transport"
 	"tidewatch.example/tidewatch/internal/values"
 )
@@ -38,8 +39,34 @@ func (n *Node) CheckSync(ctx context.Context, since uint64, named []string) (api
 			}
 			return nil
 		})
+		if err == nil && (state.Done || state.Unshared > 0) {
+			state.OnlyHere, err = countOnlyHere(ctx, n)
+		}
 		return state, cmp.Or(err, ctx.Err())
 	})
+}
+
+// countOnlyHere counts the device's unacknowledged writes in the partitions where those end in leftovers that no linked peer confirms.
+// No list has a leftover, so a peer that has imported one never acknowledges it.
+func countOnlyHere(ctx context.Context, n *Node) (count int, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	leftovers := n.peers.acks.leftoverTips()
+	for partition, unacknowledged := range n.peers.acks.unacknowledgedByPartition() {
+		tips := leftovers[partition]
+		if len(tips) == 0 {
+			continue
+		}
+		headers, err := signedHeaders(n.history, tips[:min(len(tips), wire.MaxWanted)])
+		if err != nil {
+			return 0, err
+		}
+		q := engine.Confirmation(partition, headers)
+		if tellAll(ctx, n, q); !q.Confirmed || len(headers) < len(tips) {
+			count += unacknowledged
+		}
+	}
+	return count, n.history.Err()
 }
 
 // checkSync is CheckSync for what is admitted. If that is all, it also returns the heads.

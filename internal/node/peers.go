@@ -309,6 +309,9 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	w := &n.peers
 	for _, r := range n.engine.TakeRetractions() {
 		w.unsaid = w.acks.takeBack(r) || w.unsaid
+		if r.IsFarewell() {
+			hearFarewell(n, r.Peer)
+		}
 	}
 	for _, p := range peers {
 		w.newAcks = w.acks.note(p) || w.newAcks

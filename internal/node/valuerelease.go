@@ -14,23 +14,27 @@ import (
 
 // This file has the node's part in handing values over and releasing them. Its callers hold no lock.
 
-// terms also trusts a founder who can act alone, and so could do anything anyway.
 func (v *valueHost) terms(h apitype.HandOver) (values.Terms, error) {
 	n := v.node
 	if len(h.To) > values.MostKeepers/2 || slices.Contains(h.To, n.key) {
 		return values.Terms{}, fmt.Errorf("%w: name at most %d keepers, and not this device", replica.ErrBadRequest, values.MostKeepers/2)
 	}
-	t := values.Terms{Keepers: slices.Clone(h.To), Abandons: h.AbandonValues}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	return values.Terms{Keepers: trustedKeepers(n, h.To), Abandons: h.AbandonValues}, nil
+}
+
+// trustedKeepers is the named devices that are not revoked, and each founder who can act alone and so could do anything anyway. The caller holds the step's lock.
+func trustedKeepers(n *Node, named []op.Key) []op.Key {
+	keepers := slices.Clone(named)
 	if n.history.Logged() == 0 {
-		return t, nil
+		return keepers
 	}
+	keepers = slices.DeleteFunc(keepers, n.isRevoked)
 	if founders, threshold := n.replica.Ledger.Founders(); threshold == 1 {
-		t.Keepers = append(t.Keepers, founders...)
+		keepers = append(keepers, founders...)
 	}
-	t.Keepers = slices.DeleteFunc(t.Keepers, func(key op.Key) bool { return key == n.key })
-	return t, nil
+	return slices.DeleteFunc(keepers, func(key op.Key) bool { return key == n.key })
 }
 
 // ReleaseValues deletes the copies for which the device is no lasting home, as far as trusted keepers confirm them.

@@ -5,21 +5,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 	"tidewatch.example/tidewatch/internal/values"
 )
 
-// StopToWipe stops the node if its folder may be deleted, and otherwise says why not.
+// This file decides whether a folder may be deleted. It lists what the folder has, and strikes an item only on a trusted keeper's word or the owner's flag:
 //
-// A folder may be deleted once trusted keepers have confirmed its values, and linked members its operations. The device meanwhile vouches
-// for neither, so two devices that are wiped together cannot count on each other.
+//	the values       each lasting copy, even one that a read has failed on      AbandonValues
+//	the operations   every end of the log, in any partition, cancelled or not   AbandonWrites
+//	the key          if it is a founder's, or the log cannot tell whose it is   AbandonKey
+//
+// The device meanwhile vouches for nothing, so two devices that are wiped together cannot count on each other. See journal/what-a-wipe-lists.md.
+
+// StopToWipe stops the node if its folder may be deleted, and otherwise says why not.
 func StopToWipe(ctx context.Context, n *Node, w apitype.Wipe) error {
 	return n.do(ctx, func(ctx context.Context) error {
 		terms, err := n.values.terms(w.HandOver)
@@ -32,7 +42,7 @@ func StopToWipe(ctx context.Context, n *Node, w apitype.Wipe) error {
 		setLeaving(n, true)
 		stay, err := n.values.leave(ctx, terms)
 		if err == nil {
-			err = stopOnceConfirmed(ctx, n, w)
+			err = stopOnceConfirmed(ctx, n, w, terms.Keepers)
 		}
 		if err != nil {
 			stay()
@@ -48,26 +58,39 @@ func setLeaving(n *Node, isLeaving bool) {
 	n.engine.SetLeaving(isLeaving)
 }
 
-const abandonWrites = "import this device's export elsewhere, and add abandon_writes (--abandon-writes)"
+func refuseWipe(format string, args ...any) error {
+	return fmt.Errorf("%w: nothing was wiped, since %s", schema.ErrConstraint, fmt.Sprintf(format, args...))
+}
+
+// checkKey says why the device's key may not be deleted. The caller holds both locks.
+func checkKey(n *Node) error {
+	if n.history.Logged() == 0 {
+		if replica.IsNewKey(n.folder, n.key) {
+			return nil
+		}
+		return refuseWipe("the folder does not hold its database, and so cannot tell whether its key is a founder's; sync, or add abandon_key (--abandon-key)")
+	}
+	if founders, _ := n.replica.Ledger.Founders(); slices.Contains(founders, n.key) {
+		return refuseWipe("this device is a founder, and the founders may be unable ever to act again without its key; " +
+			"retire it first with a change of founders, or add abandon_key (--abandon-key)")
+	}
+	return nil
+}
 
 // checkWipe says why the folder may not be deleted, whatever the peers confirm. The caller holds both locks.
 func checkWipe(n *Node, w apitype.Wipe) error {
-	if n.history.Logged() > 0 {
-		if founders, threshold := n.replica.Ledger.Founders(); len(founders) == threshold && slices.Contains(founders, n.key) {
-			return fmt.Errorf("%w: nothing was wiped, since the founders could never act again without this device's key; first add another founder", schema.ErrConstraint)
-		}
+	if err := checkKey(n); err != nil && !w.AbandonKey {
+		return err
 	}
 	if w.AbandonWrites {
 		return nil
 	}
 	if n.readiness.get().isCut() {
-		return fmt.Errorf("%w: nothing was wiped, since the log is being repaired, and the folder may have writes that no peer has; "+
-			"let the repair end, or add abandon_writes (--abandon-writes)", schema.ErrConstraint)
+		return refuseWipe("the log is being repaired, and the folder may have writes that no peer has; let the repair end, or add abandon_writes (--abandon-writes)")
 	}
 	names, err := n.folder.List()
 	if at := slices.IndexFunc(names, isSetAside); at >= 0 {
-		return fmt.Errorf("%w: nothing was wiped, since %s has writes that were set aside; import that file elsewhere, "+
-			"and remove it or add abandon_writes (--abandon-writes)", schema.ErrConstraint, names[at])
+		return refuseWipe("%s has writes that were set aside; import that file elsewhere, and remove it or add abandon_writes (--abandon-writes)", names[at])
 	}
 	return err
 }
@@ -90,9 +113,9 @@ func (v *valueHost) leave(ctx context.Context, terms values.Terms) (stay func(),
 		return func() {}, err
 	}
 	if left > 0 {
-		err = fmt.Errorf("%w: nothing was wiped, since this device may have the last copies of %d photos or other values. "+
+		err = refuseWipe("this device may have the last copies of %d photos or other values. "+
 			"Link it to a member that follows their groups, has the role of any that is confidential, has no --value-cache and has room in its --value-quota, and name that member with to (--to KEY) "+
-			"unless it is a founder who can act alone. To give the values up, add abandon_values (--abandon-values)", schema.ErrConstraint, left)
+			"unless it is a founder who can act alone. A copy that verify finds damaged counts too. To give the values up, add abandon_values (--abandon-values)", left)
 	}
 	return stay, err
 }
@@ -106,52 +129,90 @@ func (v *valueHost) refuseUnopened(terms values.Terms) error {
 	if err != nil || values.HasOnlySettings(folder) {
 		return err
 	}
-	return fmt.Errorf("%w: nothing was wiped, since the folder has values, and cannot hand them over until it holds its database again; "+
-		"sync, or add abandon_values (--abandon-values)", schema.ErrConstraint)
+	return refuseWipe("the folder has values, and cannot hand them over until it holds its database again; sync, or add abandon_values (--abandon-values)")
 }
 
-// stopOnceConfirmed has the peers confirm the operations that each partition has now. It stops the node unless the device has written more meanwhile.
-// Others' later operations are not waited for, since a busy network would never let the device go.
-func stopOnceConfirmed(ctx context.Context, n *Node, w apitype.Wipe) error {
-	if w.AbandonWrites {
-		n.stop(ErrStopped)
-		return nil
-	}
+// stopOnceConfirmed has some keepers confirm the operations that the log has now, and asks the peers what has become of the key and of those keepers.
+// It stops the node unless that, or a write of the device's, has changed the answer. Others' later operations are not waited for, since a busy
+// network would never let the device go. The farewell takes back the device's acknowledgements of those.
+func stopOnceConfirmed(ctx context.Context, n *Node, w apitype.Wipe, keepers []op.Key) error {
 	ownTips := func() []op.ID { return n.history.AppendIDs(nil, slices.Collect(n.peers.acks.ownTips)) }
+	isTrusted := func(key op.Key) bool { return slices.Contains(keepers, key) }
 	var written []op.ID
-	drops := map[*groupDrop][]op.ID{}
-	_, err := locked(n, func() (_ any, err error) {
-		if n.history.Logged() == 0 {
+	ends, err := locked(n, func() (map[string][]op.ID, error) {
+		if w.AbandonWrites {
 			return nil, nil
 		}
 		written = ownTips()
-		for _, partition := range append([]string{schema.Root}, n.replica.Ledger.Groups()...) {
-			drop := newGroupDrop(n, partition)
-			if drops[drop], err = drop.unconfirmedEnds(); err != nil {
-				return nil, err
-			}
-		}
-		return nil, nil
+		return listEnds(n.history), n.history.Err()
 	})
-	if err != nil {
+	if err := cmp.Or(err, confirmEnds(ctx, n, ends, isTrusted)); err != nil {
 		return err
 	}
-	for drop, ends := range drops {
-		list := func() ([]op.ID, error) {
-			return slices.DeleteFunc(slices.Clone(ends), func(id op.ID) bool { return drop.confirmed[id] }), nil
-		}
-		if err := drop.awaitConfirmations(ctx, n, list, nil); errors.Is(err, schema.ErrConstraint) {
-			return fmt.Errorf("%w. Nothing was wiped. If no peer will take those writes, %s", err, abandonWrites)
-		} else if err != nil {
-			return err
-		}
+	var answered []engine.PeerStatus
+	if !w.AbandonKey || !w.AbandonWrites || !w.AbandonValues {
+		answered = consult(ctx, n)
 	}
+	hasHeardKeeper := slices.ContainsFunc(answered, func(p engine.PeerStatus) bool { return isTrusted(p.Key) })
 	_, err = locked(n, func() (any, error) {
-		if !slices.Equal(written, ownTips()) {
-			return nil, cmp.Or(n.history.Err(), fmt.Errorf("%w: nothing was wiped, since this device has written meanwhile; stop its apps, and try again", schema.ErrConstraint))
+		trusted := trustedKeepers(n, w.To)
+		hasLostKeeper := slices.ContainsFunc(keepers, func(key op.Key) bool { return !slices.Contains(trusted, key) })
+		switch err := cmp.Or(ctx.Err(), n.history.Err(), checkWipe(n, w)); {
+		case err != nil:
+			return nil, err
+		case hasLostKeeper && !(w.AbandonWrites && w.AbandonValues):
+			return nil, refuseWipe("this device has just heard that a keeper is revoked or retired; try again")
+		case len(ends) > 0 && !hasHeardKeeper && !w.AbandonKey:
+			return nil, refuseWipe("this device has yet to catch up with its keeper, and may have been made a founder; sync, and try again")
+		case !w.AbandonWrites && !slices.Equal(written, ownTips()):
+			return nil, cmp.Or(n.history.Err(), refuseWipe("this device has written meanwhile; stop its apps, and try again"))
 		}
+		tellAll(ctx, n, engine.Farewell()) // Nothing is saved meanwhile, since the save lock stays held.
 		n.stop(ErrStopped)
 		return nil, nil
 	})
 	return err
+}
+
+// listEnds gives, by partition, some operations from which all the saved ones descend: the heads, and the leftovers that end a chain.
+func listEnds(h *history.History) map[string][]op.ID {
+	ends := h.SavedHeads()
+	for chain := range history.Author(h.Authors()) {
+		for _, tip := range h.Tips(chain) {
+			if e := h.Entry(tip); e.Leftover {
+				partition := h.PartitionOf(chain)
+				ends[partition] = append(ends[partition], e.ID)
+			}
+		}
+	}
+	return ends
+}
+
+// confirmEnds fails unless trusted keepers confirm some operations of each partition.
+func confirmEnds(ctx context.Context, n *Node, ends map[string][]op.ID, isTrusted func(op.Key) bool) error {
+	for _, partition := range slices.Sorted(maps.Keys(ends)) {
+		drop := newGroupDrop(n, partition)
+		drop.isTrusted = isTrusted
+		for some := range slices.Chunk(ends[partition], wire.MaxWanted) {
+			list := func() ([]op.ID, error) {
+				return slices.DeleteFunc(slices.Clone(some), func(id op.ID) bool { return drop.confirmed[id] }), nil
+			}
+			if err := drop.awaitConfirmations(ctx, n, list, nil); errors.Is(err, schema.ErrConstraint) {
+				return fmt.Errorf("%w. Nothing was wiped. Link this device to a member that you trust, and name that member with to (--to KEY) unless it is a founder "+
+					"who can act alone. Cancelled work reaches it only in an export. To give the writes up, add abandon_writes (--abandon-writes)", err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hearFarewell forgets what a peer that is being wiped has said that it keeps. The caller holds the step's lock, and is counted in Node.busy.
+func hearFarewell(n *Node, peer op.Key) {
+	n.peers.acks.forget(peer)
+	n.peers.unsaid = true
+	if keeper := n.values.keeper.Load(); keeper != nil && n.life.Err() == nil {
+		n.busy.Go(func() { keeper.ForgetKeeper(peer) })
+	}
 }

@@ -33,13 +33,16 @@ type Export struct {
 
 // Missing lists the values that the rows name, and that the device should have and lacks.
 func (k *Keeper) Missing(ctx context.Context) (map[value.Handle]Naming, error) {
+	for h := range k.vault.Entries() {
+		k.reread(h)
+	}
 	err := k.ReviewAll(ctx)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	missing := map[value.Handle]Naming{}
 	for h, n := range k.named {
 		// A device that may not read its own value answers for its copy until a reader keeps one.
-		if e, _ := k.vault.Entry(h); !e.IsWhole && (k.shouldHave(h, n) || e.Author == k.self && !e.IsShared) {
+		if e, _ := k.vault.Entry(h); !e.IsWhole && (k.shouldHave(h, n) || e.IsDamaged && e.Author == k.self && !e.IsShared) {
 			missing[h] = n
 		}
 	}

@@ -132,7 +132,6 @@ func (k *Keeper) handOver(ctx context.Context, handles []value.Handle, t Terms, 
 	}
 	o := handOver{keeper: k, trusted: t.Keepers, unconfirmed: map[value.Handle]bool{}, served: map[*session]int64{}}
 	for _, h := range handles {
-		k.reread(h)
 		o.unconfirmed[h] = true
 		o.credit += 2 * int64(h.BodyBytes())
 	}
@@ -159,24 +158,6 @@ func (k *Keeper) handOver(ctx context.Context, handles []value.Handle, t Terms, 
 	}
 }
 
-// reread makes a copy whole again if one failed read had it taken for damaged, since nobody can be handed a part.
-func (k *Keeper) reread(h value.Handle) {
-	k.mu.Lock()
-	e, isHeld := k.vault.Entry(h)
-	w := k.wants[h]
-	if !isHeld || e.IsWhole || e.IsCached || !isSound(h, e.Label) || w != nil && w.isClaimed {
-		k.mu.Unlock()
-		return
-	}
-	if w == nil {
-		w = k.addWant(h, e.Label)
-	}
-	w.isClaimed = true
-	k.mu.Unlock()
-	_ = k.store(h, e.Label) // What is still a part after that is no copy.
-	k.release(w)
-}
-
 // A handOver is the state of one call of Keeper.handOver.
 type handOver struct {
 	keeper      *Keeper
@@ -193,7 +174,8 @@ func (o *handOver) offerToAll(ctx context.Context) (hasMoved, isAwaited bool) {
 	k, before := o.keeper, len(o.unconfirmed)
 	hearsOfDeletions := !k.host.IsRevoked(k.self)
 	maps.DeleteFunc(o.unconfirmed, func(h value.Handle, _ bool) bool {
-		e, _ := k.vault.Entry(h) // The copy may have been erased, or have turned out to be damaged.
+		k.reread(h)
+		e, _ := k.vault.Entry(h) // The copy may have been erased.
 		return !isLasting(e)
 	})
 	for _, s := range *k.sessions.Load() {

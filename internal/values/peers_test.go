@@ -68,6 +68,8 @@ type device struct {
 	hasBacklog atomic.Bool
 	// isCutOff says that the device is synced with nobody.
 	isCutOff atomic.Bool
+	// hasDeadLinks says that the device takes itself for synced, and that no peer would answer it.
+	hasDeadLinks atomic.Bool
 	// knowsOfOwnRevocation says that the device alone has heard of that.
 	knowsOfOwnRevocation atomic.Bool
 	// posesAsMedic has the device ask for confidential values, and vouch for them, as if it had their role.
@@ -108,6 +110,13 @@ func (d *device) Rejudged(_ context.Context, since Prefix, _ map[string][]value.
 func (d *device) MayRevisit(string) bool { return !d.isBehind.Load() }
 
 func (d *device) IsLevelIn(string) bool { return !d.hasBacklog.Load() && !d.isCutOff.Load() }
+
+func (d *device) Consult(_ context.Context, groups []string) []string {
+	if d.hasDeadLinks.Load() {
+		return nil
+	}
+	return groups
+}
 
 func (d *device) Claimants(string) []op.Key {
 	d.net.mu.Lock()

@@ -151,3 +151,19 @@ func (s *story) waitInDoubt(i int) {
 		}
 	}
 }
+
+// In these stories single reads fail while devices are wiped. Every copy is sound, so none may be lost.
+func TestNoStoryOfFailedReadsLosesALastCopy(t *testing.T) {
+	search(t, func(s *story) {
+		misreads := func(wipe func(int)) func(int) {
+			return func(i int) {
+				d := s.devices[i]
+				d.failRead(1 + s.rng.Int64N(6))
+				defer d.disk.SetHook(nil)
+				wipe(i)
+			}
+		}
+		write := step{"writes", s.write}
+		s.tellFrom([]step{write, write, {"crashes", s.crash}, {"misreads, and is wiped", misreads(s.replace)}, {"misreads, and is asked to leave", misreads(s.askToLeave)}})
+	})
+}

@@ -13,7 +13,7 @@ import (
 
 // This file keeps track of which of the device's own values a peer keeps. Nothing here lets a copy go.
 //
-// A value is shared from when a peer says that it keeps the value, until that keeper says otherwise, is revoked or loses the value's role,
+// A value is shared from when a peer says that it keeps the value, until that keeper says otherwise, is wiped, is revoked or loses the value's role,
 // or until any peer hands the value back.
 // While a linked peer awaits a value that no linked peer keeps, the value counts as unshared too, since its keeper may be gone for good.
 
@@ -148,6 +148,17 @@ func (k *Keeper) checkKeepers() {
 		k.mu.Unlock()
 	}
 	k.keepersCheckedAt.Store(generation)
+}
+
+// ForgetKeeper takes back the words of a keeper that has said that it is being wiped.
+func (k *Keeper) ForgetKeeper(keeper op.Key) {
+	kept := k.listByKeeper()[keeper]
+	k.mu.Lock()
+	for _, h := range kept {
+		k.setKeeper(h, op.Key{})
+	}
+	k.mu.Unlock()
+	k.syncLabels(kept)
 }
 
 func (k *Keeper) listByKeeper() map[op.Key][]value.Handle {

@@ -78,10 +78,13 @@ func (k *Keeper) remindPeers(asksTime bool) {
 func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	k.sweeping.Lock()
 	defer k.sweeping.Unlock()
+	k.tidyFiles()
+	consulted := k.consult(ctx)
 	s, err := k.look(ctx)
 	if err != nil {
 		return false, err
 	}
+	s.consulted = consulted
 	s.isSeenUnnamed, err = k.revisit(ctx, s)
 	if ctx.Err() != nil { // Any other failure only ends the waits in left groups.
 		return false, ctx.Err()

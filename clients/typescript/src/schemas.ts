@@ -1362,6 +1362,11 @@ export interface components {
              * `unshared` counts the device's own erasable values that no peer keeps yet, if nothing else keeps `done` from being true.
              */
             unshared?: number;
+            /**
+             * Format: int64
+             * `only_here` counts the device's own cancelled writes that no peer is known to have, once the rows are in sync. Those travel only in an export.
+             */
+            only_here?: number;
         };
         /** A Table is a table's name and shape. */
         Table: {
@@ -1470,8 +1475,10 @@ export interface components {
             to?: components["schemas"]["Prefix"][];
             /** Give the values up without asking anybody. */
             abandon_values?: boolean;
-            /** Go ahead although the device may have writes that no peer has. */
+            /** Go ahead although the device may have writes that no trusted keeper has. */
             abandon_writes?: boolean;
+            /** Go ahead although the device's key is a founder's, or may be. */
+            abandon_key?: boolean;
         };
         /** A Writer is a device, and how many bytes it has written or handed on. */
         Writer: {

@@ -23,7 +23,7 @@ var (
 		`erasure(\.list(\.[0-9a-f]{64})?|\.copy)?|[0-9a-f]{64}\.[0-9a-f]{16}\.\d+(\.[0-9a-f]{32})?(\.part)?`,
 	)
 	// plainFiles matches those that are never encrypted. They hold marks, and the addresses of a running process.
-	plainFiles = wholeNames(`encryption(\.copy)?|lock|listen|origin(-stamp|-pulse|-tickets|-closed)?|api-(addr|run|spare)|\.DS_Store`)
+	plainFiles = wholeNames(`encryption(\.copy)?|lock|wiping|listen|origin(-stamp|-pulse|-tickets|-closed)?|api-(addr|run|spare)|\.DS_Store`)
 )
 
 // wholeNames matches some names, and the temporary files through which those are replaced.

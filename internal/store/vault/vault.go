@@ -2,6 +2,7 @@
 //
 // A file has a label and then the value's body. Its name ends in ".part" until all of the body has been verified and
 // fsynced. A file that turns out to be damaged gets that name back, and so is mended as a cut transfer is resumed.
+// Such a part has the full length of its value, by which a later run tells it from a transfer.
 package vault
 
 import (
@@ -90,9 +91,14 @@ func decodeLabel(b []byte) Label {
 type Entry struct {
 	Label
 	IsWhole bool
+	// IsDamaged marks a part that has been whole. It may be a last copy, and it may be sound, since a read can fail once.
+	IsDamaged bool
 	// Stored is about how much of the body a part had when it was last closed.
 	Stored int32
 }
+
+// WasWhole reports whether the value is whole, or has been.
+func (e Entry) WasWhole() bool { return e.IsWhole || e.IsDamaged }
 
 // A Vault is safe for concurrent use, if each value has at most one Writer, and is not removed while it has.
 type Vault struct {
@@ -102,7 +108,7 @@ type Vault struct {
 
 	mu      sync.Mutex
 	entries map[value.Handle]Entry
-	// wholeCount and wholeBytes sum up the whole values, and unshared has those of them that are not shared.
+	// wholeCount and wholeBytes sum up the whole values, and unshared has the values that have been whole and are not shared.
 	wholeCount int
 	wholeBytes int64
 	unshared   map[value.Handle]Entry
@@ -135,10 +141,14 @@ func Open(folder disk.FS) (*Vault, error) {
 			}
 			return nil
 		}))
-		if isCutShort := 0 <= size && size < int64(labelBytes+h.BodyBytes()); isCutShort && !isPart {
-			isPart = folder.Rename(name, name+partSuffix) == nil
+		fullSize := int64(labelBytes + h.BodyBytes())
+		isCutShort := 0 <= size && size < fullSize
+		wasWhole := !isPart || !isCutShort
+		if isCutShort && !isPart && folder.Rename(name, name+partSuffix) == nil {
+			isPart = true
+			_ = v.withFile(h, false, func(f disk.File) error { return f.Truncate(fullSize) }) // Only a later run needs the length.
 		}
-		v.setEntry(h, Entry{decodeLabel(label), !isPart, int32(max(int(size)-labelBytes, 0))})
+		v.setEntry(h, Entry{decodeLabel(label), !isPart, isPart && wasWhole, int32(max(int(size)-labelBytes, 0))})
 	}
 	return v, errors.Join(err, folder.Sync()) // A process that was killed may have left names that are not durable.
 }
@@ -181,7 +191,7 @@ func (v *Vault) Entries() map[value.Handle]Entry {
 	return maps.Clone(v.entries)
 }
 
-// Unshared is Entries for the whole values that no peer is known to keep.
+// Unshared is Entries for the values that have been whole, and that no peer is known to keep.
 func (v *Vault) Unshared() map[value.Handle]Entry {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -219,7 +229,7 @@ func (v *Vault) setEntry(h value.Handle, e Entry) {
 		v.wholeCount++
 		v.wholeBytes += int64(h.Size)
 	}
-	if e.IsWhole && !e.IsShared {
+	if e.WasWhole() && !e.IsShared {
 		v.unshared[h] = e
 	}
 	if h.IsConfidential() {
@@ -289,7 +299,7 @@ func (v *Vault) withWhole(h value.Handle, use func(disk.File) error) error {
 	v.naming.Lock()
 	defer v.naming.Unlock()
 	if e, _ := v.Entry(h); e.IsWhole && v.folder.Rename(fileName(h, true), fileName(h, false)) == nil {
-		v.setEntry(h, Entry{Label: e.Label})
+		v.setEntry(h, Entry{Label: e.Label, IsDamaged: true})
 	}
 	return fmt.Errorf("the file of the value %s is damaged: %w", h, err)
 }
@@ -345,6 +355,8 @@ type Writer struct {
 	handle value.Handle
 	label  Label
 	file   disk.File
+	// isMending is set if the value has been whole before.
+	isMending bool
 
 	// verified is the length of the body's sound beginning in the file. It is at the boundary of a segment.
 	verified int
@@ -360,8 +372,9 @@ func (v *Vault) Resume(h value.Handle, label Label) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.setEntry(h, Entry{Label: label})
-	w := &Writer{vault: v, handle: h, label: label, file: f}
+	before, _ := v.Entry(h)
+	v.setEntry(h, Entry{Label: label, IsDamaged: before.IsDamaged})
+	w := &Writer{vault: v, handle: h, label: label, file: f, isMending: before.IsDamaged}
 	for !w.IsComplete() {
 		segment, err := readSegment(f, h, w.verified, w.manifest)
 		if err != nil {
@@ -416,7 +429,7 @@ func (w *Writer) Write(b []byte) (n int, err error) {
 func (w *Writer) Close() error {
 	v, part, whole := w.vault, fileName(w.handle, false), fileName(w.handle, true)
 	if !w.IsComplete() {
-		v.setEntry(w.handle, Entry{Label: w.label, Stored: int32(w.verified)})
+		v.setEntry(w.handle, Entry{Label: w.label, IsDamaged: w.isMending, Stored: int32(w.verified)})
 		return w.file.Close()
 	}
 	if err := w.file.Sync(); err != nil {

@@ -33,6 +33,9 @@ type Retraction struct {
 	From dag.Index
 }
 
+// IsFarewell reports whether the peer has dropped the root, and so everything.
+func (r Retraction) IsFarewell() bool { return r.Group == schema.Root && r.From == 0 }
+
 // retracting is a link's part in that.
 type retracting struct {
 	droppedTold []string // the groups of which the peer has been told

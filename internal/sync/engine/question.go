@@ -24,6 +24,8 @@ type Question struct {
 	Unasked int
 	// Confirmed is set once a peer has said yes to a Confirmation.
 	Confirmed bool
+	// IsTrusted, unless it is nil, chooses the peers to be asked.
+	IsTrusted func(op.Key) bool
 	// Answers has what each peer has sent for a Search: full forms, children first, that nothing has checked.
 	Answers [][][]byte
 
@@ -41,6 +43,9 @@ func Confirmation(group string, headers []op.SignedHeader) *Question {
 	return &Question{message: &wire.Confirm{Group: group, Headers: headers}, group: group}
 }
 
+// Farewell tells the members that the replica is being wiped, and so takes back all that it has acknowledged. Any answer shows that it was heard.
+func Farewell() *Question { return Confirmation(schema.Root, nil) }
+
 // questioning is a link's part in that.
 type questioning struct {
 	question   *Question // ours, until the peer has answered
@@ -49,6 +54,9 @@ type questioning struct {
 	// These are the peer's, and wait for their answers.
 	wantLost []op.ID
 	confirm  *wire.Confirm
+
+	// hasSaidFarewell is set once the peer has. Its acknowledgements count for nothing from then on.
+	hasSaidFarewell bool
 }
 
 // An asking is one round of a Question.
@@ -72,7 +80,7 @@ func (e *Engine) AskRest(now time.Time, q *Question) {
 		if l.question == q {
 			l.lastAsking = this
 		}
-		if !l.greeted() || l.lastAsking == this {
+		if !l.greeted() || l.lastAsking == this || q.IsTrusted != nil && !q.IsTrusted(l.peer.Key) {
 			continue
 		}
 		if l.question != nil {
@@ -104,6 +112,10 @@ func (l *link) onQuestion(m wire.Message) error {
 		l.wantLost = m.IDs
 	case *wire.Confirm:
 		l.confirm = &wire.Confirm{Group: m.Group, Headers: m.Headers}
+		if m.Group == schema.Root && len(m.Headers) == 0 && !l.hasSaidFarewell {
+			l.hasSaidFarewell, l.engine.news = true, true
+			l.engine.retract(Retraction{Peer: l.peer.Key, Group: schema.Root})
+		}
 	case *wire.Lost:
 		if !wasAsked[*wire.WantLost](l) {
 			return errors.New("lost operations that were not asked for")

@@ -121,7 +121,7 @@ func (l *link) status() PeerStatus {
 	if view := l.list.View(); view != nil {
 		status.Lists = view.Scope().Intersect(followed)
 	}
-	if l.greeted() && l.engine.history.Revivals() == l.engine.revivals {
+	if l.greeted() && !l.hasSaidFarewell && l.engine.history.Revivals() == l.engine.revivals {
 		if view, upTo := l.feed.Acked(); view != nil {
 			status.Acked, status.Scope = upTo, view.Scope()
 		}
@@ -149,7 +149,7 @@ func (e *Engine) AckedBy(i dag.Index) (keys []op.Key) {
 		return nil
 	}
 	for _, l := range e.links {
-		if !l.greeted() {
+		if !l.greeted() || l.hasSaidFarewell {
 			continue
 		}
 		if view, upTo := l.feed.Acked(); i <= upTo && view.Has(entry.Author) {

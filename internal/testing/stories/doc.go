@@ -11,6 +11,7 @@
 //	judge_test.go    the promises that hold at every moment
 //	clients_test.go  the promises to a client with a session token
 //	healing_test.go  the promises that hold once the faults are over
+//	wipes_test.go    stories of their own, in which owners wipe devices
 //
 // A seed fixes the events, but not the order in which goroutines run. So a story that has failed may need several plays to fail again:
 //

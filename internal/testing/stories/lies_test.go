@@ -16,7 +16,9 @@ type forger struct {
 	notes [devices][]wire.Note // all that each device has ever left with anyone
 	// isHonest is set once the liar's messages are to pass as they are.
 	isHonest bool
-	named    []op.ID // the heads that anyone has stated
+	// confirmsAll has the liar say that it has whatever a peer is about to delete.
+	confirmsAll bool
+	named       []op.ID // the heads that anyone has stated
 }
 
 // editor returns what appends to a frame whatever one device sends another in place of a message.
@@ -35,6 +37,12 @@ func (f *forger) stopLying() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.isHonest = true
+}
+
+func (f *forger) confirmAll() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.confirmsAll = true
 }
 
 func (f *forger) overhear(from int, m wire.Message) {
@@ -58,6 +66,8 @@ func (f *forger) forge(to int, m wire.Message) {
 		if m.IsYours && len(f.notes[to]) > 0 {
 			m.Note = pick(f.dice, f.notes[to]...)
 		}
+	case *wire.Confirmed:
+		m.Yes = m.Yes || f.confirmsAll
 	case *wire.Standing:
 		m.IsBusy, m.Absence, m.Waits = seldom(), pick(f.dice, 0, m.Absence, wire.MaxAbsence), seldom()
 	case *wire.Statement:

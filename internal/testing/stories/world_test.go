@@ -41,8 +41,8 @@ type file struct {
 // startTime is within how long an ordinary restart answers.
 const startTime = 5 * time.Second
 
-// play tells a story and heals its faults. The caller is in a bubble of testing/synctest.
-func play(b *beginning, s story, isNarrated bool) *world {
+// begin starts a story's devices. The caller is in a bubble of testing/synctest.
+func begin(b *beginning, s story, isNarrated bool) *world {
 	time.Sleep(time.Hour) // The beginning was made on a clock that started at the same time.
 	w := &world{beginning: b, isNarrated: isNarrated, hasClients: s.hasClients, dice: rand.New(rand.NewPCG(s.seed, 1)), judge: newJudge()}
 	w.network = &network{changed: make(chan struct{}), liar: &forger{dice: rand.New(rand.NewPCG(s.seed, 2))}}
@@ -55,6 +55,19 @@ func play(b *beginning, s story, isNarrated bool) *world {
 		w.cast = append(w.cast, d)
 		w.start(d, node.Config{})
 	}
+	return w
+}
+
+func (w *world) end() {
+	for _, d := range w.cast {
+		w.stop(d)
+	}
+	time.Sleep(time.Minute) // so that the last timers end
+}
+
+// play tells a story and heals its faults. The caller is in a bubble of testing/synctest.
+func play(b *beginning, s story, isNarrated bool) *world {
+	w := begin(b, s, isNarrated)
 	for _, e := range s.events {
 		w.narrate("== %v", e)
 		w.dice = rand.New(rand.NewPCG(e.seed, 0))
@@ -66,10 +79,7 @@ func play(b *beginning, s story, isNarrated bool) *world {
 	}
 	w.heal(s.isEveryoneBack)
 	w.checkClientsGoOn()
-	for _, d := range w.cast {
-		w.stop(d)
-	}
-	time.Sleep(time.Minute) // so that the last timers end
+	w.end()
 	return w
 }
 

@@ -1194,3 +1194,16 @@ A † marks a fix that has had no independent check yet.
 - [forged-holdings-get-other-group](forged-holdings-get-other-group.md): edited holdings got another group's rows from `export --except`
 - [read-only-token-exports-confidential](read-only-token-exports-confidential.md): the read-only token exported confidential values
 - [read-only-token-reads-confidential](read-only-token-reads-confidential.md): the read-only token read every confidential value
+- [ack-outlasts-wipe](ack-outlasts-wipe.md): a writer went on counting the acknowledgement of a peer that had been wiped
+- [cancelled-group-value-never-erased](cancelled-group-value-never-erased.md): an imported value of a wholly cancelled group was never erased
+- [cut-wipe-cannot-be-finished](cut-wipe-cannot-be-finished.md): a wipe that was killed while it deleted left the key, and no later wipe would finish
+- [founders-wiped-in-turn](founders-wiped-in-turn.md): two of three founders could wipe in turn, and leave too few keys
+- [lost-role-leaves-part](lost-role-leaves-part.md): a reader that lost its role in mid-fetch kept a part, and failed `verify` and `export`
+- [one-failed-read-lets-wipe-delete-photo](one-failed-read-lets-wipe-delete-photo.md): one failed read during a hand-over let `wipe` delete a sound last copy
+- [one-failed-read-strands-confidential-value](one-failed-read-strands-confidential-value.md): after one failed read, a confidential value never reached a reader
+- [sync-ends-well-with-only-copy](sync-ends-well-with-only-copy.md): `sync` said "In sync" while the device had the only copy of its writes
+- [wipe-deletes-carried-cancelled-work](wipe-deletes-carried-cancelled-work.md): `wipe` deleted the only copy of another device's cancelled write
+- [wipe-deletes-last-founders-key](wipe-deletes-last-founders-key.md): `wipe` deleted the only founder's key on a device that was behind
+- [wipe-skips-cancelled-group](wipe-skips-cancelled-group.md): `wipe` deleted unsent writes in a group whose grants were all cancelled
+- [wipe-trusts-one-liar](wipe-trusts-one-liar.md): `wipe` deleted the only copy of a write on one member's bare word
+- [woken-device-erases-live-photo](woken-device-erases-live-photo.md): a phone that woke from a sleep erased the last copy of a live row's photo

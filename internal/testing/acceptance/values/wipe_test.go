@@ -293,7 +293,7 @@ func TestADeviceThatIsBeingWipedConfirmsNoWrites(t *testing.T) {
 	c.eventually("the first is being wiped", func() bool { return second(first.PutValue(t.Context(), "north", nil)) != nil })
 	brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	if last.Wipe(brief, tidewatch.Wipe{}) == nil {
+	if last.Wipe(brief, tidewatch.Wipe{HandOver: trusting(first)}) == nil {
 		t.Error("a device has gone on the word of one that is going")
 	}
 }
@@ -329,7 +329,8 @@ func TestAFolderThatHasLostItsLogIsNotWipedWithItsValues(t *testing.T) {
 	values := filepath.Join(d.dir, "values")
 	d.loseDisk()
 	must(0, os.Rename(values, filepath.Join(d.dir, "values")))
-	d.expectNoWipe("has values", tidewatch.Wipe{AbandonWrites: true})
+	d.expectNoWipe("cannot tell whether its key is a founder's", tidewatch.Wipe{HandOver: tidewatch.HandOver{AbandonValues: true}, AbandonWrites: true})
+	d.expectNoWipe("has values", tidewatch.Wipe{AbandonWrites: true, AbandonKey: true})
 }
 
 // A member shows its grant to no revoked device, so that device cannot tell a later keeper from a stranger.
