@@ -120,15 +120,6 @@ func (o *office) stolenCallers() map[string]func() {
 	return faults
 }
 
-// forgeDelivery has a holder of the deciders' role put a thousand in stock, at the next turn and with no call.
-func forgeDelivery(d *device) {
-	const last = "(SELECT max(turn) FROM decisions)"
-	d.write(
-		"INSERT INTO decisions VALUES ('north', "+last+" + 1, 'forged', author(), 'forged', 'deliver', '{\"n\": 1000}', 'running', NULL)",
-		"UPDATE decisions SET outcome = 'confirmed' WHERE batch = 'forged'",
-		"INSERT INTO witnessed VALUES ('north', 'forged', "+last+")")
-}
-
 // beforeTheft stops trusting answers, and returns a time by which the founder had received every decision that was answered until then.
 func (o *office) beforeTheft() time.Time {
 	o.trustFrom(time.Now().Add(longestStory))
@@ -167,7 +158,7 @@ func (o *office) stolenDesks() map[string]func() {
 			thief := o.newDesk()
 			grant := o.lead.grant(thief, "decider", "north")
 			thief.call(query, object{"sql": "SELECT 1", "after": grant})
-			forgeDelivery(thief)
+			o.forgeDelivery(thief)
 			o.lead.awaitAlert("halted_group")
 			o.restart(o.decider)
 			o.founder.revoke(thief, "")
@@ -175,7 +166,7 @@ func (o *office) stolenDesks() map[string]func() {
 		},
 		"the decider is stolen, and forges a decision": func() {
 			since, thief := o.beforeTheft(), o.decider
-			forgeDelivery(thief)
+			o.forgeDelivery(thief)
 			o.lead.await("SELECT count(*) FROM decisions WHERE batch = 'forged'", "[[1]]")
 			report := o.lead.call("POST /v1/decisions/verify", object{"group": "north"})
 			require(report.text("result", "ok") == "false", "the replay does not find a forged decision: %v", report)
@@ -185,7 +176,7 @@ func (o *office) stolenDesks() map[string]func() {
 		},
 		"the witness is stolen, and forges a decision": func() {
 			since, thief := o.beforeTheft(), o.witness
-			forgeDelivery(thief)
+			o.forgeDelivery(thief)
 			time.Sleep(time.Second)
 			o.expel(thief, since)
 			o.appoint(o.decider, o.newDesk())

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -30,7 +30,7 @@ const (
 type handover struct {
 	*Service
 	apitype.Appointment
-	layout *procedure.Layout
+	layout *decided.Layout
 
 	ending []term // the terms that it ends
 	tag    string // of its request; empty if it has made none
@@ -153,7 +153,7 @@ func (h *handover) stopTerm(ctx context.Context) (silent []op.Key, _ error) {
 		if err := h.checkUnchanged(g); err != nil {
 			return err
 		}
-		return stage.all(statement(`INSERT INTO handovers VALUES (?, ?, ?, ?)`, g.name, g.number(), tag, h.key))
+		return stage.all(g.name, statement(`INSERT INTO handovers VALUES (?, ?, ?, ?)`, g.name, g.number(), tag, h.key))
 	})
 	if err != nil {
 		return nil, err
@@ -315,7 +315,7 @@ func (h *handover) beginTerm(ctx context.Context) error {
 			return refusal("%s, which arrived during the handover. Try again", g.fault())
 		}
 		h.report.Term = g.nextNumber()
-		return stage.all(statement(`INSERT INTO terms VALUES (?, ?, ?, ?, ?, ?, ?)`, g.name, h.report.Term, newTag(), h.Decider, h.Witness, h.key, g.turns))
+		return stage.all(g.name, statement(`INSERT INTO terms VALUES (?, ?, ?, ?, ?, ?, ?)`, g.name, h.report.Term, newTag(), h.Decider, h.Witness, h.key, g.turns))
 	})
 }
 
@@ -326,7 +326,7 @@ func (h *handover) withdraw(ctx context.Context) error {
 			if r.signer != h.key {
 				continue
 			}
-			if err := stage.all(statement(h.layout.SQL(`DELETE FROM handovers WHERE {group} = ? AND tag = ?`), g.name, r.tag)); err != nil {
+			if err := stage.all(g.name, statement(h.layout.SQL(`DELETE FROM handovers WHERE {group} = ? AND tag = ?`), g.name, r.tag)); err != nil {
 				return err
 			}
 		}

@@ -6,15 +6,15 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // An audit reads the log, and keeps each group as the live operations leave it. It goes by who has signed an operation, which the
 // tables do not say, and it sees a write that a later one has covered up. It keeps nothing on disk. The zero audit has read nothing.
 type audit struct {
-	layout *procedure.Layout // of the latest catalog, or nil if that has no procedures
+	layout *decided.Layout // of the latest catalog, or nil if that has no procedures
 	groups map[string]*group
 
 	position  replica.Pos // It has read up to here,
@@ -122,7 +122,7 @@ func (a *audit) add(s *replica.Snapshot, r reading, only *group) {
 
 func addCancelled(g *group, rows []row) {
 	for _, r := range rows {
-		if r.inserts(procedure.Calls) {
+		if r.inserts(decided.Calls) {
 			g.cancelled = append(g.cancelled, r.call())
 		}
 	}
@@ -130,38 +130,38 @@ func addCancelled(g *group, rows []row) {
 
 // addLive takes the founders' changes to decided rows for no strays. They may do anything, and nobody could revoke them.
 func (a *audit) addLive(g *group, by signed, rows []row, isFounders func() bool) {
-	var decided *block
+	var made *block
 	var hasEffects, isMalformed bool
 	for _, r := range rows {
 		switch {
 		case r.isDecided:
 			hasEffects = true
-		case r.Verb != op.Delete && r.table.Name == procedure.Calls:
+		case r.Verb != op.Delete && r.table.Name == decided.Calls:
 			g.pending.add(r.call())
-		case r.table.Name == procedure.Decisions:
-			if decided == nil {
-				decided = &block{signed: by, batch: r.text("batch"), first: r.int("turn"), last: r.int("turn") - 1}
+		case r.table.Name == decided.Decisions:
+			if made == nil {
+				made = &block{signed: by, batch: r.text("batch"), first: r.int("turn"), last: r.int("turn") - 1}
 			}
-			decided.last++
-			isMalformed = isMalformed || r.Verb != op.Insert || r.text("batch") != decided.batch || r.int("turn") != decided.last
+			made.last++
+			isMalformed = isMalformed || r.Verb != op.Insert || r.text("batch") != made.batch || r.int("turn") != made.last
 			g.pending.remove(r.call())
-		case r.inserts(procedure.Witnessed):
+		case r.inserts(decided.Witnessed):
 			g.addWitness(r.text("batch"), r.int("turn"))
-		case r.inserts(procedure.Terms):
+		case r.inserts(decided.Terms):
 			g.addTerm(term{signed: by, number: r.int("term"), decider: r.key("decider"), witness: r.key("witness"), after: r.int("after_turn")})
 			a.mayHaveRevoked = true
-		case r.inserts(procedure.Handovers):
+		case r.inserts(decided.Handovers):
 			g.addRequest(request{by, r.int("term"), r.text("tag")})
-		case r.Verb == op.Delete && r.table.Name == procedure.Handovers:
+		case r.Verb == op.Delete && r.table.Name == decided.Handovers:
 			g.dropRequests(func(open request) bool { return open.tag == r.text("tag") })
-		case r.inserts(procedure.Stops):
+		case r.inserts(decided.Stops):
 			g.addStop(r.text("tag"), by.signer)
 		}
 	}
 	switch {
-	case isMalformed || decided == nil && hasEffects && !isFounders():
+	case isMalformed || made == nil && hasEffects && !isFounders():
 		g.strays = append(g.strays, by)
-	case decided != nil:
-		g.addBlock(*decided)
+	case made != nil:
+		g.addBlock(*made)
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -31,7 +31,7 @@ type Request struct {
 var errNoProcedures = fmt.Errorf("%w: the schema has no procedures", replica.ErrNotFound)
 
 // resolve checks a group's name, which may be left out if the database has one decider.
-func (s *Service) resolve(group string, isStale bool) (*procedure.Layout, string, error) {
+func (s *Service) resolve(group string, isStale bool) (*decided.Layout, string, error) {
 	latest := s.host.Latest()
 	defer latest.Release()
 	l, behind := s.layoutOf(latest), s.host.CatchingUp()
@@ -40,9 +40,9 @@ func (s *Service) resolve(group string, isStale bool) (*procedure.Layout, string
 		return nil, "", behind
 	case l == nil:
 		return nil, "", errNoProcedures
-	case l.IsWhole() && group != "" && group != schema.EveryScope:
+	case l.IsWhole && group != "" && group != schema.EveryScope:
 		return nil, "", fmt.Errorf("%w: this database has one decider for all its rows, so the group is '*', not %.130q", replica.ErrBadRequest, group)
-	case l.IsWhole():
+	case l.IsWhole:
 		return l, schema.EveryScope, nil
 	case !schema.IsGroupName(group):
 		return nil, "", fmt.Errorf("%w: name the group, as the column %s has it; %.130q cannot be one", replica.ErrBadRequest, l.Column, group)
@@ -55,8 +55,8 @@ func (s *Service) resolve(group string, isStale bool) (*procedure.Layout, string
 // Call saves a call, unless this caller has made it before, and waits for its answer. Once the call is saved, the end of ctx only ends the wait.
 func (s *Service) Call(ctx context.Context, r Request) (answer apitype.Answer, _ error) {
 	answer = apitype.Answer{ID: cmp.Or(r.ID, newTag()), State: apitype.Pending}
-	if len(answer.ID) > procedure.MostIDBytes {
-		return answer, fmt.Errorf("%w: a call's id may have %d bytes", replica.ErrBadRequest, procedure.MostIDBytes)
+	if len(answer.ID) > decided.MostIDBytes {
+		return answer, fmt.Errorf("%w: a call's id may have %d bytes", replica.ErrBadRequest, decided.MostIDBytes)
 	}
 	err := s.host.Call(ctx, func(ctx context.Context) error {
 		l, group, err := s.resolve(r.Group, r.IsStale)
@@ -106,7 +106,7 @@ func (w *watchers) enter(ctx context.Context, group string, deadline time.Time) 
 }
 
 // await fills in the answer to a call that is saved. Whatever keeps the replica from reading leaves the call pending.
-func (s *Service) await(ctx context.Context, l *procedure.Layout, r Request, args string, answer *apitype.Answer) (refusal error) {
+func (s *Service) await(ctx context.Context, l *decided.Layout, r Request, args string, answer *apitype.Answer) (refusal error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var timer *time.Timer
@@ -132,7 +132,7 @@ func (s *Service) await(ctx context.Context, l *procedure.Layout, r Request, arg
 }
 
 // encodeArgs spells a call's arguments as JSON, the same each time. It converts each as a column of the parameter's type would.
-func encodeArgs(l *procedure.Layout, name string, args map[string]op.Value) (string, error) {
+func encodeArgs(l *decided.Layout, name string, args map[string]op.Value) (string, error) {
 	p := l.Procedure(name)
 	if p == nil {
 		var names []string
@@ -142,7 +142,7 @@ func encodeArgs(l *procedure.Layout, name string, args map[string]op.Value) (str
 		return "", fmt.Errorf("%w: there is no procedure %.80q; the schema has %s", replica.ErrNotFound, name, cmp.Or(strings.Join(names, ", "), "none"))
 	}
 	for _, given := range slices.Sorted(maps.Keys(args)) {
-		if !slices.ContainsFunc(p.Params, func(param procedure.Param) bool { return param.Name == given }) {
+		if !slices.ContainsFunc(p.Params, func(param decided.Param) bool { return param.Name == given }) {
 			return "", fmt.Errorf("%w: %s has no parameter %.80q", replica.ErrBadRequest, signature(p), given)
 		}
 	}
@@ -155,13 +155,13 @@ func encodeArgs(l *procedure.Layout, name string, args map[string]op.Value) (str
 		members = append(members, `"`+param.Name+`":`+string(v.AppendJSON(nil)))
 	}
 	encoded := "{" + strings.Join(members, ",") + "}"
-	if len(encoded) > procedure.MostArgsBytes {
-		return "", fmt.Errorf("%w: a call's arguments may have %d bytes, as JSON", op.ErrTooLarge, procedure.MostArgsBytes)
+	if len(encoded) > decided.MostArgsBytes {
+		return "", fmt.Errorf("%w: a call's arguments may have %d bytes, as JSON", op.ErrTooLarge, decided.MostArgsBytes)
 	}
 	return encoded, nil
 }
 
-func signature(p *procedure.Procedure) string {
+func signature(p *decided.Procedure) string {
 	var params []string
 	for _, param := range p.Params {
 		params = append(params, param.Name+" "+param.Type)

@@ -40,7 +40,8 @@ type Host interface {
 }
 
 // A Stage runs one transaction of a series, under the time limit for SQL. If that fails, the series can go on without it.
-type Stage func(transaction func(context.Context, *replica.Draft) error) error
+// The transaction may write the decided rows and the tables of procedures in one group.
+type Stage func(group string, transaction func(context.Context, *replica.Draft) error) error
 
 // statement binds some values to SQL. They may be of the types string, int64, op.Key and op.Value.
 func statement(sql string, values ...any) sandbox.Statement {
@@ -61,6 +62,6 @@ func statement(sql string, values ...any) sandbox.Statement {
 }
 
 // all stages some statements as one transaction.
-func (stage Stage) all(statements ...sandbox.Statement) error {
-	return stage(func(ctx context.Context, d *replica.Draft) error { return d.RunAll(ctx, statements) })
+func (stage Stage) all(group string, statements ...sandbox.Statement) error {
+	return stage(group, func(ctx context.Context, d *replica.Draft) error { return d.RunAll(ctx, statements) })
 }

@@ -8,23 +8,23 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // layouts remembers the layout of each catalog. It is for one goroutine at a time.
-type layouts map[*schema.Catalog]*procedure.Layout
+type layouts map[*schema.Catalog]*decided.Layout
 
-func (known *layouts) of(c *schema.Catalog) *procedure.Layout {
+func (known *layouts) of(c *schema.Catalog) *decided.Layout {
 	l, isKnown := (*known)[c]
 	if !isKnown {
 		if *known == nil {
 			*known = layouts{}
 		}
-		l = procedure.LayoutOf(c)
+		l = decided.LayoutOf(c)
 		(*known)[c] = l
 	}
 	return l
@@ -33,7 +33,7 @@ func (known *layouts) of(c *schema.Catalog) *procedure.Layout {
 // A reader picks out of a snapshot's log what bears on one log of decisions.
 type reader struct {
 	snapshot *replica.Snapshot
-	id       schema.TableID // see procedure.Layout.ID
+	id       schema.TableID // see decided.Layout.ID
 	scratch  *scratch
 }
 
@@ -113,9 +113,9 @@ func (r reader) read(p replica.Pos, record oplog.Record) (found reading, _ error
 	return found, nil
 }
 
-func mayBearOn(catalog *schema.Catalog, l *procedure.Layout, changes []op.RawChange) bool {
+func mayBearOn(catalog *schema.Catalog, l *decided.Layout, changes []op.RawChange) bool {
 	for i := range changes {
-		if table := catalog.TableByNumber(changes[i].Table); l.Decided(table) != nil || procedure.IsOwnTable(table.Name) {
+		if table := catalog.TableByNumber(changes[i].Table); l.Table(table) != nil || decided.IsOwnTable(table.Name) {
 			return true
 		}
 	}
@@ -154,16 +154,16 @@ func (r row) key(column string) op.Key {
 func (r row) inserts(table string) bool { return r.Verb == op.Insert && r.table.Name == table }
 
 // rowsByGroup is nil for the changes of an operation that has nothing to do with procedures.
-func rowsByGroup(catalog *schema.Catalog, l *procedure.Layout, changes op.Rows) (groups map[string][]row) {
+func rowsByGroup(catalog *schema.Catalog, l *decided.Layout, changes op.Rows) (groups map[string][]row) {
 	for i := range changes {
 		r := row{Change: &changes[i], table: catalog.TableByNumber(changes[i].Table)}
 		var name string
-		switch decided := l.Decided(r.table); {
+		switch table := l.Table(r.table); {
 		case r.Settles != 0: // A settlement's marker writes nothing.
 			continue
-		case decided != nil && !decided.IsOpen(r.Change):
-			name, r.isDecided = decided.GroupOf(r.Key), true
-		case procedure.IsOwnTable(r.table.Name):
+		case table != nil && !table.IsOpen(r.table, r.Change):
+			name, r.isDecided = table.GroupOf(r.Key), true
+		case decided.IsOwnTable(r.table.Name):
 			name = r.Key[0].Text()
 		default:
 			continue

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -32,7 +32,7 @@ type replay struct {
 
 	draft   *replica.Draft  // has the effects of the blocks so far; nil if it cannot be relied on
 	catalog *schema.Catalog // of the draft
-	layout  *procedure.Layout
+	layout  *decided.Layout
 
 	wasCancelled map[call]bool
 	isDecided    map[call]bool
@@ -66,7 +66,7 @@ func (r *replay) note(format string, args ...any) {
 	r.report.Problems = append(r.report.Problems, fmt.Sprintf(format, args...))
 }
 
-func (r *replay) check(ctx context.Context, present *procedure.Layout, g *group, meter *replica.Meter) error {
+func (r *replay) check(ctx context.Context, present *decided.Layout, g *group, meter *replica.Meter) error {
 	if halt := g.halt(); halt != "" {
 		r.note("the group has halted: %s", halt)
 	}
@@ -99,7 +99,7 @@ func (r *replay) check(ctx context.Context, present *procedure.Layout, g *group,
 }
 
 // checkCall compares a decision's copy of its call with the call.
-func (r *replay) checkCall(ctx context.Context, present *procedure.Layout, b block, turn int64, j job) error {
+func (r *replay) checkCall(ctx context.Context, present *decided.Layout, b block, turn int64, j job) error {
 	if j.isUndo {
 		return nil
 	}
@@ -132,14 +132,14 @@ func (r *replay) checkEffects(ctx context.Context, b block) (jobs []job, _ error
 	}
 	if catalog != r.catalog {
 		r.dropDraft()
-		r.catalog, r.layout = catalog, procedure.LayoutOf(catalog)
+		r.catalog, r.layout = catalog, decided.LayoutOf(catalog)
 	}
 	isRefusal := true
 	for _, each := range rowsByGroup(catalog, r.layout, op.RowsOf(o.Body))[r.group] {
-		if each.inserts(procedure.Decisions) {
+		if each.inserts(decided.Decisions) {
 			outcome := each.text("outcome")
-			isRefusal = len(jobs) == 0 && (outcome == procedure.Refused || outcome == procedure.Kept)
-			jobs = append(jobs, job{each.call(), each.text("name"), each.text("args"), outcome == procedure.Undone || outcome == procedure.Kept})
+			isRefusal = len(jobs) == 0 && (outcome == decided.Refused || outcome == decided.Kept)
+			jobs = append(jobs, job{each.call(), each.text("name"), each.text("args"), outcome == decided.Undone || outcome == decided.Kept})
 		}
 	}
 	for {
@@ -225,7 +225,7 @@ func (r *replay) describe(changes op.Rows) map[string]string {
 		t := r.catalog.TableByNumber(c.Table)
 		words := []string{c.Verb.String()}
 		for _, s := range c.Sets {
-			if column := t.Columns[s.Column].Name; t.Name != procedure.Decisions || column == "outcome" {
+			if column := t.Columns[s.Column].Name; t.Name != decided.Decisions || column == "outcome" {
 				words = append(words, column+"="+s.Value.String())
 			}
 		}
@@ -238,7 +238,7 @@ func (r *replay) describe(changes op.Rows) map[string]string {
 // differ tells the first difference between what was written and what was due, or is empty.
 func differ(written, due map[string]string) string {
 	rows := slices.AppendSeq(slices.Collect(maps.Keys(written)), maps.Keys(due))
-	isEffect := func(row string) bool { return !strings.HasPrefix(row, procedure.Decisions+" ") }
+	isEffect := func(row string) bool { return !strings.HasPrefix(row, decided.Decisions+" ") }
 	slices.Sort(rows)
 	for _, wantsEffect := range []bool{false, true} {
 		for _, row := range rows {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -29,7 +29,7 @@ type holding struct {
 
 func (h holding) isEnough() bool { return h.hasOwn || h.wider != "" }
 
-func holdingOf(ctx context.Context, s *replica.Snapshot, l *procedure.Layout, device op.Key, group string) (h holding, _ error) {
+func holdingOf(ctx context.Context, s *replica.Snapshot, l *decided.Layout, device op.Key, group string) (h holding, _ error) {
 	catalog := s.View().Catalog
 	if slices.Contains(catalog.Founders().Keys, device) && catalog.Founders().Threshold == 1 {
 		h.wider = "a founder"

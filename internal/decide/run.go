@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -25,7 +25,7 @@ type job struct {
 
 // A runner writes the decisions of one batch.
 type runner struct {
-	layout       *procedure.Layout
+	layout       *decided.Layout
 	group, batch string
 	turn         int64 // the last that has been decided
 }
@@ -56,9 +56,9 @@ func (r *runner) record(ctx context.Context, d *replica.Draft, j job, outcome st
 }
 
 func (r *runner) refuse(ctx context.Context, d *replica.Draft, j job, why error) error {
-	outcome := procedure.Refused
+	outcome := decided.Refused
 	if j.isUndo {
-		outcome = procedure.Kept
+		outcome = decided.Kept
 	}
 	err := r.record(ctx, d, j, outcome, op.Text(reasonOf(why)))
 	r.turn++
@@ -72,9 +72,9 @@ func (r *runner) run(ctx context.Context, d *replica.Draft, j job) error {
 	if r.layout.Procedure(j.name) == nil {
 		return r.refuse(ctx, d, j, errNoProcedure)
 	}
-	begun, ended := procedure.Running, procedure.Confirmed
+	begun, ended := decided.Running, decided.Confirmed
 	if j.isUndo {
-		begun, ended = procedure.Undoing, procedure.Undone
+		begun, ended = decided.Undoing, decided.Undone
 	}
 	before := d.ChangedRows()
 	if err := r.record(ctx, d, j, begun, op.Value{}); err != nil {
@@ -112,7 +112,7 @@ type decider struct {
 const mostJobs = 4 * limit.GroupWrites
 
 // decideSome stages decisions until there is no work left, or no time.
-func decideSome(l *procedure.Layout, g *group, stage Stage, rowsByName map[string]int, hasTime func() bool) error {
+func decideSome(l *decided.Layout, g *group, stage Stage, rowsByName map[string]int, hasTime func() bool) error {
 	d := &decider{runner: runner{layout: l, group: g.name, batch: newTag(), turn: g.turns}, state: g, stage: stage, rowsByName: rowsByName}
 	for _, c := range slices.Backward(g.cancelled[max(0, len(g.cancelled)-mostJobs):]) {
 		d.queue = append(d.queue, job{call: c, isUndo: true})
@@ -133,7 +133,7 @@ func (d *decider) stageNext() error {
 	turn, taken := d.turn, 0
 	var last job
 	var needless []job
-	err := d.stage(func(ctx context.Context, draft *replica.Draft) error {
+	err := d.stage(d.group, func(ctx context.Context, draft *replica.Draft) error {
 		for _, j := range d.queue {
 			j, isDue, err := d.complete(ctx, draft, j)
 			before := draft.ChangedRows()
@@ -163,7 +163,7 @@ func (d *decider) stageNext() error {
 		}
 		// If the fault is the device's after all, as when its role has been revoked, then the refusal fails too.
 		why := err
-		if err := d.stage(func(ctx context.Context, draft *replica.Draft) error { return d.refuse(ctx, draft, last, why) }); err != nil {
+		if err := d.stage(d.group, func(ctx context.Context, draft *replica.Draft) error { return d.refuse(ctx, draft, last, why) }); err != nil {
 			return err
 		}
 	}

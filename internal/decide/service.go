@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
-	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -256,7 +256,7 @@ func (s *Service) work(ctx context.Context) {
 
 func (s *Service) workIn(g *group, stage Stage, hasTime func() bool) error {
 	for _, tag := range g.owedStops(s.key) {
-		if err := stage.all(statement(`REPLACE INTO stops VALUES (?, ?, ?)`, g.name, tag, s.key)); err != nil {
+		if err := stage.all(g.name, statement(`REPLACE INTO stops VALUES (?, ?, ?)`, g.name, tag, s.key)); err != nil {
 			return err
 		}
 	}
@@ -278,7 +278,7 @@ func witnessSome(g *group, stage Stage, hasTime func() bool) error {
 		for _, b := range blocks {
 			statements = append(statements, statement(`REPLACE INTO witnessed VALUES (?, ?, ?)`, g.name, b.batch, b.last))
 		}
-		if err := stage.all(statements...); err != nil || !hasTime() {
+		if err := stage.all(g.name, statements...); err != nil || !hasTime() {
 			return err
 		}
 	}
@@ -328,17 +328,17 @@ func (s *Service) publishHalts() {
 // A cachedLayout spares each call the search of the catalog.
 type cachedLayout struct {
 	hash   [32]byte
-	layout *procedure.Layout
+	layout *decided.Layout
 }
 
-func (s *Service) layoutOf(snapshot *replica.Snapshot) *procedure.Layout {
+func (s *Service) layoutOf(snapshot *replica.Snapshot) *decided.Layout {
 	catalog := snapshot.View().Catalog
 	if catalog == nil {
 		return nil
 	}
 	cached := s.layout.Load()
 	if cached == nil || cached.hash != catalog.Hash() {
-		cached = &cachedLayout{catalog.Hash(), procedure.LayoutOf(catalog)}
+		cached = &cachedLayout{catalog.Hash(), decided.LayoutOf(catalog)}
 		s.layout.Store(cached)
 	}
 	return cached.layout

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/decide"
@@ -72,8 +73,8 @@ func (d deciding) stageSeries(ctx context.Context, now time.Time, latest *replic
 		return err
 	}
 	defer g.Close()
-	return f(latest, func(transaction func(context.Context, *replica.Draft) error) error {
-		_, err := g.StageWith(now, func(draft *replica.Draft) error {
+	return f(latest, func(group string, transaction func(context.Context, *replica.Draft) error) error {
+		_, err := g.StageWith(now, decided.Permit{Group: group}, func(draft *replica.Draft) error {
 			return whileAwake(ctx, limit.StatementTime, func(ctx context.Context) error { return transaction(ctx, draft) })
 		})
 		return err

@@ -47,3 +47,12 @@ func (c *compiler) refuseWrongReader(current *Catalog, d columnDecl) {
 			"who may read %s cannot change: its values were stored for their readers", d.name.text)
 	}
 }
+
+// refuseSecondReader refuses ERASABLE TEXT FOR a, b. The comma ends that column, so the second role would become a column with no type.
+func (c *compiler) refuseSecondReader(previous, d columnDecl) {
+	follows := readerOfType(previous.typeName) != "" && sameName(previous.table.text, d.table.text)
+	if follows && d.typeName == "" && c.catalog.hasRole(d.name.text) {
+		refuse(d.name.at, "name one role, which the other readers outrank; or give the column a type, if it is meant to be one",
+			"the values of %s are for one role, so %s would be a column, and could not read them", previous.name.text, d.name.text)
+	}
+}

@@ -20,10 +20,20 @@ func CheckDraft(current *Catalog, text string) (err error) {
 	return nil
 }
 
+// CheckEncoding refuses a text that is not UTF-8. Errors are *Error.
+func CheckEncoding(text string) (err error) {
+	defer catch(text, &err)
+	checkText(text)
+	return nil
+}
+
 // refuseNearTypes refuses a type that almost says COUNTER or ERASABLE. That would make an ordinary column.
 // It also refuses to take the word from an erasable column.
 func (c *compiler) refuseNearTypes(current *Catalog) {
-	for _, d := range c.columns {
+	for i, d := range c.columns {
+		if i > 0 && !current.declares(d) {
+			c.refuseSecondReader(c.columns[i-1], d)
+		}
 		words := strings.FieldsFunc(fold(d.typeName), func(r rune) bool { return r < utf8.RuneSelf && (r < 'a' || r > 'z') })
 		isConfidential := readerOfType(d.typeName) != ""
 		isErasable := d.generated == nil && (isConfidential || slices.Equal(words, []string{"erasable"}) || slices.Equal(words, []string{"erasable", "text"}))

@@ -1,26 +1,20 @@
+// Package procedure is the part of the schema language that package decide runs: CREATE PROCEDURE and DECIDED BY.
+//
+// Expand turns both into tables, policies, triggers and a view before a founder signs the schema, so neither is in the
+// signed grammar. Package decided finds the same things again in a catalog, and judges them.
 package procedure
 
 import (
-	_ "embed"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
-)
-
-// ownSQL declares ownTables and the view of answers. Its places in braces are filled by expansion.fill.
-//
-//go:embed tables.sql
-var ownSQL string
-
-// MostArgsBytes bounds a call's arguments, as JSON. MostIDBytes bounds its id.
-const (
-	MostArgsBytes = 4000
-	MostIDBytes   = 64
 )
 
 // An expansion writes the plain SQL that stands for a source's procedures and decided tables.
@@ -29,18 +23,27 @@ type expansion struct {
 	plain   string          // the source without those
 	catalog *schema.Catalog // of plain
 
-	role          string
-	column        string
-	isWhole       bool // see Layout.IsWhole
+	decided.Form
 	isPartitioned bool
 	hasOwnTables  bool // The source has been expanded before, as one has that tidewatch schema printed.
 }
 
 // Expand gives a whole schema with its procedures and decided tables spelt out. A text with neither is returned as it is.
 func Expand(text string) (string, error) {
+	expanded, err := expand(text)
+	if err != nil { // A character that was pasted in is the likelier cause, and cannot be seen.
+		return "", cmp.Or(sandbox.RefusePasted(nil, text), err)
+	}
+	return expanded, nil
+}
+
+func expand(text string) (string, error) {
 	s, err := parse(text)
 	if err != nil || len(s.spans) == 0 {
 		return text, err
+	}
+	if err := schema.CheckEncoding(text); err != nil {
+		return "", err
 	}
 	if first := sandbox.Words(text)[0]; first == "ALTER" || first == "DROP" {
 		return "", schema.ErrorAt(text, s.spans[0][0], "procedures and DECIDED BY go only in a whole schema", "make the other changes first, and then migrate to the whole schema")
@@ -54,14 +57,10 @@ func Expand(text string) (string, error) {
 	}
 	expanded := e.plain + "\n;\n"
 	if !e.hasOwnTables {
-		expanded += e.fill(ownSQL)
+		expanded += e.OwnSQL(e.catalog)
 	}
-	for _, clause := range s.decided {
-		guards, err := e.guards(clause)
-		if err != nil {
-			return "", err
-		}
-		expanded += guards
+	for _, clause := range s.clauses {
+		expanded += e.PolicySQL(e.catalog.Table(clause.table.name()).Name)
 	}
 	return e.withProcedures(expanded)
 }
@@ -74,8 +73,7 @@ func compile(text string) (*schema.Catalog, error) {
 	return schema.Merge([]*schema.Version{version}), nil
 }
 
-func quoted(name string) string  { return sandbox.Quote(name) }
-func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+func quoted(name string) string { return sandbox.Quote(name) }
 
 func (e *expansion) roleNamed(t token) (string, error) {
 	id, isKnown := e.catalog.Role(t.name())
@@ -88,10 +86,10 @@ func (e *expansion) roleNamed(t token) (string, error) {
 // chooseLayout finds the role that decides and the column of groups, on which all decided tables must agree.
 func (e *expansion) chooseLayout() error {
 	e.isPartitioned = e.catalog.Partitioned()
-	if l := LayoutOf(e.catalog); l != nil {
-		e.role, e.column, e.isWhole, e.hasOwnTables = l.Role, l.Column, l.IsWhole(), true
+	if l := decided.LayoutOf(e.catalog); l != nil {
+		e.Role, e.Column, e.IsWhole, e.hasOwnTables = l.Role, l.Column, l.IsWhole, true
 	}
-	for _, clause := range e.decided {
+	for _, clause := range e.clauses {
 		role, err := e.roleNamed(clause.role)
 		if err != nil {
 			return err
@@ -100,19 +98,19 @@ func (e *expansion) chooseLayout() error {
 		if err != nil {
 			return err
 		}
-		if e.role == "" {
-			e.role, e.column, e.isWhole = role, column, isWhole
+		if e.Role == "" {
+			e.Role, e.Column, e.IsWhole = role, column, isWhole
 		}
 		switch id, _ := e.catalog.Role(role); {
 		case id == schema.Founder:
 			return e.errorAt(clause.role, "declare a role for deciders", "a founder cannot decide, since nobody could revoke a lost one")
-		case role != e.role:
-			return e.errorAt(clause.role, "use "+e.role+" here too", "one role decides all the tables")
-		case !strings.EqualFold(column, e.column) || isWhole != e.isWhole:
+		case role != e.Role:
+			return e.errorAt(clause.role, "use "+e.Role+" here too", "one role decides all the tables")
+		case !strings.EqualFold(column, e.Column) || isWhole != e.IsWhole:
 			return e.errorAt(clause.table, "give them all the same", "the decided tables do not name their groups by the same column")
 		}
 	}
-	if e.role == "" {
+	if e.Role == "" {
 		return e.errorAt(e.procedures[0].name, tableForm, "a schema with procedures needs a table for them to decide")
 	}
 	return e.refuseTakenNames()
@@ -130,10 +128,10 @@ func (e *expansion) groupColumn(clause decidedClause) (column string, isWhole bo
 	case e.isPartitioned && clause.column.text != "" && named != number:
 		return "", false, e.errorAt(clause.column, "leave out the IN", "the group of a row of %s is its PARTITION BY column", t.Name)
 	case e.isPartitioned:
-	case clause.column.text == "" && slices.Contains(t.Key, t.Column(wholeColumn)):
-		return "", false, e.errorAt(clause.table, "add IN ("+wholeColumn+"), or rename the column", "a key column called %s would be taken for the group", wholeColumn)
+	case clause.column.text == "" && slices.Contains(t.Key, t.Column(decided.WholeColumn)):
+		return "", false, e.errorAt(clause.table, "add IN ("+decided.WholeColumn+"), or rename the column", "a key column called %s would be taken for the group", decided.WholeColumn)
 	case clause.column.text == "":
-		return wholeColumn, true, nil
+		return decided.WholeColumn, true, nil
 	case !slices.Contains(t.Key, named) || t.Columns[named].Type != op.TypeText || t.HasCollatedKey():
 		return "", false, e.errorAt(clause.column, "name a TEXT column of a primary key that has no COLLATE", "%.80q cannot name the groups of %s", clause.column.name(), t.Name)
 	default:
@@ -142,105 +140,42 @@ func (e *expansion) groupColumn(clause decidedClause) (column string, isWhole bo
 	return t.Columns[number].Name, false, nil
 }
 
-// takenColumns are the other columns of ownTables, and what a procedure can use without declaring it.
+// takenColumns are the other columns of decided.OwnTables, and what a procedure can use without declaring it.
 var takenColumns = strings.Fields("caller call id name args turn batch outcome reason state term tag decider witness appointer after_turn asker device")
 
 func (e *expansion) refuseTakenNames() error {
 	if e.hasOwnTables {
 		return nil
 	}
-	first := e.decided[0].table
-	if slices.ContainsFunc(takenColumns, token{text: e.column}.is) {
-		return e.errorAt(first, "rename the column", "the column of groups cannot be called %s, which the tables of decisions use", e.column)
+	first := e.clauses[0].table
+	if slices.ContainsFunc(takenColumns, token{text: e.Column}.is) {
+		return e.errorAt(first, "rename the column", "the column of groups cannot be called %s, which the tables of decisions use", e.Column)
 	}
-	for _, name := range append(slices.Clip(ownTables), Answers) {
+	for _, name := range append(slices.Clip(decided.OwnTables), decided.Answers) {
 		if e.catalog.Table(name) != nil || e.catalog.View(name) != nil {
-			return e.errorAt(first, "rename your own "+name, "a schema with decided tables gains %s and %s", strings.Join(ownTables, ", "), Answers)
+			return e.errorAt(first, "rename your own "+name, "a schema with decided tables gains %s and %s", strings.Join(decided.OwnTables, ", "), decided.Answers)
 		}
 	}
 	return nil
 }
 
-// holds is the condition that the writer has one of some roles in a scope, or in any if that is empty.
-func holds(scope string, roles ...string) string {
-	var tests []string
-	for _, role := range roles {
-		tests = append(tests, strings.TrimSuffix("has_role("+literal(role)+", "+scope, ", ")+")")
+// refuseFaults places the first fault of the expanded schema at the table that has the fault.
+func (e *expansion) refuseFaults(expanded string) error {
+	catalog, err := compile(expanded)
+	if err != nil {
+		return schema.ErrorAt(e.text, e.spans[0][0], "the procedures and decided tables do not fit the schema: "+messageOf(err), "give each a name of its own")
 	}
-	return "(" + strings.Join(tests, " OR ") + ")"
-}
-
-func (e *expansion) fill(template string) string {
-	id, _ := e.catalog.Role(e.role)
-	var granters []string
-	for _, granter := range e.catalog.GrantedBy(id) {
-		granters = append(granters, e.catalog.RoleName(granter))
+	faults := decided.Judge(catalog)
+	if len(faults) == 0 {
+		return nil
 	}
-	group, partition, check := quoted(e.column), "", ""
-	if e.isPartitioned {
-		partition = " PARTITION BY (" + group + ")"
-	} else if e.isWhole {
-		check = " DEFAULT '*' CHECK (" + group + " = '*')"
-	}
-	return strings.NewReplacer(
-		"{group}", group, "{partition}", partition, "{check}", check, "{decider}", holds(group, e.role), "{superior}", holds(group, granters...),
-		"{args}", fmt.Sprint(MostArgsBytes), "{id}", fmt.Sprint(MostIDBytes),
-	).Replace(template)
-}
-
-// guards gives the policy, which binds liars below the role, and the triggers, which stop honest people at or above it.
-func (e *expansion) guards(clause decidedClause) (string, error) {
-	t := e.catalog.Table(clause.table.name())
-	if err := e.refuseSlips(clause, t); err != nil {
-		return "", err
-	}
-	var guarded []string
-	for number, c := range t.Columns {
-		if !slices.Contains(openColumns(t), number) && !c.Implicit {
-			guarded = append(guarded, quoted(c.Name))
+	at := e.spans[0][0]
+	for _, clause := range e.clauses {
+		if catalog.Table(clause.table.name()).Name == faults[0].Table {
+			at = clause.table.at
 		}
 	}
-	groupOf := func(row string) string {
-		if e.isWhole {
-			return "'*'"
-		}
-		return row + quoted(e.column)
-	}
-	isOutside := func(row string) string {
-		return fmt.Sprintf("coalesce((SELECT outcome FROM decisions WHERE %s = %s ORDER BY turn DESC LIMIT 1), '') NOT IN ('%s', '%s')", quoted(e.column), groupOf(row), Running, Undoing)
-	}
-	text := fmt.Sprintf("CREATE POLICY %s ON %s USING %s;\n", decidedPolicy, quoted(t.Name), holds(groupOf(""), e.role))
-	guard := func(verb, event, condition string) {
-		text += fmt.Sprintf("CREATE TRIGGER %s BEFORE %s ON %s WHEN %s BEGIN\n  SELECT RAISE(ABORT, %s);\nEND;\n",
-			quoted("guard_"+verb+"_"+t.Name), event, quoted(t.Name), condition, literal("only a procedure that was called in the row's group may change "+t.Name))
-	}
-	guard("insert", "INSERT", isOutside("new."))
-	guard("update", "UPDATE OF "+strings.Join(guarded, ", "), groupOf("new.")+" <> "+groupOf("old.")+" OR "+isOutside("old."))
-	guard("delete", "DELETE", isOutside("old."))
-	return text, nil
-}
-
-// refuseSlips refuses what would let a decided table change with no decision.
-func (e *expansion) refuseSlips(clause decidedClause, t *schema.Table) error {
-	for _, c := range t.Columns {
-		if c.Counter {
-			return e.errorAt(clause.table, "make it an INTEGER, which can have a CHECK", "%s has one writer at a time, so %s has no use for being a COUNTER", t.Name, c.Name)
-		}
-	}
-	for _, fk := range t.ForeignKeys {
-		parent := e.catalog.TableByID(fk.Parent)
-		isParent := func(other decidedClause) bool { return e.catalog.Table(other.table.name()) == parent }
-		if !slices.ContainsFunc(e.decided, isParent) && decidingPolicy(parent) == nil {
-			return e.errorAt(clause.table, "look for the parent in the procedure instead",
-				"%s cannot point at %s, which is not decided: deleting a row there would remove decided rows", t.Name, parent.Name)
-		}
-	}
-	for _, p := range t.Policies {
-		if len(p.UpdatesOnly()) == 0 {
-			return e.errorAt(clause.table, "drop the policy, or make it FOR UPDATE OF columns that need no decision", "the policy %s would let people change %s without a procedure", p.Name, t.Name)
-		}
-	}
-	return nil
+	return schema.ErrorAt(e.text, at, faults[0].What, faults[0].Remedy)
 }
 
 // withProcedures adds the procedures one by one. All are triggers on one table, so one that did not compile would stop the rest.
@@ -256,10 +191,7 @@ func (e *expansion) withProcedures(expanded string) (string, error) {
 		}
 		expanded += text
 	}
-	if _, err := compile(expanded); err != nil {
-		return "", schema.ErrorAt(e.text, e.spans[0][0], "the procedures and decided tables do not fit the schema: "+messageOf(err), "give each a name of its own")
-	}
-	return expanded, nil
+	return expanded, e.refuseFaults(expanded)
 }
 
 // messageOf leaves out an error's place, which is in text that the user has not written.
@@ -288,14 +220,14 @@ func (e *expansion) spell(d declaration) (string, error) {
 		}
 		roles = append(roles, role)
 	}
-	scope := quoted(e.column)
-	if e.isWhole {
+	scope := quoted(e.Column)
+	if e.IsWhole {
 		scope = ""
 	}
 	name := d.name.text
-	text := fmt.Sprintf("CREATE POLICY call_%s ON calls FOR INSERT USING (caller = author() AND %s) WITH CHECK (name = '%[1]s');\n", name, holds(scope, roles...))
+	text := fmt.Sprintf("CREATE POLICY call_%s ON calls FOR INSERT USING (caller = author() AND %s) WITH CHECK (name = '%[1]s');\n", name, decided.Holds(scope, roles...))
 
-	values := map[string]string{":" + schema.Upper(e.column): "new." + quoted(e.column), ":CALLER": "new.caller", ":CALL": "new.id"}
+	values := map[string]string{":" + schema.Upper(e.Column): "new." + quoted(e.Column), ":CALLER": "new.caller", ":CALL": "new.id"}
 	var checks string
 	for i, p := range d.params {
 		if values[":"+schema.Upper(p.Name)] != "" {
@@ -309,14 +241,14 @@ func (e *expansion) spell(d declaration) (string, error) {
 		values[":"+schema.Upper(p.Name)] = value
 		checks += fmt.Sprintf("  SELECT RAISE(ABORT, 'the argument %s must be %s') WHERE typeof(%s) NOT IN (%s);\n", p.Name, p.Type, checked, types)
 	}
-	trigger := func(prefix, outcome, checks string, statements [][]token) error {
+	trigger := func(prefix, outcome string, statements [][]token) error {
 		body, err := e.substitute(statements, values)
 		text += fmt.Sprintf("CREATE TRIGGER %s%s AFTER INSERT ON decisions WHEN new.name = '%[2]s' AND new.outcome = '%s' BEGIN\n%s%sEND;\n", prefix, name, outcome, checks, body)
 		return err
 	}
-	err := trigger(runPrefix, Running, checks, d.body)
+	err := trigger(decided.RunPrefix, decided.Running, d.body)
 	if err == nil && d.undo != nil {
-		err = trigger(undoPrefix, Undoing, "", d.undo)
+		err = trigger(decided.UndoPrefix, decided.Undoing, d.undo)
 	}
 	return text, err
 }
@@ -335,7 +267,7 @@ func (e *expansion) substitute(statements [][]token, values map[string]string) (
 			case value != "":
 				text.WriteString(value)
 			case strings.ContainsAny(t.text[:1], ":@$?"):
-				return "", e.errorAt(t, "declare it, or use :caller, :call or :"+e.column, "the procedure has no parameter %.80s", t.text)
+				return "", e.errorAt(t, "declare it, or use :caller, :call or :"+e.Column, "the procedure has no parameter %.80s", t.text)
 			case isCalled && (t.is("author") || t.is("has_role")):
 				return "", e.errorAt(t, "use :caller, and FOR to say who may call", "in a procedure, %s() would speak of the decider", t.text)
 			default:

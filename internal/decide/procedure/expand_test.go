@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/decide/procedure"
@@ -18,7 +19,7 @@ const (
 	beds  = roles + "CREATE TABLE beds (org TEXT, id TEXT, guest TEXT, PRIMARY KEY (org, id)) DECIDED BY judge IN (org);\n"
 )
 
-func layoutOf(t *testing.T, text string) *procedure.Layout {
+func layoutOf(t *testing.T, text string) *decided.Layout {
 	t.Helper()
 	expanded, err := procedure.Expand(text)
 	if err != nil {
@@ -28,7 +29,7 @@ func layoutOf(t *testing.T, text string) *procedure.Layout {
 	if err := errors.Join(err, sandbox.CheckSchema(expanded)); err != nil {
 		t.Fatal(err)
 	}
-	return procedure.LayoutOf(schema.Merge([]*schema.Version{version}))
+	return decided.LayoutOf(schema.Merge([]*schema.Version{version}))
 }
 
 func TestASchemaWithoutProceduresIsLeftAlone(t *testing.T) {
@@ -51,10 +52,10 @@ func TestALayoutIsReadBack(t *testing.T) {
 		undo select 1; end;
 		CREATE PROCEDURE nothing () FOR founder BEGIN SELECT :caller /* :other */, :call; END -- and no more`, "\n", "\r\n")
 	l := layoutOf(t, text)
-	if got := fmt.Sprint(l.Role, "|", l.Column, "|", l.IsWhole(), l.Procedures); got != "the judge's|the org|false [{Book [{id TEXT} {Weight REAL}] true} {nothing [] false}]" {
+	if got := fmt.Sprint(l.Role, "|", l.Column, "|", l.IsWhole, l.Procedures); got != "the judge's|the org|false [{Book [{id TEXT} {Weight REAL}] true} {nothing [] false}]" {
 		t.Error(got)
 	}
-	if !layoutOf(t, roles+"CREATE TABLE seats (id INTEGER PRIMARY KEY) DECIDED BY judge").IsWhole() {
+	if !layoutOf(t, roles+"CREATE TABLE seats (id INTEGER PRIMARY KEY) DECIDED BY judge").IsWhole {
 		t.Error("a table with no column of groups has groups")
 	}
 }
@@ -87,7 +88,12 @@ func TestSlipsAreRefusedAtTheirPlace(t *testing.T) {
 		procedureOf("UPDATE beds SET gust = :a;"):                                        "line 3, column 18: the procedure p cannot run: no such column: gust",
 		procedureOf("SELECT 1; UNDO DELETE FROM bed;"):                                   "no such table",
 		procedureOf("SELECT 1;") + "CREATE PROCEDURE P () FOR guest BEGIN SELECT 1; END": "a name of its own",
-		"DROP TABLE t; " + beds:                                                          "only in a whole schema",
+		beds + "CREATE TABLE t (org TEXT, id TEXT, o TEXT, PRIMARY KEY (org, id), FOREIGN KEY (o, id) REFERENCES beds) DECIDED BY judge IN (org)": "in another group",
+		beds + "CREATE UNIQUE INDEX u ON beds (org, guest); CREATE POLICY p ON beds FOR UPDATE OF guest USING (has_role('guest', org))":           "could hide a decided row",
+		procedureOf("UPDATE beds SET guest\u00a0= :a;"): "line 3, column 66: a no-break",
+		procedureOf("SELECT RAISE(ABORT, ‘taken’);"):    "curly quote",
+		procedureOf("SELECT RAISE(ABORT, 'caf\xe9');"):  "UTF-8",
+		"DROP TABLE t; " + beds:                         "only in a whole schema",
 	} {
 		_, err := procedure.Expand(text)
 		if _, isPlaced := errors.AsType[*schema.Error](err); !isPlaced || !strings.Contains(err.Error(), want) {
@@ -105,7 +111,7 @@ func FuzzExpand(f *testing.F) {
 			return
 		}
 		version, err := schema.Compile(nil, op.ID{}, 0, expanded)
-		if err != nil || procedure.LayoutOf(schema.Merge([]*schema.Version{version})) == nil {
+		if err != nil || decided.LayoutOf(schema.Merge([]*schema.Version{version})) == nil {
 			t.Fatalf("the expansion has no layout: %v", err)
 		}
 		if again, err := procedure.Expand(expanded); again != expanded || err != nil {

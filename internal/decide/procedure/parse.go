@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -23,7 +24,7 @@ func (t token) name() string        { return sandbox.Unquote(t.text) }
 // A declaration is one CREATE PROCEDURE.
 type declaration struct {
 	name       token
-	params     []Param
+	params     []decided.Param
 	paramNames []token
 	roles      []token   // that may call it
 	body, undo [][]token // the statements, without their semicolons
@@ -41,7 +42,7 @@ type source struct {
 	tokens []token // those that are yet to be read
 
 	procedures []declaration
-	decided    []decidedClause
+	clauses    []decidedClause
 	spans      [][2]int // of all those, in order
 }
 
@@ -131,7 +132,7 @@ func (s *source) decidedBy(first token, clause decidedClause) error {
 	if len(s.tokens) > 0 && !s.accept(";") {
 		return s.errorAt(end, tableForm, "DECIDED BY must come last")
 	}
-	s.decided, s.spans = append(s.decided, clause), append(s.spans, [2]int{first.at, end.at})
+	s.clauses, s.spans = append(s.clauses, clause), append(s.spans, [2]int{first.at, end.at})
 	return nil
 }
 
@@ -201,7 +202,7 @@ func (s *source) params(d *declaration) error {
 		if !slices.ContainsFunc(paramTypes, kind.is) {
 			return s.errorAt(kind, "write TEXT, INTEGER or REAL", "the parameter %s needs a type", name.text)
 		}
-		d.params, d.paramNames = append(d.params, Param{name.text, schema.Upper(kind.text)}), append(d.paramNames, name)
+		d.params, d.paramNames = append(d.params, decided.Param{Name: name.text, Type: schema.Upper(kind.text)}), append(d.paramNames, name)
 	}
 	return s.expect(")")
 }

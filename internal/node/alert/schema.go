@@ -28,7 +28,7 @@ func (w *SchemaWatch) Look(c *schema.Catalog, self op.Key) []apitype.Alert {
 	w.catalog, w.alerts = c.Hash(), nil
 	if len(failing) > 0 {
 		w.alerts = append(w.alerts, apitype.Alert{Kind: FailingText, Key: self, Command: "tidewatch schema", Message: fmt.Sprintf(
-			"cannot use the %s, after concurrent changes to the schema. Such a view cannot be read, and such a trigger refuses the writes that could fire it. "+
+			"cannot use the %s, after concurrent changes to the schema. Such a view cannot be read, and such a trigger refuses the writes that could fire it, but a second spelling of a procedure never fires. "+
 				"Have a founder check each, drop it and create it again", strings.Join(failing, " or the "))})
 	}
 	var dropped []string

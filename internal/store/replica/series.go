@@ -3,19 +3,40 @@ package replica
 import (
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/merge"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
+// A gate keeps this device's writes off the rows that only procedures may change. Replica.stamp asks it about every edit.
+type gate struct {
+	// permit is zero, except while StageWith stages a transaction.
+	permit decided.Permit
+
+	catalog *schema.Catalog // the last that a step had
+	layout  *decided.Layout // of that catalog
+}
+
+func (g *gate) check(step sandbox.Step) error {
+	if step.Catalog != g.catalog {
+		g.catalog, g.layout = step.Catalog, decided.LayoutOf(step.Catalog)
+	}
+	return g.layout.CheckEdits(step.Catalog, step.Edits, g.permit)
+}
+
 // StageWith is Stage for a transaction whose later statements depend on the outcome of its earlier ones.
-func (g *Group) StageWith(now time.Time, run func(*Draft) error) (result Result, err error) {
+// The permit lets it through the gate of package decided.
+func (g *Group) StageWith(now time.Time, permit decided.Permit, run func(*Draft) error) (result Result, err error) {
 	if err := g.Err(); err != nil {
 		return Result{}, err
 	}
 	var steps []sandbox.Step
 	g.Aside(func() { steps, err = g.draft.stepsOf(run) })
 	if err == nil {
+		g.replica.gate.permit = permit
 		result, err = g.replica.stageSteps(now, g.draft, steps, "")
+		g.replica.gate.permit = decided.Permit{}
 	}
 	g.isStaged = err == nil
 	return result, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -12,6 +13,7 @@ import (
 const (
 	staleReason    = "uses something that was changed concurrently; drop it and create it again"
 	misspeltReason = "could not be respelt after changes to the schema; drop it and create it again"
+	secondReason   = "is a second spelling of a procedure, and never fires"
 )
 
 // findFailing gives, by id, the reason of each view and trigger that may no longer mean what its author meant.
@@ -23,6 +25,11 @@ func findFailing(catalog *schema.Catalog) (reasons map[[16]byte]string, err erro
 	misspelt, err := findMisspelt(catalog)
 	for id := range misspelt {
 		reasons[id] = misspeltReason
+	}
+	for _, t := range catalog.Triggers {
+		if decided.IsSuperseded(catalog, t) {
+			reasons[t.ID] = secondReason
+		}
 	}
 	return reasons, err
 }
@@ -79,6 +86,9 @@ func failingTrigger(catalog *schema.Catalog, t *schema.Trigger, reason string) s
 	if catalog.View(catalog.Target(t)) != nil {
 		timing = "INSTEAD OF"
 	}
-	message := literal(op.Text("the trigger " + t.Name + " " + reason))
-	return fmt.Sprintf("CREATE TRIGGER %s %s %s ON %s BEGIN SELECT RAISE(ABORT, %s); END", Quote(t.Name), timing, event, Quote(catalog.Target(t)), message)
+	body := "RAISE(ABORT, " + literal(op.Text("the trigger "+t.Name+" "+reason)) + ")"
+	if reason == secondReason {
+		body = "NULL"
+	}
+	return fmt.Sprintf("CREATE TRIGGER %s %s %s ON %s BEGIN SELECT %s; END", Quote(t.Name), timing, event, Quote(catalog.Target(t)), body)
 }

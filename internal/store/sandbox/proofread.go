@@ -17,7 +17,7 @@ import (
 // Proofread fails if a genesis or a schema change that someone has just written has a slip, or is invalid.
 // Current is nil for a genesis.
 func Proofread(current *schema.Catalog, text string) error {
-	if err := refusePasted(current, text); err != nil {
+	if err := RefusePasted(current, text); err != nil {
 		return err
 	}
 	return schema.CheckDraft(current, text)
@@ -30,7 +30,7 @@ func Diff(current *schema.Catalog, text string) (schema.Migration, error) {
 	} else if raises { // Every database has been raised to this build's rules.
 		return schema.Migration{}, nil
 	}
-	if err := refusePasted(current, text); err != nil {
+	if err := RefusePasted(current, text); err != nil {
 		return schema.Migration{}, err
 	}
 	m, err := schema.Diff(current, text)
@@ -43,8 +43,8 @@ func Diff(current *schema.Catalog, text string) (schema.Migration, error) {
 // ErrOldBuild refuses a raise to rules that this build lacks.
 var ErrOldBuild = errors.New("this build is too old")
 
-// refusePasted refuses the characters that word processors and web pages put in the place of SQL's own. Current may be nil.
-func refusePasted(current *schema.Catalog, text string) error {
+// RefusePasted refuses the characters that word processors and web pages put in the place of SQL's own. Current may be nil.
+func RefusePasted(current *schema.Catalog, text string) error {
 	var known map[string]bool
 	for at := len(text) - len(strings.TrimPrefix(text, "\ufeff")); at < len(text); {
 		n, _ := lex(text[at:])
@@ -75,7 +75,7 @@ func piecesOf(c *schema.Catalog) map[string]bool {
 	return pieces
 }
 
-// RefuseHiddenLines is the part of refusePasted that holds for any statement.
+// RefuseHiddenLines is the part of RefusePasted that holds for any statement.
 func RefuseHiddenLines(sql string) error {
 	if !strings.Contains(sql, "--") {
 		return nil

@@ -42,7 +42,7 @@ func (c *conn) screen(sql string, kind Kind) error {
 		}
 	case Read:
 		if first.text != "" && !first.is("SELECT", "VALUES", "WITH", "EXPLAIN") {
-			if err := refusePasted(nil, first.text); err != nil {
+			if err := RefusePasted(nil, first.text); err != nil {
 				return fmt.Errorf("%w: in %.40q, %w", ErrSyntax, first.text, err)
 			}
 			return fmt.Errorf("%w: a statement cannot start with %.40q", ErrSyntax, first.text)

@@ -32,8 +32,17 @@ func TestARetryRunsNothingMore(t *testing.T) {
 		deliver.Args["n"] = 11
 		wantError(t, tidewatch.ErrBadRequest, "another call", second(w.carla.CallWith(t.Context(), deliver)))
 
-		// A thief can enter its call again, with other arguments.
-		must(w.carla.Exec(t.Context(), `REPLACE INTO calls VALUES ('north', author(), 'van 1', 'deliver', '{"item":"water","n":90}')`))
+		const replace = `REPLACE INTO calls VALUES ('north', author(), 'van 1', 'deliver', '{"item":"water","n":90}')`
+		wantError(t, tidewatch.ErrConstraint, "a call cannot change", second(w.carla.Exec(t.Context(), replace)))
+
+		// Another device of the caller's can enter the call again, with other arguments.
+		laptop := w.enrolAs(w.lead, tidewatch.Grant{Role: "coordinator", Scope: "north", Replaces: w.carla.Key()})
+		w.split(laptop)
+		deliver.ID, deliver.Args, deliver.Wait = "van 2", args{"item": "soap", "n": 1}, time.Minute
+		must(w.carla.CallWith(t.Context(), deliver))
+		must(laptop.Exec(t.Context(), strings.Replace(replace, "van 1", "van 2", 1)))
+		w.heal()
+		w.settle()
 		w.want("refused: too few", w.carla, "take", args{"item": "water", "n": 11})
 	})
 }

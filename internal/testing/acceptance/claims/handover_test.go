@@ -183,7 +183,7 @@ func TestASuperiorThatDiesAfterAnyStepCanFinishTheHandover(t *testing.T) {
 			veras := w.claim("pending", w.vera, "roof")
 
 			// These are the writes that Appoint makes before the term.
-			must(w.lead.Exec(t.Context(), `INSERT INTO handovers VALUES ('north', 1, 'first try', ?)`, w.lead.Key()))
+			w.forge(w.lead, `INSERT INTO handovers VALUES ('north', 1, 'first try', author())`)
 			w.await(w.lead, "[[1]]", `SELECT count(*) FROM stops`)
 			if done >= 1 {
 				must(w.lead.Revoke(t.Context(), tidewatch.Revocation{Key: w.desk.Key(), Role: "decider", Scope: "north", KeepCancelled: true}))

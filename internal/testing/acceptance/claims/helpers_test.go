@@ -9,6 +9,10 @@ import (
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/examples"
+	"tidewatch.example/tidewatch/internal/core/decided"
+	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ports"
@@ -228,10 +232,12 @@ func (w *town) awaitAnswer(want string, caller *device, call tidewatch.Answer) {
 }
 
 // haltOn is the message of a device's alerts about halted groups.
-func haltOn(d *device) (text string) {
+func haltOn(d *device) string { return alertsOn(d, "halted_group") }
+
+func alertsOn(d *device, kind string) (text string) {
 	status, _ := d.Status()
 	for _, a := range status.Alerts {
-		if a.Kind == "halted_group" {
+		if string(a.Kind) == kind {
 			text += a.Message
 		}
 	}
@@ -268,9 +274,40 @@ func wantError(t *testing.T, code tidewatch.Code, part string, err error) {
 	}
 }
 
-// tryForge writes to the stock with no decision. A thief's program skips triggers, and this gets the same operation by dropping those.
-func (w *town) tryForge(thief *device, sql string) (tidewatch.Result, error) {
-	dropped := must(w.founder.Write(w.t.Context(), acceptance.TransactionOf(`DROP TRIGGER guard_insert_stock; DROP TRIGGER guard_update_stock`)))
-	acceptance.Await(w.t, thief.DB, dropped)
-	return thief.Exec(w.t.Context(), sql)
+// tryForge signs some statements as a thief's own program would, with the permit that only the service has in an honest one.
+func (w *town) tryForge(thief *device, sql string) error {
+	must(0, thief.Close())
+	defer func() {
+		w.open(thief, tidewatch.Options{})
+		w.link(thief)
+		w.eventually("the device is ready", func() bool { return thief.CatchingUp() == nil })
+	}()
+	return forgeIn(w.t, thief.dir, w.group, sql)
+}
+
+func forgeIn(t *testing.T, dir, group, sql string) error {
+	r, latest, err := replica.Open(must(disk.Dir(dir)), acceptance.SignerOf(dir), replica.Options{})
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	defer latest.Release()
+	series := must(r.NewGroup(latest))
+	defer series.Close()
+	var statements []sandbox.Statement
+	for text := range strings.SplitSeq(sql, "; ") {
+		statements = append(statements, sandbox.Statement{SQL: text})
+	}
+	_, err = series.StageWith(time.Now(), decided.Permit{Group: group}, func(d *replica.Draft) error { return d.RunAll(t.Context(), statements) })
+	if err != nil {
+		return err
+	}
+	return second(r.Commit(time.Now()))
+}
+
+func (w *town) forge(thief *device, sql string) {
+	w.t.Helper()
+	if err := w.tryForge(thief, sql); err != nil {
+		w.t.Fatal(err)
+	}
 }

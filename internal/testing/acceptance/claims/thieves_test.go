@@ -1,10 +1,12 @@
 package claims_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
@@ -35,7 +37,9 @@ func TestOnlyAProcedureChangesADecidedTable(t *testing.T) {
 		} {
 			acceptance.WantCode(t, tidewatch.ErrForbidden, second(w.vera.Exec(t.Context(), sql)))
 		}
-		acceptance.WantCode(t, tidewatch.ErrForbidden, second(w.tryForge(w.vera, `UPDATE stock SET free = 500`)))
+		if err := w.tryForge(w.vera, `UPDATE stock SET free = 500`); !errors.Is(err, schema.ErrForbidden) {
+			t.Errorf("a volunteer's own program gets %v", err)
+		}
 	})
 }
 
@@ -49,7 +53,7 @@ func TestTheDeciderDoesNotBuildOnAStrayWrite(t *testing.T) {
 			thief := w.enrol(w.lead, "decider")
 			w.want("confirmed", w.carla, "deliver", args{"item": "water", "n": 10})
 			w.settle()
-			must(w.tryForge(thief, `UPDATE stock SET free = 1000`))
+			w.forge(thief, `UPDATE stock SET free = 1000`)
 			w.awaitHalt(w.desk, "without a procedure")
 			take := w.want("pending", w.vera, "take", args{"item": "water", "n": 500})
 			mend(w, thief)
@@ -65,7 +69,7 @@ func TestControlAnIgnoredStrayWriteOverdrawsTheStock(t *testing.T) {
 		w := newTown(t)
 		w.want("confirmed", w.carla, "deliver", args{"item": "water", "n": 10})
 		w.settle()
-		must(w.tryForge(w.founder, `UPDATE stock SET free = 1000`))
+		w.forge(w.founder, `UPDATE stock SET free = 1000`)
 		w.settle()
 		w.want("confirmed", w.vera, "take", args{"item": "water", "n": 500})
 	})
@@ -75,7 +79,7 @@ func TestAHandoverDoesNotRevokeASuperiorsStrayWrite(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := newTown(t)
 		thief := w.enrol(w.founder, "lead")
-		must(w.tryForge(thief, `INSERT INTO stock VALUES ('north', 'water', 1000)`))
+		w.forge(thief, `INSERT INTO stock VALUES ('north', 'water', 1000)`)
 		w.awaitHalt(w.lead, "without a procedure")
 		w.settle()
 		wantError(t, tidewatch.ErrConstraint, "Revoke that key", second(w.tryAppoint(w.founder, w.carla, w.office, false)))
@@ -117,9 +121,8 @@ func (w *town) misdecide() (lastHonest tidewatch.ID, sams tidewatch.Answer) {
 	w.restart(w.desk, w.desk.dir, tidewatch.Options{AsTool: true}) // so that it decides nothing by itself
 	sams = w.claim("pending", w.sam, "roof")
 	w.await(w.desk, "[[2]]", `SELECT count(*) FROM calls`)
-	must(w.desk.Write(ctx, acceptance.TransactionOf(`INSERT INTO decisions SELECT org, 2, 'x', caller, id, 'none', args, 'running', NULL FROM calls WHERE id = '`+sams.ID+`'; `+
-		`UPDATE holders SET volunteer = '`+w.sam.Key().String()+`'; UPDATE decisions SET name = 'claim', outcome = 'confirmed' WHERE turn = 2`)))
-	w.restart(w.desk, w.desk.dir, tidewatch.Options{})
+	w.forge(w.desk, `INSERT INTO decisions SELECT org, 2, 'x', caller, id, 'none', args, 'running', NULL FROM calls WHERE id = '`+sams.ID+`'; `+
+		`UPDATE holders SET volunteer = '`+w.sam.Key().String()+`'; UPDATE decisions SET name = 'claim', outcome = 'confirmed' WHERE turn = 2`)
 	w.awaitAnswer("confirmed", w.sam, sams)
 	w.settle()
 	report := must(w.lead.VerifyDecisions(ctx, w.group, nil))
@@ -162,8 +165,7 @@ func TestAReplayFindsADecisionOfNoCall(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := newTown(t)
 		w.settle()
-		must(w.desk.Write(t.Context(), acceptance.TransactionOf(
-			`INSERT INTO decisions VALUES ('north', 1, 'x', author(), 'a', 'deliver', '{"item":"water","n":9}', 'running', NULL); UPDATE decisions SET outcome = 'confirmed'`)))
+		w.forge(w.desk, `INSERT INTO decisions VALUES ('north', 1, 'x', author(), 'a', 'deliver', '{"item":"water","n":9}', 'running', NULL); UPDATE decisions SET outcome = 'confirmed'`)
 		report := must(w.desk.VerifyDecisions(t.Context(), w.group, nil))
 		if len(report.Problems) != 1 || !strings.Contains(report.Problems[0], "never made") {
 			t.Fatalf("the replay finds %q", report.Problems)

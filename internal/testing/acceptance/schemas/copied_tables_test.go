@@ -20,7 +20,7 @@ func TestATableThatHasBeenCopiedCannotBeDropped(t *testing.T) {
 	} {
 		db := Found(t, tasks)
 		Play(t, db, copying+"\nDROP TABLE tasks => !seems to be a copy")
-		must(db.Do(t.Context(), tidewatch.Action{Schema: `DROP TABLE tasks`}))
+		must(db.Do(t.Context(), tidewatch.Action{Schema: `DROP VIEW IF EXISTS w; DROP VIEW IF EXISTS v; DROP TABLE tasks`}))
 	}
 	Play(t, Found(t, tasks), `CREATE TABLE tasks_done (id TEXT PRIMARY KEY, at INT)
 		CREATE TABLE books (id TEXT PRIMARY KEY, title TEXT)

@@ -157,11 +157,11 @@ func TestAMigrationsRenameLetsNoNameFallToSomethingElse(t *testing.T) {
 	}
 
 	db := Found(t, tables+`CREATE VIEW top AS SELECT a FROM base; CREATE VIEW other AS SELECT u.a FROM u, t; CREATE VIEW broken AS SELECT a FROM t`)
-	must(db.Do(t.Context(), tidewatch.Action{Schema: rename}))
+	wantRefusedMigration(t, db, rename, "the view broken would stop working")
+	must(db.Do(t.Context(), tidewatch.Action{Schema: rename + `DROP VIEW broken`}))
 	Play(t, db, `INSERT INTO t (x) VALUES ('x')
 		INSERT INTO u VALUES (1, 'u')
-		SELECT * FROM top, other => [["x" "u"]]
-		SELECT * FROM broken => !no such column`)
+		SELECT * FROM top, other => [["x" "u"]]`)
 }
 
 func TestANewTextReadsAViewThatIsEditedConcurrently(t *testing.T) {
