@@ -1,5 +1,7 @@
 # Saving a row never changes a count
 
+*A recount has since been given [words of its own](recounts-say-so.md).*
+
 ## The problem
 
 A whole row was a recount if its counter differed from the device's. So a row that had been read before an addition arrived erased that addition, and nothing was listed.

@@ -107,7 +107,7 @@ func (t *Transaction) writeShelters(r Request, rng *rand.Rand) (table uint64) {
 		t.Adds = 1 + rng.Int64N(9)
 		update("occupancy = occupancy + ?", t.Adds)
 	case n < 38:
-		update("occupancy = ?", int64(rng.IntN(100)))
+		update("occupancy = recount(?)", int64(rng.IntN(100)))
 	case n < 45:
 		update("beds = reserved + ?", rng.IntN(3))
 	case n < 52:
@@ -230,7 +230,7 @@ func (t *Transaction) writeStock(r Request, rng *rand.Rand) {
 	case n < 93:
 		t.WritesTwice = true
 		t.do("UPDATE stock SET label = ?2"+chosen, Org(r.Replica), label, StockRows, first, stride, stockKeys)
-		sql = "UPDATE stock SET quantity = length(?2)" + chosen
+		sql = "UPDATE stock SET quantity = recount(length(?2))" + chosen
 	default:
 		sql = "DELETE FROM stock" + chosen
 	}

@@ -16,12 +16,12 @@ func (f *fixture) counters() error {
 	if err := d.writeEach("INSERT INTO stock VALUES (1, 10)", "UPDATE stock SET n = 3 + coalesce(n, 0) - 1"); err != nil {
 		return err
 	}
-	for _, form := range []string{"n * 2", "max(0, n - 1)", "5 - n", "n + n", "(SELECT n + 1 FROM stock)"} {
+	for _, form := range []string{"n * 2", "max(0, n - 1)", "5 - n", "n + n", "(SELECT n + 1 FROM stock)", "11", "recount(11) + 1"} {
 		if _, err := d.write("UPDATE stock SET n = " + form); replica.StatusOf(err)/100 != 4 {
 			return fmt.Errorf("SET n = %s was not refused: %v", form, err)
 		}
 	}
-	op, err := d.write("UPDATE stock SET n = 12")
+	op, err := d.write("UPDATE stock SET n = recount(12)")
 	if op == "" || err != nil {
 		return fmt.Errorf("a recount to the value that it holds gives no operation: %v", err)
 	}

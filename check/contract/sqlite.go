@@ -48,7 +48,7 @@ var keysTemplates = []string{
 		"FROM (VALUES (#, 'n#', #, # + 2, #), (#, 'm#', 0, #, 1))",
 	"INSERT INTO teams (id, score) VALUES (#, #) ON CONFLICT DO UPDATE SET score = score + excluded.score",
 	"UPDATE teams SET score = score - # WHERE id >= #",
-	"UPDATE teams SET score = # WHERE id = #",
+	"UPDATE teams SET score = recount(#) WHERE id = #",
 	"UPDATE $ teams SET low = low + 1 WHERE id <> #",
 	"UPDATE $ teams SET name = nullif('n#', 'n#')",
 	"UPDATE $ teams SET id = # WHERE id = #",
@@ -163,7 +163,7 @@ func (f *fixture) compareWithSQLite(m mirror, execute func(*device, []string) er
 	for n := range f.Transactions {
 		statements := f.randomTransaction(m.templates)
 		text := strings.Join(statements, "; ")
-		theirs := tryInSQLite(oracle, text)
+		theirs := tryInSQLite(oracle, strings.ReplaceAll(text, "recount(", "("))
 		ours := execute(d, statements)
 		end := "ROLLBACK"
 		switch {

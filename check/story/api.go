@@ -123,7 +123,7 @@ func streams(s *stage) {
 	founder.write("DROP TABLE extra")
 	phone.take(founder)
 	expectEvent(2, "error")
-	phone.write("UPDATE shelters SET people = 3 WHERE id = 'a'")
+	phone.write("UPDATE shelters SET people = recount(3) WHERE id = 'a'")
 	change := expectEvent(1, "change")
 	onlyOrder := change.text("data", "added") == "[]" && change.text("data", "removed") == "[]"
 	require(onlyOrder && change.text("data", "order") == "[[1 1] [0 1]]", "a change of order is told as %v", change)
@@ -137,7 +137,7 @@ func streams(s *stage) {
 	founder.write("UPDATE shelters SET name = 'full' WHERE id = 'a'")
 	winners := map[string]string{
 		renamed: founder.write("UPDATE shelters SET name = 'closed' WHERE id = 'a'"),
-		added:   founder.write("UPDATE shelters SET people = 50 WHERE id = 'a'"),
+		added:   founder.write("UPDATE shelters SET people = recount(50) WHERE id = 'a'"),
 		updated: founder.write("DELETE FROM shelters WHERE id = 'b'"),
 	}
 	phone.take(founder)

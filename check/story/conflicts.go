@@ -52,7 +52,7 @@ func keyOfACounter(s *stage) {
 	founder, ann, bob := s.openHall()
 	ann.rejects("UPDATE supplies SET item = 'bottles'")
 	for _, d := range []*device{ann, bob} {
-		d.write("DELETE FROM supplies", "INSERT INTO supplies VALUES ('hall', 'bottles', 0)", "UPDATE supplies SET quantity = 10")
+		d.write("DELETE FROM supplies", "INSERT INTO supplies VALUES ('hall', 'bottles', 0)", "UPDATE supplies SET quantity = recount(10)")
 	}
 	s.agree(founder, ann, bob)
 	founder.expect(allSupplies, "[[hall bottles 10]]")
@@ -61,7 +61,7 @@ func keyOfACounter(s *stage) {
 func strandedDelivery(s *stage) {
 	founder, ann, bob := s.openHall()
 	vera := founder.enrol("vera", "volunteer", "north")
-	ann.write("DELETE FROM supplies", "INSERT INTO supplies VALUES ('hall', 'bottles', 0)", "UPDATE supplies SET quantity = 10")
+	ann.write("DELETE FROM supplies", "INSERT INTO supplies VALUES ('hall', 'bottles', 0)", "UPDATE supplies SET quantity = recount(10)")
 	vera.write("UPDATE supplies SET quantity = quantity + 100")
 	meet(founder, ann, bob, vera)
 	founder.expect(allSupplies, "[[hall bottles 10]]")

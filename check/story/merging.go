@@ -39,7 +39,7 @@ var mergingStories = []Story{
 		schema:     stock,
 		setUp:      []string{"INSERT INTO stock VALUES ('cots', 1)"},
 		elsewhere:  "INSERT INTO stock VALUES ('water', 7)",
-		statements: []string{"INSERT OR IGNORE INTO stock (id) VALUES ('water')", "UPDATE stock SET n = 40 WHERE id = 'water'"},
+		statements: []string{"INSERT OR IGNORE INTO stock (id) VALUES ('water')", "UPDATE stock SET n = recount(40) WHERE id = 'water'"},
 		query:      "SELECT n FROM stock WHERE id = 'water'",
 		want:       "[[40]]",
 	}.play},

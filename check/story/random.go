@@ -38,7 +38,7 @@ const (
 var (
 	countingWork = []string{
 		enterShelter, enterShelter, closeShelter, reportIn, reportIn, reportIn,
-		"UPDATE shelters SET occupancy = {n} WHERE id = {to}", "UPDATE shelters SET note = 'note {n}' WHERE id = {to}",
+		"UPDATE shelters SET occupancy = recount({n}) WHERE id = {to}", "UPDATE shelters SET note = 'note {n}' WHERE id = {to}",
 	}
 	reusingWork = []string{
 		enterTask, closeShelter, closeShelter + "; " + enterTask, "DELETE FROM shelters; " + enterTask,

@@ -23,6 +23,7 @@ CREATE TRIGGER adding_update INSTEAD OF UPDATE ON adding BEGIN UPDATE depot SET 
 var (
 	savesOfTables = []string{
 		"UPDATE depot SET note = 'edited', n = %d",
+		"UPDATE depot SET n = %d",
 		"UPDATE OR IGNORE depot SET (note, n) = ('edited', %d)",
 		"REPLACE INTO depot VALUES ('cots', 'edited', %d)",
 		"INSERT INTO depot VALUES ('cots', 'edited', %d) ON CONFLICT DO UPDATE SET note = excluded.note, n = excluded.n",

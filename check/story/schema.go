@@ -214,7 +214,7 @@ func sameRecount(s *stage) {
 	founder.write("INSERT INTO shelters VALUES ('counted', 'a', 40), ('saved', 'a', 40)")
 	phone := founder.enrol("phone", "coordinator", "north")
 	phone.write("UPDATE shelters SET people = people + 4")
-	founder.write("UPDATE shelters SET people = 40 WHERE id = 'counted'")
+	founder.write("UPDATE shelters SET people = recount(40) WHERE id = 'counted'")
 	founder.write("UPDATE shelters SET name = 'b', people = 40 WHERE id = 'saved'")
 	s.agree(founder, phone)
 	phone.expect(allShelters, "[[counted a 40] [saved b 44]]")

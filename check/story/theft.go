@@ -88,7 +88,7 @@ func inflatedCounter(s *stage) {
 	if _, err := founder.try(execute, transaction("UPDATE shelters SET people = people + 4.0 WHERE id = 'added'")); err != nil {
 		founder.write("UPDATE shelters SET people = people + 4 WHERE id = 'added'")
 	}
-	founder.write("UPDATE shelters SET people = 12 WHERE id = 'recounted'")
+	founder.write("UPDATE shelters SET people = recount(12) WHERE id = 'recounted'")
 	founder.revoke(thief, "")
 	s.agree(founder)
 	founder.expect(allShelters, "[[added a 14] [recounted a 12]]")

@@ -169,6 +169,23 @@ func TestTheEditorKeepsLineBreaksAndReadsExponents(t *testing.T) {
 	}
 }
 
+func TestTheEditorSavesNoOtherNumberThanWasTyped(t *testing.T) {
+	page := browser.New(t)
+	r := found(t, `CREATE TABLE halls (name TEXT PRIMARY KEY, size INTEGER, cots COUNTER)`)
+	r.exec(`INSERT INTO halls VALUES ('School gym', 1, 2)`)
+	page.Open(r.link()).See("School gym")
+	page.Press("Edit")
+	page.Choose("How to change cots", "recount to")
+	page.Enter("cots", "99999999999999999999")
+	page.Press("Save")
+	page.See("halls.cots is", "cannot hold")
+	page.Enter("cots", "3")
+	page.Enter("size", "9007199254740993.0")
+	page.Press("Save")
+	page.See("size cannot hold 9007199254740993.0 exactly")
+	r.wantRows(`SELECT size, cots FROM halls`, `[[1 2]]`)
+}
+
 func TestTheEditorKeepsTheEndOfEachLineThatIsLeftAlone(t *testing.T) {
 	const replace = `((field) => {
 		field.focus();

@@ -46,7 +46,7 @@ func TestSavingAStructThatWasReadBeforeAnAdditionIsRefused(t *testing.T) {
 		fresh.Note = "damp"
 		must(0, db.Save(&fresh).Error)
 		want("damp", 44)
-		must(0, db.Model(&fresh).UpdateColumn("quantity", 7).Error)
+		must(0, db.Model(&fresh).UpdateColumn("quantity", gorm.Expr("recount(?)", 7)).Error)
 		want("damp", 7)
 	})
 }

@@ -178,9 +178,12 @@ func (c Change) SQL() (sql string, params []any) {
 	var assignments []string
 	for _, s := range c.Sets {
 		name := layout.Columns[s.Column]
-		if s.Add {
+		switch {
+		case s.Add:
 			assignments = append(assignments, name+" = "+name+" + ?")
-		} else {
+		case c.IsRecount():
+			assignments = append(assignments, name+" = recount(?)")
+		default:
 			assignments = append(assignments, name+" = ?")
 		}
 		values = append(values, s.Value)

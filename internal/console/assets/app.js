@@ -1524,7 +1524,13 @@ var SeenRow = class {
 // src/editor.ts
 var keyOf = (table, values) => table.key.map((name) => values[table.columns.findIndex((c) => c.name === name)] ?? null);
 var number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
+function refuseRounding(column, text) {
+  if (/[.e]/i.test(text) && Math.abs(Number(text)) > Number.MAX_SAFE_INTEGER) {
+    throw new Error(`${column.name} cannot hold ${text.trim()} exactly. Write a large number in plain digits.`);
+  }
+}
 function typed(column, old, text) {
+  if (column.type === "INTEGER" || column.type === "COUNTER") refuseRounding(column, text);
   const isNumber2 = column.type === "ANY" && typeof old !== "string" && number.test(text.trim());
   if (!isNumber2) return text;
   const whole2 = /[.e]/i.test(text) ? void 0 : BigInt(text);
@@ -1585,9 +1591,8 @@ function counterControl(column, old) {
   return {
     element: h("div.control", how, amount),
     adds: () => how.value === "add",
-    recounts: () => how.value === "set",
-    // The field takes 1e3 too, which a cast straight from text to an integer would read as 1.
-    edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(CAST(? AS NUMERIC) AS INTEGER)`, amount.value] : void 0
+    // The replica converts the text as SQL does, and refuses what is no whole number of 64 bits. A sum that overflows is refused too.
+    edit: () => amount.value ? [how.value === "add" ? `${quote(column.name)} + ?` : "recount(?)", typed(column, old, amount.value)] : void 0
   };
 }
 function insertion(table, edits) {
@@ -1622,14 +1627,12 @@ function editRow(table, values) {
   async function save() {
     const edits = controls.flatMap((control, i) => {
       const [sql, value2 = null] = control.edit() ?? [];
-      return sql ? { name: quote(table.columns[i].name), sql, value: value2, isRecount: control.recounts?.() } : [];
+      return sql ? { name: quote(table.columns[i].name), sql, value: value2 } : [];
     });
     if (!values) return write([insertion(table, edits)]);
     if (edits.length === 0) return close();
     const replaced = table.columns.filter((_, i) => controls[i].edit() && !controls[i].adds?.()).map(({ name }) => name);
-    const parts = [edits.filter((e) => e.isRecount), edits.filter((e) => !e.isRecount)].filter((part) => part.length > 0);
-    const conditions = [seen.unchanged(replaced), { sql: `${where} AND changes() > 0`, params: key }];
-    return write(parts.map((part, i) => update(table, part, conditions[i])), replaced);
+    return write([update(table, edits, seen.unchanged(replaced))], replaced);
   }
   async function remove() {
     const change = !doubtful && await seen.describeChange(table.columns.map(({ name }) => name), "It is not deleted yet. Confirm again to delete it.");

@@ -27,7 +27,7 @@ const isAction = 1 << 31
 const savedCounterBack = 1 << 30
 
 const counterWarning = "a counter was saved back with its row at the value that it had, which is no recount, so other devices' " +
-	"earlier additions will still be added to it; to record a count, set the counter in a statement of its own"
+	"earlier additions will still be added to it; to record a count, write SET n = recount(x)"
 
 // IsInJournal reports whether the folder's journal has an answer to a request id. It is safe on any goroutine.
 func (r *Replica) IsInJournal(requestID string) bool {

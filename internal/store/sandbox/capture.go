@@ -55,7 +55,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 			return err
 		}
 		s.noteDeleted(t, d.OldRowID)
-		return errors.Join(frame.checkReplacement(t, d.Depth(), old, nil), s.changes.remove(t, old, cause, frame.began))
+		return s.changes.remove(t, old, cause, frame.began)
 	}
 	if err = checkTypes(t, values); err != nil {
 		return err
@@ -64,8 +64,7 @@ func (s *Scratch) capture(d *sqlite3.PreUpdateData) (err error) {
 		if direct {
 			s.conn.noteInsert(t.GeneratesKey)
 		}
-		frame := s.frames.top()
-		return errors.Join(frame.checkReplacement(t, d.Depth(), nil, values), s.changes.insert(t, values, nil, frame.began))
+		return s.changes.insert(t, values, nil, s.frames.top().began)
 	}
 	return s.captureUpdate(t, old, values, named, direct && s.reconciling.isOn)
 }
@@ -81,11 +80,11 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 		switch {
 		case skipsEqual && old[n] == values[n] && !t.Columns[n].Counter:
 			sets[n] = untouched
-		case kind != untouched && kind != unclear:
+		case kind != untouched && kind != passed:
 		case old[n] == values[n]:
 			sets[n] = untouched
 		case t.Columns[n].Counter:
-			return errUnclear(t, n)
+			return errPassedCount(t, n)
 		default:
 			sets[n] = assigned
 		}

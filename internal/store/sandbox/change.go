@@ -254,7 +254,13 @@ func (cs *changeSet) appendEdits(edits []merge.Edit, c rowChange, hasStayed, spa
 		}
 	}
 	if c.verb == op.Update && len(edit.Sets) == 0 {
-		return edits
+		// An update must set something. To add nothing keeps the saved counts, by which a conflict is listed if they were meant as recounts.
+		for _, saved := range c.saved {
+			edit.Sets = append(edit.Sets, op.Set{Column: saved.Column, Add: true, Value: op.Int(0)})
+		}
+		if len(edit.Sets) == 0 {
+			return edits
+		}
 	}
 	return append(edits, edit)
 }

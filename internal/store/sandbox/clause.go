@@ -34,8 +34,6 @@ const (
 type update struct {
 	table   *schema.Table // nil if the statement writes to a view, or is no write
 	clauses [][]setKind   // each by column
-	// fedBack lists the counters that an insert reads in order to make its rows.
-	fedBack []int
 	// deletes says that the statement is a DELETE. Any other removes rows only by replacing them.
 	deletes bool
 	// writes says that the statement, which is a trigger's, is no SELECT.
@@ -51,8 +49,6 @@ type frame struct {
 	// depth is how deep SQLite says that the statement's own changes are, or -1 before the
 	// first. Deeper ones are the actions of foreign keys.
 	depth int
-	// replaced has the rows that it has deleted since its last insert, if it has counters in fedBack.
-	replaced [][]op.Value
 	// followsWrite says that an earlier statement of its trigger is a write, even one that changed nothing.
 	followsWrite bool
 	// awaited has the keys that it has listed, and has yet to visit.
@@ -119,28 +115,6 @@ func (f *frame) removalOf(t *schema.Table, depth int) removal {
 		return byDelete
 	}
 	return byReplace
-}
-
-// checkReplacement is told of every insert and delete, after setsOf. It refuses to let REPLACE
-// change a counter that the statement has read, which is how an addition is often spelt.
-func (f *frame) checkReplacement(t *schema.Table, depth int, deleted, inserted []op.Value) error {
-	if f.depth != depth || f.update.table != t || len(f.update.fedBack) == 0 {
-		return nil
-	}
-	if inserted == nil {
-		f.replaced = append(f.replaced, deleted)
-		return nil
-	}
-	replaced := f.replaced
-	f.replaced = nil
-	for _, old := range replaced {
-		for _, n := range f.update.fedBack {
-			if old[n] != inserted[n] && idOf(t, old, t.Key) == idOf(t, inserted, t.Key) {
-				return errUnclear(t, n)
-			}
-		}
-	}
-	return nil
 }
 
 func (c *conn) noteStep(args []op.Value) (op.Value, error) {
@@ -210,6 +184,9 @@ func (w *write) announcing(t *schema.Table) *write {
 			continue
 		}
 		insertions = append(insertions, around(a.value, fmt.Sprintf(" %s(%d, ", totalFunction, n), ") ")...)
+		if w.trigger == nil && isRecount(a.value) {
+			insertions = append(insertions, insertion{a.value[0].start, acceptedPrefix})
+		}
 	}
 	for i, clause := range w.clauses {
 		call := fmt.Sprintf("%s(%d)", clauseFunction, i)

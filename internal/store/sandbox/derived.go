@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -182,33 +181,6 @@ func createTrigger(catalog *schema.Catalog, t *schema.Trigger) string {
 	return fmt.Sprintf("CREATE TRIGGER %s %s ON %s %s BEGIN %s END", Quote(t.Name), t.Event, Quote(catalog.Target(t)), when, body)
 }
 
-// soleWriter is the only statement that writes a table or a view, or nil. It must be the client's, or
-// an update by which one view's trigger passes an update on to another view.
-func soleWriter(catalog *schema.Catalog, target string, client *write, inTriggers []*write) *write {
-	writers := slices.DeleteFunc(append(slices.Clone(inTriggers), client), func(w *write) bool {
-		return !strings.EqualFold(w.table, target)
-	})
-	if len(writers) != 1 {
-		return nil
-	}
-	w := writers[0]
-	if w == client || !w.inserts && catalog.View(target) != nil && w.updatesForView() {
-		return w
-	}
-	return nil
-}
-
-// mayFire reports whether a write is an insert or an update, of the kind and the table or view that a trigger is for.
-func (w *write) mayFire(catalog *schema.Catalog, trigger *schema.Trigger) bool {
-	if !strings.EqualFold(w.table, catalog.Target(trigger)) {
-		return false
-	}
-	if w.inserts {
-		return hasWord(trigger.Event, "INSERT")
-	}
-	return len(w.assignments) > 0 && hasWord(trigger.Event, "UPDATE")
-}
-
 // planTriggers records in a client's plan what the statements of the triggers that it may fire set.
 func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 	var writes []*write
@@ -228,12 +200,10 @@ func (c *conn) planTriggers(p *plan, client *write, names []string) error {
 		}
 	}
 	all := append(slices.Clone(writes), client)
+	view := c.planViewWrite(client, writes)
+	p.shownCounters = view.shown
 	for _, w := range writes {
-		w.firedBy = soleWriter(p.catalog, p.catalog.Target(w.trigger), client, writes)
-		w.feeders = slices.DeleteFunc(slices.Clone(all), func(other *write) bool { return !other.mayFire(p.catalog, w.trigger) })
-	}
-	for _, w := range writes {
-		u, err := c.planUpdate(w, p.catalog.Table(w.table))
+		u, err := c.planUpdate(w, p.catalog.Table(w.table), view)
 		if err != nil {
 			return fmt.Errorf("in the trigger %s: %w", w.trigger.Name, err)
 		}

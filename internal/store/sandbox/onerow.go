@@ -17,10 +17,17 @@ func SelectKey(t *schema.Table, key []op.Value) Statement {
 	return Statement{SQL: sql, Params: key}
 }
 
-// UpdateRow sets some values, and fails on any clash.
+// UpdateRow sets some values, and fails on any clash. A counter's value is a recount.
 func UpdateRow(t *schema.Table, key []op.Value, values map[int]op.Value) Statement {
 	columns, params := inColumnOrder(values)
-	sql := "UPDATE OR ABORT " + Quote(t.Name) + " SET " + joinColumns(t, columns, " = ?", ", ") + " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
+	sets := make([]string, len(columns))
+	for i, n := range columns {
+		sets[i] = Quote(t.Columns[n].Name) + " = ?"
+		if t.Columns[n].Counter {
+			sets[i] = Quote(t.Columns[n].Name) + " = recount(?)"
+		}
+	}
+	sql := "UPDATE OR ABORT " + Quote(t.Name) + " SET " + strings.Join(sets, ", ") + " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
 	return Statement{SQL: sql, Params: append(params, key...)}
 }
 

@@ -33,6 +33,8 @@ type plan struct {
 	own        update
 	inTriggers map[string][]update // by the trigger's name, and then by statement
 	copies     [][2]schema.TableID // each table whose values a write may store, and the one that it writes
+	// shownCounters has the counters that the write's target reads, if that is a view.
+	shownCounters counterSet
 }
 
 // Our own statements are cached apart, or a client could borrow a COMMIT.
@@ -164,7 +166,7 @@ func (c *conn) planWrite(p *plan, w *write) (err error) {
 		return fmt.Errorf("%w: %s cannot be written", schema.ErrForbidden, w.table)
 	}
 	p.addCopies(w, nil)
-	if p.own, err = c.planUpdate(w, t); err != nil {
+	if p.own, err = c.planUpdate(w, t, viewWrite{}); err != nil {
 		return err
 	}
 	original := w.sql

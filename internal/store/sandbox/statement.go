@@ -120,8 +120,6 @@ type write struct {
 	replaces  bool            // which is REPLACE
 	ignores   bool            // or IGNORE
 	trigger   *schema.Trigger // whose body it is in, or nil
-	firedBy   *write          // the only statement that can fire that trigger, if that is known
-	feeders   []*write        // all the inserts or updates that may fire that trigger
 	table     string
 	alias     string // what the statement calls the table
 

@@ -20,7 +20,10 @@ import (
 // what SQLite does after running the two writes in that order.
 
 // A racer makes up statements on the tables a and b, and their views.
-type racer struct{ *rand.Rand }
+type racer struct {
+	*rand.Rand
+	isInTrigger bool // which cannot recount
+}
 
 func (r racer) pick(choices ...string) string { return choices[r.IntN(len(choices))] }
 
@@ -29,7 +32,10 @@ func (r racer) sets() string {
 	value := r.pick("0", "0", "1")
 	switch r.IntN(5) {
 	case 0:
-		return "n = " + value
+		if r.isInTrigger {
+			return "n = n + " + value
+		}
+		return "n = recount(" + value + ")"
 	case 1:
 		return "x = " + value + ", y = 0"
 	}
@@ -57,6 +63,7 @@ func (r racer) write(tables ...string) string {
 
 // schema has no trigger that changes a row which is about to be updated, since SQLite leaves that undefined.
 func (r racer) schema() string {
+	r.isInTrigger = true
 	text := "CREATE TABLE armed (id INTEGER PRIMARY KEY);\n"
 	for _, t := range []string{"a", "b"} {
 		text += fmt.Sprintf(`CREATE TABLE %s (id INTEGER PRIMARY KEY, u INTEGER UNIQUE, x INTEGER, y INTEGER, z INTEGER, n COUNTER);
@@ -131,7 +138,7 @@ func (r *raceTrack) write(db *tidewatch.DB, statements ...string) bool {
 		return false
 	}
 	r.check(err)
-	r.check(r.oracle.Exec(strings.Join(statements, ";")))
+	r.check(r.oracle.Exec(strings.ReplaceAll(strings.Join(statements, ";"), "recount(", "(")))
 	return true
 }
 
@@ -165,13 +172,13 @@ func TestAConcurrentWriteMergesAsItsSQLSays(t *testing.T) {
 	for seed := range uint64(schemas) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := racer{rand.New(rand.NewPCG(seed, 1))}
+			random := racer{Rand: rand.New(rand.NewPCG(seed, 1))}
 			schema := random.schema()
 			r := newRaceTrack(t, schema)
 			r.write(r.mine, both("INSERT INTO %s (id, u) VALUES (1, 1), (2, 2), (3, 3)")...)
 			taken := 0
 			for range rounds {
-				r.write(r.mine, append(both("UPDATE %s SET x = 0, y = 0, z = 0"), both("UPDATE %s SET n = 0")...)...)
+				r.write(r.mine, append(both("UPDATE %s SET x = 0, y = 0, z = 0"), both("UPDATE %s SET n = recount(0)")...)...)
 				r.carry(r.mine, r.theirs)
 				r.write(r.theirs, both("UPDATE %s SET x = 7, y = 7, z = 7, n = n + 1000")...)
 				sql := random.write("a", "a", "b")

@@ -83,7 +83,7 @@ const (
 )
 
 func isSavedCount(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "saves the row")
+	return err != nil && strings.Contains(err.Error(), "would save it as")
 }
 
 type tally struct {

@@ -15,6 +15,8 @@
 //
 // A third compares statements in one transaction with the same in several, against concurrent writes.
 //
+// A fourth saves rows in every way that tables and views allow, and checks that no addition is erased.
+//
 // For a long run:
 //
 //	LONG_TESTS=1 go test ./internal/testing/differential -transactions 100000 -netting-seeds 500 -v

@@ -43,7 +43,7 @@ func TestWhatIsSavedOfRowsWithSeveralLivesIsWhatSQLiteDid(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*livesSeeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := &netter{racer: racer{rand.New(rand.NewPCG(seed, 3))}, isAlone: seed%2 == 1, isUncounted: seed%3 == 2}
+			random := &netter{racer: racer{Rand: rand.New(rand.NewPCG(seed, 3))}, isAlone: seed%2 == 1, isUncounted: seed%3 == 2}
 			schema := random.schema()
 			r := &nettingRace{raceTrack: raceTrack{t: t}, history: []string{schema}}
 			p := r.newPair(schema)

@@ -98,6 +98,13 @@ func (n *netter) row(table, key string) string {
 	return fmt.Sprintf("%s VALUES (%s, %s, %s, %s, %s)", table, key, value, count, up, n.parent())
 }
 
+func (n *netter) recount() string {
+	if n.isUncounted {
+		return "n = 10"
+	}
+	return "n = recount(10)"
+}
+
 func (n *netter) noteReplace(table string) {
 	n.replacedA = n.replacedA || table == "a"
 	n.replacedB = n.replacedB || table == "b"
@@ -125,7 +132,7 @@ func (n *netter) statement() string {
 	case 8, 9:
 		return update(n.pick("up", "side") + " = " + n.parent())
 	case 10, 11:
-		return update(n.pick("n = n + 100", "n = n + 1000", "n = 10"))
+		return update(n.pick("n = n + 100", "n = n + 1000", n.recount()))
 	}
 	return update(n.pick("v = "+n.value(), "v = "+n.value()+", side = "+n.parent()+", n = "+n.pick("10", "20")))
 }
@@ -247,7 +254,7 @@ func TestStatementsMeanInOneTransactionWhatTheyDoInSeveral(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*nettingSeeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := &netter{racer: racer{rand.New(rand.NewPCG(seed, 2))}, isAlone: seed%4 == 3, isUncounted: seed%3 == 2}
+			random := &netter{racer: racer{Rand: rand.New(rand.NewPCG(seed, 2))}, isAlone: seed%4 == 3, isUncounted: seed%3 == 2}
 			schema := random.schema()
 			r := &nettingRace{raceTrack: raceTrack{t: t}, history: []string{schema}}
 			r.whole, r.single = r.newPair(schema), r.newPair(schema)

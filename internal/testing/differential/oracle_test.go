@@ -85,7 +85,7 @@ func (o oracle) load(name string, table outcome) error {
 }
 
 func (o oracle) run(sql string, params ...op.Value) (out outcome) {
-	sql = strings.ReplaceAll(sql, numbering, "AUTOINCREMENT")
+	sql = strings.NewReplacer(numbering, "AUTOINCREMENT", "recount(", "(").Replace(sql)
 	if o.clustered {
 		sql = strings.ReplaceAll(sql, layout, "WITHOUT ROWID")
 	}

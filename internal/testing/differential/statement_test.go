@@ -54,6 +54,14 @@ func (g *generator) assignment(c string) string {
 	return c + " = " + g.value(c)
 }
 
+// clientsAssignment is an assignment in a client's own statement, which may recount.
+func (g *generator) clientsAssignment(c string) string {
+	if c[0] == 'n' && g.chance(40) {
+		return c + " = recount(" + g.value(c) + ")"
+	}
+	return g.assignment(c)
+}
+
 func (g *generator) conflict() string {
 	return g.maybe(30, " OR IGNORE", " OR REPLACE", " OR REPLACE", " OR FAIL", " OR ABORT", " OR IGNORE", " OR ROLLBACK")
 }
@@ -88,7 +96,7 @@ func (g *generator) write() string {
 	case n < 35:
 		return g.insertRows(t, "INSERT"+g.conflict(), 1+g.IntN(2)*g.IntN(3)) + returning
 	case n < 45:
-		action := g.pick("NOTHING", "UPDATE SET "+g.assignment(c), "UPDATE SET "+c+" = excluded."+c)
+		action := g.pick("NOTHING", "UPDATE SET "+g.clientsAssignment(c), "UPDATE SET "+c+" = excluded."+c)
 		return g.insertRows(t, "INSERT", 1+g.IntN(2)) + " ON CONFLICT DO " + action + returning
 	case n < 50 && len(t.having("f")) > 0:
 		parent := g.table()
@@ -104,7 +112,7 @@ func (g *generator) write() string {
 	case n < 72:
 		return "DELETE FROM log"
 	}
-	sets := g.assignment(c) + g.maybe(30, ", "+g.assignment(g.pick(t.having("kjitrxdnfg")...)))
+	sets := g.clientsAssignment(c) + g.maybe(30, ", "+g.clientsAssignment(g.pick(t.having("kjitrxdnfg")...)))
 	return "UPDATE" + g.conflict() + " " + t.name + " SET " + sets + " WHERE " + g.condition(t) + returning
 }
 

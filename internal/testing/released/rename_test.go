@@ -40,7 +40,11 @@ func (r *replica) checkFurther(calls []released.Call) {
 		must(r.Exec(ctx, sql))
 	}
 	for i, column := range school.Columns[1:] {
-		must(r.Exec(ctx, `UPDATE shelters SET "`+column+`" = ? WHERE id = 'college'`, school.Rows[0][i+1]))
+		value := "?"
+		if column == "occupancy" {
+			value = "recount(?)"
+		}
+		must(r.Exec(ctx, `UPDATE shelters SET "`+column+`" = `+value+` WHERE id = 'college'`, school.Rows[0][i+1]))
 	}
 	r.checkAnswers(calls[at+1:])
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	saveGym = "INSERT OR REPLACE INTO sites (org, id, n) VALUES ('north', 'gym', coalesce((SELECT n FROM sites WHERE id = 'gym'), 0)); " +
-		"UPDATE sites SET n = 0 WHERE id = 'gym' AND n <> 0"
+		"UPDATE sites SET n = recount(0) WHERE id = 'gym' AND n <> 0"
 	stockTheGym = "INSERT INTO stock (org, id, up_org, up) VALUES ('north', 'x', 'north', 'gym')"
 )
 

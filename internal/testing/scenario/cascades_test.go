@@ -97,7 +97,7 @@ func (f *forest) anyWrite() string {
 		return fmt.Sprintf("INSERT INTO %s VALUES (%d, %s, 1)", table, id, up)
 	case n < 11:
 		const replace = "INSERT OR REPLACE INTO %s VALUES (%d, %s, coalesce((SELECT n FROM %[1]s WHERE id = %[2]d), %[4]d))"
-		return fmt.Sprintf(replace+"; UPDATE %[1]s SET n = %[4]d WHERE id = %[2]d AND n <> %[4]d", table, id, up, 100+f.rng.IntN(900))
+		return fmt.Sprintf(replace+"; UPDATE %[1]s SET n = recount(%[4]d) WHERE id = %[2]d AND n <> %[4]d", table, id, up, 100+f.rng.IntN(900))
 	case n < 17:
 		return fmt.Sprintf("UPDATE %s SET up = %s WHERE id = %d", table, up, id)
 	case n < 18:
@@ -109,7 +109,7 @@ func (f *forest) anyWrite() string {
 // write runs a statement on SQLite and, if that changes a row, on some device.
 func (f *forest) write(sql string) bool {
 	before := f.oracle.TotalChanges()
-	if f.oracle.Exec(sql) != nil || f.oracle.TotalChanges() == before {
+	if f.oracle.Exec(strings.ReplaceAll(sql, "recount(", "(")) != nil || f.oracle.TotalChanges() == before {
 		return false
 	}
 	writer := pick(f.rng, f.writers...)

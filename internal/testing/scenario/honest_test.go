@@ -72,6 +72,8 @@ func statementOf(t *schema.Table, c op.Change) (st sandbox.Statement) {
 		name, mark := bind(s.Column, s.Value)
 		if s.Add {
 			mark = name + " + " + mark
+		} else if c.Verb == op.Update && t.Columns[s.Column].Counter {
+			mark = "recount(" + mark + ")"
 		}
 		sets = append(sets, name+" = "+mark)
 	}

@@ -1207,3 +1207,7 @@ A † marks a fix that has had no independent check yet.
 - [wipe-skips-cancelled-group](wipe-skips-cancelled-group.md): `wipe` deleted unsent writes in a group whose grants were all cancelled
 - [wipe-trusts-one-liar](wipe-trusts-one-liar.md): `wipe` deleted the only copy of a write on one member's bare word
 - [woken-device-erases-live-photo](woken-device-erases-live-photo.md): a phone that woke from a sleep erased the last copy of a live row's photo
+- [counter-is-clamped](counter-is-clamped.md): the console's editor saved another number than was typed
+- [counter-only-save](counter-only-save.md): saving a row of only a key and counters erased other devices' additions
+- [replace-by-unique-erases-additions](replace-by-unique-erases-additions.md): a `REPLACE` that found its row by a `UNIQUE` column erased additions
+- [view-save-erases-additions](view-save-erases-additions.md): saving a row through a view erased additions, if the trigger used an upsert, a join or a new insert

@@ -20,6 +20,6 @@ export function useCounting({ table, column, row, begin }: Count) {
   const sum = `${column} + :amount`;
   return {
     add: async (key: Key, by: number) => void await (by < 0 ? set(sum, `${column} > 0`, key, by) : beginAndSet(sum, key, by)),
-    recount: (key: Key, total: number) => beginAndSet(":amount", key, total),
+    recount: (key: Key, total: number) => beginAndSet("recount(:amount)", key, total),
   };
 }

@@ -21,18 +21,25 @@ interface Control {
   /** It is undefined if the control was left alone. */
   edit(): Change | undefined;
   adds?(): boolean;
-  recounts?(): boolean;
 }
 
-type Edit = { name: string; sql: string; value: Cell; isRecount?: boolean };
+type Edit = { name: string; sql: string; value: Cell };
 
 const number = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?$/i;
+
+/** The replica reads a fraction or an exponent as a float, which could round a large whole number to another. */
+function refuseRounding(column: Column, text: string) {
+  if (/[.e]/i.test(text) && Math.abs(Number(text)) > Number.MAX_SAFE_INTEGER) {
+    throw new Error(`${column.name} cannot hold ${text.trim()} exactly. Write a large number in plain digits.`);
+  }
+}
 
 /**
  * typed is the value that was typed in place of old. The replica converts text to the column's type, but
  * a column of any type may convert nothing. There, what spells a number is one, unless it replaces text.
  */
 function typed(column: Column, old: Cell | undefined, text: string): Cell {
+  if (column.type === "INTEGER" || column.type === "COUNTER") refuseRounding(column, text);
   const isNumber = column.type === "ANY" && typeof old !== "string" && number.test(text.trim());
   if (!isNumber) return text;
   const whole = /[.e]/i.test(text) ? undefined : BigInt(text);
@@ -98,9 +105,8 @@ function counterControl(column: Column, old?: Cell): Control {
   return {
     element: h("div.control", how, amount),
     adds: () => how.value === "add",
-    recounts: () => how.value === "set",
-    // The field takes 1e3 too, which a cast straight from text to an integer would read as 1.
-    edit: () => amount.value ? [`${how.value === "add" ? `${quote(column.name)} + ` : ""}CAST(CAST(? AS NUMERIC) AS INTEGER)`, amount.value] : undefined,
+    // The replica converts the text as SQL does, and refuses what is no whole number of 64 bits. A sum that overflows is refused too.
+    edit: () => amount.value ? [how.value === "add" ? `${quote(column.name)} + ?` : "recount(?)", typed(column, old, amount.value)] : undefined,
   };
 }
 
@@ -143,15 +149,12 @@ export function editRow(table: Table, values?: Cell[]) {
   async function save() {
     const edits = controls.flatMap((control, i): Edit | [] => {
       const [sql, value = null] = control.edit() ?? [];
-      return sql ? { name: quote(table.columns[i]!.name), sql, value, isRecount: control.recounts?.() } : [];
+      return sql ? { name: quote(table.columns[i]!.name), sql, value } : [];
     });
     if (!values) return write([insertion(table, edits)]);
     if (edits.length === 0) return close();
     const replaced = table.columns.filter((_, i) => controls[i]!.edit() && !controls[i]!.adds?.()).map(({ name }) => name);
-    // A recount needs a statement of its own. A second statement writes only if the first has found the row unchanged.
-    const parts = [edits.filter((e) => e.isRecount), edits.filter((e) => !e.isRecount)].filter((part) => part.length > 0);
-    const conditions = [seen.unchanged(replaced), { sql: `${where} AND changes() > 0`, params: key }];
-    return write(parts.map((part, i) => update(table, part, conditions[i]!)), replaced);
+    return write([update(table, edits, seen.unchanged(replaced))], replaced);
   }
 
   async function remove() {

@@ -645,12 +645,14 @@ func TestForeignKeyCheckDoesNotPassABrokenKey(t *testing.T) {
 	must(tx.Commit())
 }
 
-func TestARecountFromAQueryOfATriggersRowIsNoAddition(t *testing.T) {
-	Play(t, Found(t, `
+func TestACountFromAQueryOfATriggersRowIsNoAddition(t *testing.T) {
+	db := Found(t, `
 		CREATE TABLE stock (id TEXT PRIMARY KEY, qty COUNTER);
 		CREATE TABLE counts (id TEXT PRIMARY KEY, found INT);
-		CREATE TRIGGER take AFTER INSERT ON counts BEGIN UPDATE stock SET qty = c.total FROM (SELECT new.found AS total) c; END;`), `
+		CREATE TRIGGER take AFTER INSERT ON counts BEGIN UPDATE stock SET qty = c.total FROM (SELECT new.found AS total) c; END;`)
+	Play(t, db, `
 		INSERT INTO stock VALUES ('rice', 100)
-		INSERT INTO counts VALUES ('monday', 40)
-		SELECT qty FROM stock => [[40]]`)
+		INSERT INTO counts VALUES ('monday', 100)
+		SELECT qty FROM stock => [[100]]`)
+	WantCode(t, tidewatch.ErrConstraint, second(db.Exec(t.Context(), `INSERT INTO counts VALUES ('tuesday', 40)`)))
 }

@@ -49,7 +49,7 @@ func testAnOldHubGivesNoUnmarkedAnswerWithoutAGroup(t *testing.T) {
 	statements := []string{
 		`SELECT count(*) FROM tasks`, `SELECT * FROM busy`, `SELECT 1 FROM shelters JOIN tasks USING (id)`,
 		`UPDATE tasks SET shelter = 'hall' WHERE id = 'insulin'`, `DELETE FROM shelters WHERE id NOT IN (SELECT shelter FROM tasks)`,
-		`DELETE FROM tallies`, `UPDATE tallies SET n = 0`,
+		`DELETE FROM tallies`, `UPDATE tallies SET n = recount(0)`,
 		`DELETE FROM shelters WHERE id = 'gym' AND id NOT IN (SELECT id FROM joined)`,
 		`DELETE FROM shelters WHERE id = 'gym' AND id NOT IN natural_joined`, `INSERT INTO chores VALUES ('gym')`,
 	}

@@ -70,7 +70,7 @@ func TestAReplaceCascadesInTheTransactionThatDropsAForeignKey(t *testing.T) {
 			t.Parallel()
 			p := newPair(t, tasksAtShelters, `INSERT INTO shelters VALUES ('gym', NULL), ('hall', NULL)`)
 			p.write(p.founder, history...)
-			p.write(p.founder, `ALTER TABLE t DROP FOREIGN KEY (shelter); REPLACE INTO t VALUES ('sweep', 'barn', 'b', 5); UPDATE t SET hours = 7`)
+			p.write(p.founder, `ALTER TABLE t DROP FOREIGN KEY (shelter); REPLACE INTO t VALUES ('sweep', 'barn', 'b', 5); UPDATE t SET hours = recount(7)`)
 			p.want(`[["barn" "b" 7 0]]`, selectTask)
 		})
 	}

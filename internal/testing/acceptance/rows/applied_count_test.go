@@ -35,7 +35,7 @@ func (p pair) apply(conflicts ...string) {
 }
 
 func TestAnAppliedCountHasOneEffectWhateverBecomesOfTheThief(t *testing.T) {
-	const add, count = `UPDATE t SET n = n + 5`, `UPDATE t SET n = 50`
+	const add, count = `UPDATE t SET n = n + 5`, `UPDATE t SET n = recount(50)`
 	for name, test := range map[string]struct {
 		writes           []string
 		applied, revoked string
@@ -48,7 +48,7 @@ func TestAnAppliedCountHasOneEffectWhateverBecomesOfTheThief(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, thief, conflicts := strandAndRetype(t, test.writes...)
-			p.write(p.founder, `UPDATE t SET n = 100`)
+			p.write(p.founder, `UPDATE t SET n = recount(100)`)
 			p.apply(conflicts...)
 			p.want(test.applied, selectCounts)
 			revocation := p.revoke(thief)
@@ -60,7 +60,7 @@ func TestAnAppliedCountHasOneEffectWhateverBecomesOfTheThief(t *testing.T) {
 }
 
 func TestAnAppliedAdditionIsNotPutOnTopOfACountThatReturnsWithIt(t *testing.T) {
-	p, thief, conflicts := strandAndRetype(t, `UPDATE t SET n = n + 5`, `UPDATE t SET n = 50`)
+	p, thief, conflicts := strandAndRetype(t, `UPDATE t SET n = n + 5`, `UPDATE t SET n = recount(50)`)
 	p.apply(conflicts[0])
 	p.revoke(thief)
 	p.want(`[[50 1000 0]]`, selectCounts)
@@ -69,7 +69,7 @@ func TestAnAppliedAdditionIsNotPutOnTopOfACountThatReturnsWithIt(t *testing.T) {
 func TestAnAppliedAdditionStaysOnTopOfARecountThatArrivesLate(t *testing.T) {
 	p, thief, conflicts := strandAndRetype(t, `UPDATE t SET n = n + 5`)
 	counter := p.enrol()
-	p.write(counter, `UPDATE t SET n = 70`)
+	p.write(counter, `UPDATE t SET n = recount(70)`)
 	p.write(p.founder, `UPDATE t SET note = 'later than the count'`)
 	p.apply(conflicts...)
 	p.revoke(thief)
@@ -80,7 +80,7 @@ func TestAnAppliedAdditionStaysOnTopOfARecountThatArrivesLate(t *testing.T) {
 
 func TestALaterNoteThatAnAppliedCountBeatsStaysListed(t *testing.T) {
 	p, thief, conflicts := strandAndRetype(t, `UPDATE t SET note = 'open', n = n + 5`, `UPDATE t SET note = 'closed'`)
-	p.write(p.founder, `UPDATE t SET n = 100`)
+	p.write(p.founder, `UPDATE t SET n = recount(100)`)
 	p.apply(conflicts[0])
 	p.revoke(thief)
 	p.want(`[["open" 105 1]]`, selectWater)

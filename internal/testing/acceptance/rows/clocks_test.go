@@ -19,7 +19,7 @@ import (
 func (w *floodTown) recountThenAdd(vera *tidewatch.DB) {
 	w.t.Helper()
 	w.exec(w.hq, enterTask)
-	w.exec(w.hq, `UPDATE shelters SET occupancy = 40`)
+	w.exec(w.hq, `UPDATE shelters SET occupancy = recount(40)`)
 	w.exec(vera, countIn, 60)
 	w.carry(vera, w.hq)
 	w.want(`[[100]]`, `SELECT occupancy FROM shelters`)
@@ -55,7 +55,7 @@ func TestAThiefsClockDoesNotOutlastItThroughAnHonestWrite(t *testing.T) {
 			w.carry(w.hq, sam)
 			w.exec(sam, countIn, 1)
 			w.carry(sam, w.hq)
-			w.exec(w.hq, `UPDATE shelters SET occupancy = 7`)
+			w.exec(w.hq, `UPDATE shelters SET occupancy = recount(7)`)
 			w.want(`[[7]]`, `SELECT occupancy FROM shelters`)
 			w.revoke(thief.Key())
 			w.carry(w.hq, vera)
@@ -72,7 +72,7 @@ func TestARevocationPutsHonestWritesBackInTheOrderOfTheirClocks(t *testing.T) {
 	thief.Time = math.MaxInt64 - 1
 	w.send(thief.Next(ledgertest.Report("north", "gym", 0)))
 	stream := newOpenStream(t, w.hq)
-	early := *must(w.hq.Write(t.Context(), TransactionOf(`UPDATE shelters SET occupancy = 40; UPDATE shelters SET note = 'Plenty of room'`))).Op
+	early := *must(w.hq.Write(t.Context(), TransactionOf(`UPDATE shelters SET occupancy = recount(40); UPDATE shelters SET note = 'Plenty of room'`))).Op
 	time.Sleep(2 * time.Millisecond)
 	late := *must(vera.Exec(t.Context(), `UPDATE shelters SET occupancy = occupancy + 60, note = 'Full'`)).Op
 	w.carry(vera, w.hq)
@@ -102,7 +102,7 @@ func TestAWriteBeatsARevivedOneThatItsAuthorHadSeen(t *testing.T) {
 				w.exec(w.hq, enterTask)
 			}
 			mistake := w.revoke(phone.Key())
-			w.exec(w.hq, `UPDATE shelters SET occupancy = 40`)
+			w.exec(w.hq, `UPDATE shelters SET occupancy = recount(40)`)
 			must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: &mistake}))
 			w.want(`[[40]]`, `SELECT occupancy FROM shelters`)
 		})
@@ -120,7 +120,7 @@ func TestAWriteBeatsTheFastWritesThatACutKeeps(t *testing.T) {
 		ops = append(ops, phone.Next(ledgertest.Report("north", "gym", 1)))
 	}
 	w.send(ops...)
-	w.exec(w.hq, `UPDATE shelters SET occupancy = 40`)
+	w.exec(w.hq, `UPDATE shelters SET occupancy = recount(40)`)
 	must(w.hq.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepThrough: []tidewatch.ID{ops[100].Op().ID}}))
 	w.want(`[[40]]`, `SELECT occupancy FROM shelters`)
 }

@@ -60,8 +60,8 @@ func TestAnAdditionIsNeverTakenForARecount(t *testing.T) {
 		{`UPDATE t SET guests = guests + 1`, `[[111]]`},
 		{`UPDATE adding SET guests = guests + 1`, `[[111]]`},
 		{`UPDATE plain SET name = 'Hall'`, `[[110]]`},
-		{`UPDATE plain SET guests = 40`, `[[40]]`},
-		{`DELETE FROM named`, `[[3]]`},
+		{`UPDATE plain SET guests = 40`, refused},
+		{`DELETE FROM named`, refused},
 		{`UPDATE plain SET guests = guests + 1`, refused},
 		{`UPDATE plain SET guests = (SELECT guests + 1 FROM t)`, refused},
 		{`UPDATE doors SET arrived = 1`, refused},
@@ -83,12 +83,20 @@ func TestAnAdditionIsNeverTakenForARecount(t *testing.T) {
 func TestARecountCountsEvenIfItConfirmsTheValue(t *testing.T) {
 	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, quantity COUNTER, name TEXT, unit TEXT, note TEXT)`
 	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40, '', '', '')`, `UPDATE t SET quantity = quantity + 4`, `SELECT quantity FROM t`, []race{
-		{`UPDATE t SET quantity = 41`, `[[41]]`},
-		{`UPDATE t SET quantity = 40`, `[[40]]`},
-		{`UPDATE t SET quantity = 40; UPDATE t SET note = 'counted'`, `[[40]]`},
-		{`INSERT INTO t (id, quantity) VALUES ('cots', 40) ON CONFLICT DO UPDATE SET quantity = excluded.quantity`, `[[40]]`},
+		{`UPDATE t SET quantity = recount(41)`, `[[41]]`},
+		{`UPDATE t SET quantity = recount(40)`, `[[40]]`},
+		{`UPDATE t SET quantity = recount(quantity * 2), note = 'doubled'`, `[[80]]`},
+		{`UPDATE t SET quantity = recount(40); UPDATE t SET note = 'counted'`, `[[40]]`},
+		{`INSERT INTO t (id, quantity) VALUES ('cots', 40) ON CONFLICT DO UPDATE SET quantity = recount(excluded.quantity)`, `[[40]]`},
+		{`UPDATE t SET quantity = recount(40) + 1`, refused},
+		{`UPDATE t SET quantity = recount(40) + recount(1)`, refused},
+		{`UPDATE t SET name = recount(40)`, refused},
+		{`REPLACE INTO t (id, quantity) VALUES ('cots', recount(40))`, refused},
 
 		// These save a row back.
+		{`UPDATE t SET quantity = 40`, `[[44]]`},
+		{`UPDATE t SET quantity = 41`, refused},
+		{`INSERT INTO t (id, quantity) VALUES ('cots', 40) ON CONFLICT DO UPDATE SET quantity = excluded.quantity`, `[[44]]`},
 		{`UPDATE t SET quantity = 40, name = 'Cots', unit = '', note = ''`, `[[44]]`},
 		{`UPDATE t SET quantity = 40, name = 'Cots', unit = ''`, `[[44]]`},
 		{`UPDATE t SET quantity = 40, note = 'counted'`, `[[44]]`},
@@ -102,8 +110,8 @@ func TestAddingNullDoesNotSubtractTheTotal(t *testing.T) {
 	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER, m COUNTER NOT NULL ON CONFLICT REPLACE);
 		CREATE TABLE gifts (amount INTEGER);
 		CREATE TRIGGER total AFTER INSERT ON gifts BEGIN UPDATE t SET n = n + new.amount; END;`
-	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40, 40)`, `UPDATE t SET n = 0, m = 0`, `SELECT n, m FROM t`, []race{
-		{`UPDATE OR REPLACE t SET n = NULL`, `[[0 0]]`},
+	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40, 40)`, `UPDATE t SET n = recount(0), m = recount(0)`, `SELECT n, m FROM t`, []race{
+		{`UPDATE OR REPLACE t SET n = recount(NULL)`, `[[0 0]]`},
 		{`UPDATE OR REPLACE t SET n = n + 1`, `[[1 0]]`},
 		{`UPDATE OR IGNORE t SET n = n + NULL`, `[[0 0]]`},
 		{`INSERT OR IGNORE INTO gifts VALUES (NULL)`, `[[0 0]]`},
@@ -179,13 +187,13 @@ func TestATransactionIsRefusedIfWhatArrivesClashesWithIt(t *testing.T) {
 	}
 	const query = `SELECT note, n, (SELECT count(*) FROM doses) FROM t WHERE id = '7'`
 	for name, test := range map[string]struct{ mine, theirs, want string }{
-		"another cell":            {`UPDATE t SET note = 'mine'`, `UPDATE t SET n = 1`, `[["mine" 1 0]]`},
+		"another cell":            {`UPDATE t SET note = 'mine'`, `UPDATE t SET n = recount(1)`, `[["mine" 1 0]]`},
 		"another row":             {`DELETE FROM t`, `INSERT INTO t (id) VALUES ('8')`, `[]`},
 		"two additions":           {`UPDATE t SET n = n + 1`, `UPDATE t SET n = n + 4`, `[["Ann" 45 0]]`},
-		"a parent's update":       {`INSERT INTO doses VALUES ('insulin', '7')`, `UPDATE t SET n = 1`, `[["Ann" 1 1]]`},
+		"a parent's update":       {`INSERT INTO doses VALUES ('insulin', '7')`, `UPDATE t SET n = recount(1)`, `[["Ann" 1 1]]`},
 		"the same cell":           {`UPDATE t SET note = 'mine' WHERE note = 'Ann'`, `UPDATE t SET note = 'theirs'`, refused},
 		"the same cell, long ago": {`UPDATE t SET note = 'mine'`, `UPDATE t SET note = 'theirs'` + manyWrites, refused},
-		"a recount":               {`UPDATE t SET n = 41`, `UPDATE t SET n = n + 4`, refused},
+		"a recount":               {`UPDATE t SET n = recount(41)`, `UPDATE t SET n = n + 4`, refused},
 		"a row saved back":        {`UPDATE t SET n = 40, note = 'counted'`, `UPDATE t SET n = n + 4`, refused},
 		"a delete":                {`DELETE FROM t`, `UPDATE t SET n = n + 4`, refused},
 		"a deleted row":           {`UPDATE t SET n = n + 1`, `DELETE FROM t`, refused},
@@ -381,15 +389,16 @@ func TestAViewPassesOnWhatItsClientMeansOfACounter(t *testing.T) {
 			INSERT INTO t (id, n) VALUES (new.id, new.n) ON CONFLICT DO UPDATE SET n = excluded.n;
 		END;`
 	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
-		{`UPDATE v SET n = 100`, `[[100]]`},
+		{`UPDATE v SET n = 100`, `[[110]]`},
+		{`UPDATE v SET n = recount(100)`, refused},
 		{`UPDATE v SET n = 100, name = 'Hall'`, `[[110]]`},
-		{`INSERT INTO v (id, n) SELECT id, 40 FROM t`, `[[40]]`},
+		{`INSERT INTO v (id, n) SELECT id, 40 FROM t`, refused},
 		{`INSERT INTO v (id, n) SELECT id, n + 1 FROM t`, refused},
 		{`INSERT INTO v (id, n) VALUES ('gym', (SELECT n FROM v) + 1)`, refused},
 	})
 }
 
-func TestARecountCountsThroughAnyView(t *testing.T) {
+func TestNoViewRecounts(t *testing.T) {
 	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, n COUNTER);
 		CREATE VIEW v AS SELECT * FROM t;
 		CREATE TRIGGER trimming INSTEAD OF UPDATE ON v BEGIN UPDATE t SET name = trim(new.name), n = new.n WHERE id = old.id; END;
@@ -400,9 +409,10 @@ func TestARecountCountsThroughAnyView(t *testing.T) {
 		CREATE VIEW gates AS SELECT * FROM doors;
 		CREATE TRIGGER summing INSTEAD OF UPDATE ON gates BEGIN UPDATE w SET n = old.inside + new.arrived; END;`
 	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
-		{`UPDATE v SET n = 100`, `[[100]]`},
-		{`UPDATE w SET n = 100`, `[[100]]`},
-		{`UPDATE w SET n = 40`, `[[40]]`},
+		{`UPDATE v SET n = 100`, `[[110]]`},
+		{`UPDATE v SET n = recount(100)`, refused},
+		{`UPDATE w SET n = 100`, `[[110]]`},
+		{`UPDATE w SET n = 40`, refused},
 		{`UPDATE w SET name = 'Hall'`, `[[110]]`},
 		{`UPDATE w SET n = 100, name = 'Hall'`, `[[110]]`},
 		{`UPDATE w SET n = n + 1`, refused},
@@ -429,11 +439,12 @@ func TestAnAdditionIsNotTakenForARecountThroughSeveralTriggers(t *testing.T) {
 			INSERT INTO v VALUES (new.id, new.n);
 		END;`
 	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
-		{`INSERT INTO w SELECT id, 40 FROM t`, `[[40]]`},
+		{`INSERT INTO w SELECT id, 40 FROM t`, refused},
 		{`INSERT INTO w SELECT id, n + 1 FROM t`, refused},
 		{`DELETE FROM w`, refused},
 		{`INSERT INTO arrivals VALUES ('gym')`, refused},
-		{`INSERT INTO again VALUES ('gym', 40)`, `[[40]]`},
+		{`INSERT INTO again VALUES ('gym', 40)`, refused},
+		{`INSERT INTO again VALUES ('gym', 100)`, `[[110]]`},
 	})
 }
 
@@ -460,8 +471,9 @@ func TestAnAdditionIsNotTakenForARecountThroughAViewThatHidesTheCounter(t *testi
 		CREATE TABLE guests (id TEXT);
 		CREATE TRIGGER counting AFTER INSERT ON guests BEGIN UPDATE setting SET n = (SELECT count(*) FROM guests); END;`
 	runRaces(t, schema, `INSERT INTO t VALUES ('gym', 'Gym', 100)`, `UPDATE t SET n = n + 10`, `SELECT n FROM t`, []race{
-		{`INSERT INTO inserting VALUES (40)`, `[[40]]`},
-		{`INSERT INTO guests VALUES ('ann')`, `[[1]]`},
+		{`INSERT INTO inserting VALUES (40)`, refused},
+		{`INSERT INTO inserting VALUES (100)`, `[[110]]`},
+		{`INSERT INTO guests VALUES ('ann')`, refused},
 		{`INSERT INTO inserting SELECT n + 1 FROM t`, refused},
 		{`INSERT INTO arrivals VALUES ('gym')`, refused},
 		{`UPDATE t SET name = 'Hall'`, refused},
@@ -472,9 +484,10 @@ func TestAnAnswerSaysThatACounterWasNotRecounted(t *testing.T) {
 	for sql, warns := range map[string]bool{
 		`UPDATE t SET quantity = 40, note = 'counted'`:            true,
 		`REPLACE INTO t VALUES ('cots', 40, 'counted')`:           true,
-		`UPDATE t SET quantity = 41`:                              false,
+		`UPDATE t SET quantity = recount(41)`:                     false,
 		`REPLACE INTO t VALUES ('mats', 41, 'counted')`:           false,
-		`UPDATE t SET quantity = 40`:                              false,
+		`UPDATE t SET quantity = 40`:                              true,
+		`UPDATE t SET quantity = recount(40)`:                     false,
 		`UPDATE t SET quantity = quantity + 0, note = 'the same'`: false,
 		`UPDATE t SET note = 'counted'`:                           false,
 	} {
@@ -497,7 +510,7 @@ func TestARecountCountsAfterItsTransactionHasReplacedTheRow(t *testing.T) {
 		mine, theirs := TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, quantity COUNTER, note TEXT)`, `INSERT INTO t VALUES ('cots', 40, '')`)
 		Play(t, theirs, `UPDATE t SET quantity = quantity + 4`)
 		time.Sleep(2 * time.Millisecond) // so that the clocks tell the writes apart
-		Play(t, mine, "BEGIN\n"+replacement+"\nUPDATE t SET quantity = 40\nCOMMIT")
+		Play(t, mine, "BEGIN\n"+replacement+"\nUPDATE t SET quantity = recount(40)\nCOMMIT")
 		Carry(t, theirs, mine)
 		WantRows(t, `[[40]]`, must(mine.Query(t.Context(), `SELECT quantity FROM t`)))
 	}

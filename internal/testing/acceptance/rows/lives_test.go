@@ -89,7 +89,7 @@ func TestARowThatItsOwnCascadeRemovedIsNoConflict(t *testing.T) {
 		remove + enter,
 		`UPDATE t SET hours = hours + 1; ` + remove + enter,
 		remove + enter + `; INSERT INTO shelters VALUES ('gym', NULL)`,
-		`UPDATE t SET tag = 'b'; REPLACE INTO shelters VALUES ('gym', NULL); INSERT INTO t VALUES ('sweep', 'hall', 'a', 400); UPDATE t SET hours = 5`,
+		`UPDATE t SET tag = 'b'; REPLACE INTO shelters VALUES ('gym', NULL); INSERT INTO t VALUES ('sweep', 'hall', 'a', 400); UPDATE t SET hours = recount(5)`,
 	} {
 		t.Run(sql, func(t *testing.T) {
 			t.Parallel()

@@ -79,7 +79,7 @@ func TestAChildThatStayedOutlastsAConcurrentInsertOfItsParent(t *testing.T) {
 
 // The test does not say what the count should be, only that the history and the change stream agree with it.
 func TestAnInsertUnderAnOldParentIsReportedAsItCounts(t *testing.T) {
-	for _, sql := range []string{`INSERT INTO t VALUES (1, 400)`, `INSERT INTO t VALUES (1, 0); UPDATE t SET n = 400`} {
+	for _, sql := range []string{`INSERT INTO t VALUES (1, 400)`, `INSERT INTO t VALUES (1, 0); UPDATE t SET n = recount(400)`} {
 		t.Run(sql, func(t *testing.T) {
 			p := reopenedOrder(t, "")
 			p.write(p.member, sql)
@@ -119,6 +119,6 @@ func TestANewRowUnderALineThatWasSavedBackInheritsNothing(t *testing.T) {
 	p.write(p.founder, `REPLACE INTO t VALUES (1, 5)`)
 	p.write(p.member, `INSERT INTO t VALUES (1, 400); INSERT INTO pallets VALUES (1, 1, 40); INSERT INTO labels VALUES (1, 1)`)
 	Carry(t, p.member, p.founder)
-	p.write(p.founder, `REPLACE INTO pallets VALUES (1, 1, coalesce((SELECT n FROM pallets), 2)); UPDATE pallets SET n = 2 WHERE n = 40`)
+	p.write(p.founder, `REPLACE INTO pallets VALUES (1, 1, coalesce((SELECT n FROM pallets), 2)); UPDATE pallets SET n = recount(2) WHERE n = 40`)
 	p.want(`[[2 0]]`, `SELECT n, (SELECT count(*) FROM labels) FROM pallets`)
 }

@@ -82,15 +82,15 @@ func TestAnInsertedRowsCounterIsNettedAsAnUpdatedOnesIs(t *testing.T) {
 	runRaces(t, schema, `INSERT INTO t VALUES (1, 'n', 40), (2, 'm', 40)`, `UPDATE t SET q = q + 4`, `SELECT q FROM t WHERE id = 1`, []race{
 		{`REPLACE INTO t VALUES (1, 'x', 40); UPDATE t SET q = q + 5`, `[[49]]`},
 		{`UPDATE t SET q = q + 5; REPLACE INTO t VALUES (1, 'x', 45)`, `[[49]]`},
-		{`UPDATE t SET q = 40; REPLACE INTO t VALUES (1, 'x', 40)`, `[[40]]`},
-		{`REPLACE INTO t VALUES (1, 'x', 40); UPDATE t SET q = 30; UPDATE t SET q = q + 5`, `[[35]]`},
-		{`UPDATE t SET q = q + 5; REPLACE INTO t VALUES (1, 'x', 45); UPDATE t SET q = 50`, `[[50]]`},
+		{`UPDATE t SET q = recount(40); REPLACE INTO t VALUES (1, 'x', 40)`, `[[40]]`},
+		{`REPLACE INTO t VALUES (1, 'x', 40); UPDATE t SET q = recount(30); UPDATE t SET q = q + 5`, `[[35]]`},
+		{`UPDATE t SET q = q + 5; REPLACE INTO t VALUES (1, 'x', 45); UPDATE t SET q = recount(50)`, `[[50]]`},
 		{`REPLACE INTO t VALUES (1, 'x', 30); UPDATE t SET q = q + 5`, refused},
 		{`UPDATE t SET q = q + 5; REPLACE INTO t VALUES (1, 'x', 50)`, refused},
 		{`UPDATE t SET id = 3 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 2`, refused},
 	})
 	runRaces(t, schema, `INSERT INTO t VALUES (2, 'm', 0)`, `INSERT INTO t VALUES (1, 'n', 40)`, `SELECT q FROM t WHERE id = 1`, []race{
-		{`INSERT OR IGNORE INTO t (id) VALUES (1); UPDATE t SET q = 40`, `[[40]]`},
+		{`INSERT OR IGNORE INTO t (id) VALUES (1); UPDATE t SET q = recount(40)`, `[[40]]`},
 		{`INSERT OR IGNORE INTO t (id) VALUES (1); UPDATE t SET q = q + 5`, `[[45]]`},
 		{`INSERT OR IGNORE INTO t (id) VALUES (1); REPLACE INTO t VALUES (1, 'x', 7)`, refused},
 		{`INSERT INTO t VALUES (1, 'n', 5); UPDATE t SET note = 'x', q = 5 WHERE id = 1`, `[[45]]`},

@@ -53,7 +53,7 @@ func TestAWriterHearsThatItWasOverwritten(t *testing.T) {
 		"another column":     {mine: "UPDATE t SET a = 'x'", theirs: "UPDATE t SET b = 'y'"},
 		"another table":      {mine: "UPDATE t SET a = 'x'", theirs: "INSERT INTO other VALUES ('k', 'y')"},
 		"two additions":      {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = n + 2"},
-		"a recount":          {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = 7", told: true},
+		"a recount":          {mine: "UPDATE t SET n = n + 1", theirs: "UPDATE t SET n = recount(7)", told: true},
 		"an earlier delete":  {mine: "UPDATE t SET a = 'x'", theirs: "DELETE FROM t", theirsFirst: true, told: true},
 		"two deletes":        {mine: "DELETE FROM t", theirs: "DELETE FROM t"},
 		"one UNIQUE value":   {mine: "INSERT INTO tools VALUES ('a', 'x')", theirs: "INSERT INTO tools VALUES ('b', 'x')", told: true},

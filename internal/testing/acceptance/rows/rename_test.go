@@ -14,7 +14,7 @@ const counted = `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER)`
 
 func TestARowWithACounterCannotChangeItsKey(t *testing.T) {
 	t.Parallel()
-	const advice = ` => !delete the row, insert it under the new key with 0, and then set n to the count`
+	const advice = ` => !delete the row, insert it under the new key with 0, and then SET n = recount(x)`
 	db := Found(t, `CREATE TABLE shelters (id TEXT PRIMARY KEY);
 		CREATE TABLE t (shelter TEXT REFERENCES shelters ON UPDATE CASCADE, item TEXT, n COUNTER, PRIMARY KEY (shelter, item));
 		CREATE TABLE tasks (id TEXT PRIMARY KEY, shelter TEXT REFERENCES shelters ON UPDATE CASCADE, hours COUNTER);`)
@@ -50,7 +50,7 @@ func TestARowThatItsOwnTransactionMadeMayChangeItsKey(t *testing.T) {
 func renaming(route string, count int) (transactions []string) {
 	for i := 1; i < len(route); i++ {
 		transactions = append(transactions, fmt.Sprintf(
-			`DELETE FROM t WHERE id = '%c'; INSERT INTO t VALUES ('%c', 0); UPDATE t SET n = %d WHERE id = '%[2]c'`, route[i-1], route[i], count))
+			`DELETE FROM t WHERE id = '%c'; INSERT INTO t VALUES ('%c', 0); UPDATE t SET n = recount(%d) WHERE id = '%[2]c'`, route[i-1], route[i], count))
 	}
 	return transactions
 }

@@ -45,7 +45,7 @@ func TestEveryReaderHearsAllThatAReplayTells(t *testing.T) {
 		`INSERT OR IGNORE INTO t (id, shelter, a, n) SELECT ?2, max(id), ?1, 1 FROM shelters`,
 		`INSERT OR IGNORE INTO t (id, shelter, a, n) SELECT ?2, min(id), ?1, 1 FROM shelters`,
 		`UPDATE t SET a = ?1 % 3 WHERE id = ?2`, `UPDATE t SET a = ?1 WHERE id = ?2`, `UPDATE OR IGNORE t SET u = ?1 % 2 WHERE id = ?2`,
-		`UPDATE t SET n = n + ?1 WHERE id = ?2`, `UPDATE t SET n = ?1 WHERE id = ?2`,
+		`UPDATE t SET n = n + ?1 WHERE id = ?2`, `UPDATE t SET n = recount(?1) WHERE id = ?2`,
 		`UPDATE t SET shelter = (SELECT min(id) FROM shelters) WHERE ?1 AND id = ?2`, `DELETE FROM t WHERE ?1 AND id = ?2`,
 	}
 	for seed := range uint64(long.Count(24, 3)) {

@@ -76,7 +76,7 @@ func applyTheFirstOfTwo(t *testing.T, first, second string) (_ pair, thief *tide
 }
 
 func TestAnAppliedRecountWipesNoAdditionThatReturnsWithIt(t *testing.T) {
-	p, thief := applyTheFirstOfTwo(t, `UPDATE t SET n = 50`, `UPDATE t SET n = n + 5`)
+	p, thief := applyTheFirstOfTwo(t, `UPDATE t SET n = recount(50)`, `UPDATE t SET n = n + 5`)
 	must(0, settle(t, p.founder, "stranded", applyTo()))
 	p.want(`[["retyped" 55 0]]`, selectWater)
 	p.revoke(thief)

@@ -206,7 +206,7 @@ func TestACountThatReplacedAThiefsComesBackWithARetypedRow(t *testing.T) {
 	thief := w.enrol("coordinator")
 	w.exec(thief, addWater, 1)
 	w.carry(thief, w.hq)
-	must(w.hq.Write(t.Context(), TransactionOf(`REPLACE INTO supplies VALUES ('north', 'north', 'gym', 'water', 1, ''); UPDATE supplies SET quantity = 40`)))
+	must(w.hq.Write(t.Context(), TransactionOf(`REPLACE INTO supplies VALUES ('north', 'north', 'gym', 'water', 1, ''); UPDATE supplies SET quantity = recount(40)`)))
 	w.carry(w.hq, thief)
 	w.exec(thief, `DELETE FROM supplies`)
 	w.carry(thief, w.hq)

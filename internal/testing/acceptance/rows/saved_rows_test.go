@@ -22,6 +22,15 @@ const wideStock = `CREATE TABLE halls (id TEXT PRIMARY KEY);
 		UPDATE t SET note = new.note WHERE id = old.id;
 		UPDATE t SET n = new.n, m = new.m WHERE id = old.id;
 	END;
+	CREATE VIEW upserting AS SELECT id, note, n FROM t;
+	CREATE TRIGGER upserting_update INSTEAD OF UPDATE ON upserting BEGIN
+		INSERT INTO t (id, n) VALUES (new.id, new.n) ON CONFLICT DO UPDATE SET n = excluded.n;
+	END;
+	CREATE VIEW reentering AS SELECT id, note, n FROM t;
+	CREATE TRIGGER reentering_update INSTEAD OF UPDATE ON reentering BEGIN
+		DELETE FROM t WHERE id = old.id;
+		INSERT INTO t (id, note, n) VALUES (new.id, new.note, new.n);
+	END;
 	CREATE VIEW above AS SELECT * FROM split;
 	CREATE TRIGGER above_update INSTEAD OF UPDATE ON above BEGIN
 		UPDATE split SET note = new.note, n = new.n WHERE id = old.id;
@@ -30,16 +39,20 @@ const wideStock = `CREATE TABLE halls (id TEXT PRIMARY KEY);
 func TestARowThatWasReadBeforeAnAdditionCannotEraseIt(t *testing.T) {
 	const row = ` INTO t VALUES ('cots', 'gym', 'new', NULL, NULL, COUNT, 0)`
 	for name, save := range map[string]string{
-		"every column":     `UPDATE t SET hall = 'gym', note = 'new', donor = NULL, size = NULL, n = COUNT, m = 0`,
-		"one column":       `UPDATE t SET note = 'new', n = COUNT`,
-		"the key":          `UPDATE t SET id = 'cots', n = COUNT`,
-		"a view":           `UPDATE v SET note = 'new', n = COUNT`,
-		"a view that adds": `UPDATE adding SET note = 'new', n = COUNT`,
-		"a split trigger":  `UPDATE split SET note = 'new', n = COUNT`,
-		"two views":        `UPDATE above SET note = 'new', n = COUNT`,
-		"a REPLACE":        `REPLACE` + row,
-		"an upsert":        `INSERT` + row + ` ON CONFLICT DO UPDATE SET note = excluded.note, n = excluded.n`,
-		"with its parent":  `REPLACE INTO halls VALUES ('gym'); INSERT` + row,
+		"every column":          `UPDATE t SET hall = 'gym', note = 'new', donor = NULL, size = NULL, n = COUNT, m = 0`,
+		"one column":            `UPDATE t SET note = 'new', n = COUNT`,
+		"only counters":         `UPDATE t SET n = COUNT, m = 0`,
+		"only a view's counter": `UPDATE adding SET n = COUNT`,
+		"a view's upsert":       `UPDATE upserting SET note = 'new', n = COUNT`,
+		"a view's new insert":   `UPDATE reentering SET note = 'new', n = COUNT`,
+		"the key":               `UPDATE t SET id = 'cots', n = COUNT`,
+		"a view":                `UPDATE v SET note = 'new', n = COUNT`,
+		"a view that adds":      `UPDATE adding SET note = 'new', n = COUNT`,
+		"a split trigger":       `UPDATE split SET note = 'new', n = COUNT`,
+		"two views":             `UPDATE above SET note = 'new', n = COUNT`,
+		"a REPLACE":             `REPLACE` + row,
+		"an upsert":             `INSERT` + row + ` ON CONFLICT DO UPDATE SET note = excluded.note, n = excluded.n`,
+		"with its parent":       `REPLACE INTO halls VALUES ('gym'); INSERT` + row,
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t, wideStock, "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall, n) VALUES ('cots', 'gym', 40)")
@@ -56,33 +69,51 @@ func TestARowThatWasReadBeforeAnAdditionCannotEraseIt(t *testing.T) {
 	}
 }
 
-// An app that saves a row of only a key and counters sends the same statement as one that recounts.
-func TestAStatementThatSetsOnlyCountersIsARecount(t *testing.T) {
-	p := newPair(t, `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER, m COUNTER);`, `INSERT INTO t VALUES ('cots', 40, 1)`)
-	p.write(p.member, `UPDATE t SET n = n + 4`)
-	Carry(t, p.member, p.founder)
-	p.write(p.founder, `UPDATE t SET n = 40, m = 2`)
-	p.want(`[[40 2]]`, `SELECT n, m FROM t`)
+func TestARowWithACountIsNotDisplacedByOneWithAnotherKey(t *testing.T) {
+	const schema = `CREATE TABLE t (id INTEGER PRIMARY KEY, item TEXT UNIQUE, n COUNTER);
+		CREATE VIEW v AS SELECT item, n FROM t;
+		CREATE TRIGGER again INSTEAD OF UPDATE ON v BEGIN DELETE FROM t WHERE item = old.item; INSERT INTO t (item, n) VALUES (new.item, new.n); END;`
+	runRaces(t, schema, `INSERT INTO t VALUES (1, 'water', 40), (2, 'cots', 0)`, `UPDATE t SET n = n + 4 WHERE id = 1`, `SELECT n FROM t WHERE item = 'water'`, []race{
+		{`REPLACE INTO t (item, n) VALUES ('water', 40)`, refused},
+		{`REPLACE INTO t (item) VALUES ('water')`, refused},
+		{`UPDATE OR REPLACE t SET item = 'water' WHERE id = 2`, refused},
+		{`INSERT INTO t VALUES (3, 'soup', 7); UPDATE OR REPLACE t SET id = 1, item = 'water' WHERE id = 3`, refused},
+		{`UPDATE v SET n = 40 WHERE item = 'water'`, refused},
+		{`REPLACE INTO t VALUES (1, 'water', 40)`, `[[44]]`},
+		{`INSERT INTO t (item) VALUES ('soup'); REPLACE INTO t (item, n) VALUES ('soup', 3)`, `[[44]]`},
+	})
 }
 
-func TestAViewStillTakesAdditionsAndRecounts(t *testing.T) {
+func TestAViewThatPassesACountOnSavesNothingBack(t *testing.T) {
+	const fill = "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall, n) VALUES ('cots', 'gym', 40)"
+	runRaces(t, wideStock, fill, `UPDATE t SET n = n + 4`, `SELECT n, (SELECT count(*) FROM tidewatch_conflicts) FROM t`, []race{
+		{`UPDATE v SET note = 'new'`, `[[44 0]]`},
+		{`UPDATE above SET note = 'new'`, `[[44 0]]`},
+		{`UPDATE upserting SET note = 'new'`, `[[44 0]]`},
+		{`UPDATE v SET n = 40`, `[[44 1]]`},
+	})
+}
+
+func TestAViewTakesAdditionsAndNoRecounts(t *testing.T) {
 	const fill = "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall, n) VALUES ('cots', 'gym', 40)"
 	runRaces(t, wideStock, fill, `UPDATE t SET n = n + 4`, `SELECT n, m FROM t`, []race{
 		{`UPDATE adding SET note = 'new', n = n + 1`, `[[45 0]]`},
 		{`UPDATE adding SET note = 'new', arrived = 2`, `[[46 0]]`},
-		{`UPDATE split SET n = 7, m = 8`, `[[7 8]]`},
+		{`UPDATE split SET n = 7, m = 8`, refused},
 		{`UPDATE split SET note = 'new'`, `[[44 0]]`},
-		{`UPDATE above SET n = 7`, `[[7 0]]`},
+		{`UPDATE above SET n = 7`, refused},
 	})
 }
 
 // A count of 40 and a row that is saved back at 40 are one statement. So no app that works can mean a count by that statement.
-func TestOnlyAStatementOfItsOwnCanMeanACount(t *testing.T) {
+func TestOnlyARecountCanMeanACount(t *testing.T) {
 	runRaces(t, notedStock, `INSERT INTO t VALUES ('cots', '', 40)`, `UPDATE t SET n = n + 4`, `SELECT n, (SELECT group_concat(kind) FROM tidewatch_conflicts) FROM t`, []race{
 		{`UPDATE t SET note = 'counted', n = 39`, refused},
 		{`UPDATE t SET note = 'counted', n = 41`, refused},
+		{`UPDATE t SET n = 41`, refused},
+		{`UPDATE t SET n = 40`, `[[44 "saved_back"]]`},
 		{`UPDATE t SET note = 'counted', n = 40`, `[[44 "saved_back"]]`},
-		{`UPDATE t SET note = 'counted'; UPDATE t SET n = 40`, `[[40 NULL]]`},
+		{`UPDATE t SET note = 'counted'; UPDATE t SET n = recount(40)`, `[[40 NULL]]`},
 	})
 }
 
@@ -90,8 +121,8 @@ func TestOnlyAStatementOfItsOwnCanMeanACount(t *testing.T) {
 func TestATotalThatIsTypedInAgainIsStatedByARecount(t *testing.T) {
 	const enter = `INSERT INTO t VALUES ('water', '', 400)`
 	for sql, want := range map[string]string{
-		enter:                            `[["" 800 1]]`,
-		enter + `; UPDATE t SET n = 400`: `[["" 400 0]]`,
+		enter: `[["" 800 1]]`,
+		enter + `; UPDATE t SET n = recount(400)`: `[["" 400 0]]`,
 	} {
 		t.Run(sql, func(t *testing.T) {
 			t.Parallel()

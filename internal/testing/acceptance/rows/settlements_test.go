@@ -45,7 +45,7 @@ func TestADismissalUndoesNoApplication(t *testing.T) {
 func TestASecondSettlementMovesNoWriteBehindThoseThatHadSeenIt(t *testing.T) {
 	p := strandFive(t)
 	must(0, settle(t, p.founder, "stranded", applyTo()))
-	p.write(p.founder, `UPDATE t SET n = 5 WHERE id = 'water'; UPDATE t SET note = 'fresh' WHERE id = 'water'`)
+	p.write(p.founder, `UPDATE t SET n = recount(5) WHERE id = 'water'; UPDATE t SET note = 'fresh' WHERE id = 'water'`)
 	p.deepen()
 	must(0, settle(t, p.member, "stranded", applyTo()))
 	p.want(`[["fresh" 5 0]]`, selectWater)
@@ -119,7 +119,7 @@ func TestACheckThatEveryRowPassesHidesNoRowThatASettlementWrote(t *testing.T) {
 	p = p.upgradedIfAsked()
 	Play(t, p.founder, tighten+` => !t ["new"] (first set its
 		SELECT size, n FROM t => [[7 405]]`)
-	p.write(p.founder, `UPDATE t SET size = 7`, `UPDATE t SET n = 405`, tighten)
+	p.write(p.founder, `UPDATE t SET size = 7`, `UPDATE t SET n = recount(405)`, tighten)
 	must(0, settle(t, p.founder, "stranded", dismissal))
 	p.want(`[[7 405 0]]`, `SELECT size, n, (SELECT count(*) FROM tidewatch_conflicts) FROM t`)
 }
@@ -152,7 +152,7 @@ func TestANewUniqueTakesNoAppliedAmountOut(t *testing.T) {
 	p = p.upgradedIfAsked()
 	Play(t, p.founder, "UPDATE t SET note = NULL\n"+makeNotesUnique+` => !t ["water"] (first recount its`)
 	p.want(`[[NULL 5 0]]`, selectWater)
-	p.write(p.founder, `UPDATE t SET n = 5 WHERE id = 'water'`, makeNotesUnique)
+	p.write(p.founder, `UPDATE t SET n = recount(5) WHERE id = 'water'`, makeNotesUnique)
 	must(0, settle(t, p.founder, "stranded", dismissal))
 	p.want(`[[NULL 5 0]]`, selectWater)
 }

@@ -574,7 +574,7 @@ func TestARevokedThiefsClockOrdersNoLaterWrites(t *testing.T) {
 	for i := range 3 { // The rest of the network goes on writing.
 		w.exec(w.hq, `INSERT INTO tasks (org, id, title, shelter_org, shelter) VALUES ('north', ?, 'Sandbags', 'north', 'gym')`, fmt.Sprint(i))
 	}
-	must(w.hq.Write(t.Context(), TransactionOf(`UPDATE shelters SET occupancy = 40; UPDATE shelters SET note = 'Plenty of room'`)))
+	must(w.hq.Write(t.Context(), TransactionOf(`UPDATE shelters SET occupancy = recount(40); UPDATE shelters SET note = 'Plenty of room'`)))
 	w.exec(vera, `UPDATE shelters SET occupancy = occupancy + 60, note = 'Full'`)
 	w.carry(vera, w.hq)
 	w.want(`[[100 "Full"]]`, `SELECT occupancy, note FROM shelters`)

@@ -166,7 +166,7 @@ const family = `CREATE TABLE spare (unused INT PRIMARY KEY);
 var (
 	randomWrites = []string{
 		`INSERT INTO p (k, n) VALUES (#, #)`, `INSERT INTO c (k, p, n) VALUES (#, #, #)`, `REPLACE INTO p (k, n) SELECT column1, coalesce((SELECT n FROM p WHERE k = column1), #) FROM (VALUES (#))`, `INSERT INTO spare VALUES (#)`,
-		`UPDATE $ SET a = # WHERE k = #`, `UPDATE $ SET n = n + # WHERE k <= #`, `UPDATE $ SET n = # WHERE k = #`, `UPDATE $ SET @ = # WHERE k = #`,
+		`UPDATE $ SET a = # WHERE k = #`, `UPDATE $ SET n = n + # WHERE k <= #`, `UPDATE $ SET n = recount(#) WHERE k = #`, `UPDATE $ SET @ = # WHERE k = #`,
 		`UPDATE $ SET a = #, n = 1 WHERE k = # AND n = 1`, `UPDATE p SET b = # WHERE k = #`, `UPDATE c SET p = # WHERE k = #`, `UPDATE c SET keeper = # WHERE k = #`, `DELETE FROM $ WHERE k = #`,
 	}
 	randomDefinitions = []string{
