@@ -194,6 +194,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [phones-without-a-phone.md](phones-without-a-phone.md): Android without netlink, a paused app's port, and double taps
 - [paying-for-a-briefing.md](paying-for-a-briefing.md): a ticket says how many it can pay for
 - [proofreading.md](proofreading.md): proofreading a schema before it is signed
+- [applying-does-no-more.md](applying-does-no-more.md): to apply a conflict's write is to do what it did, and no more
 - [recounts-say-so.md](recounts-say-so.md): a recount has words of its own, and no trigger makes one
 - [saved-rows.md](saved-rows.md): saving a row never changes a count
 - [reading-files.md](reading-files.md): reading files as people save them

@@ -165,11 +165,17 @@ func (p *proposer) checkStandbys(g authority.Grant) {
 	}
 }
 
+// isBeyondUse reports whether an operation is cancelled, and not only by a policy change. A barred write can be applied, and counts while its grants uphold it.
+func (a *Author) isBeyondUse(p Pos) bool {
+	now := a.desk.Now()
+	return now.Cancelled.Has(p) && !now.IsBarred(p)
+}
+
 // survivingOn is the last operations that some suspensions have left of a chain. An earlier revocation
 // may have chosen among the branches, and that choice stands.
 func (p *proposer) survivingOn(chain oplog.Author, suspensions []suspension) []Pos {
 	a := p.a
-	tips := a.desk.TipsBefore(a.log.Tips(chain), a.desk.Now().Cancelled.Has)
+	tips := a.desk.TipsBefore(a.log.Tips(chain), a.isBeyondUse)
 	for _, s := range suspensions {
 		tips = append(tips, s.spared...)
 		if !a.desk.IsRevoked(s.grant) {
@@ -230,7 +236,7 @@ type grantUse struct {
 func (p *proposer) inHistory(chain oplog.Author) []Pos {
 	a, partition, keepsCut := p.a, p.a.log.PartitionOf(chain), p.moves && p.keep.Live
 	return a.desk.TipsBefore(a.log.Tips(chain), func(at Pos) bool {
-		if keepsCut && !a.desk.Now().Cancelled.Has(at) {
+		if keepsCut && !a.isBeyondUse(at) {
 			return !slices.ContainsFunc(a.desk.Op(at).Uses, a.desk.IsRevoked)
 		}
 		if !keepsCut && !a.desk.Now().Leftover.Has(at) {

@@ -24,7 +24,8 @@ func (w *Write) isAdjustment() bool {
 }
 
 func (f *finder) isRemoved(w *Write) bool {
-	if f.lastRemover != nil && f.lastRemover.hasRemoved(w) {
+	hasRemoved := func(r *remover) bool { return r.hasRemoved(w) && (f.wasCountedBy == nil || f.wasCountedBy(r)) }
+	if f.lastRemover != nil && hasRemoved(f.lastRemover) {
 		return true
 	}
 	if f.above == nil {
@@ -32,7 +33,7 @@ func (f *finder) isRemoved(w *Write) bool {
 	}
 	for _, above := range f.above {
 		for removal := range f.possibleRemovals(above.trail, w) {
-			if f.remover(removal).hasRemoved(w) {
+			if hasRemoved(f.remover(removal)) {
 				f.lastRemover = f.remover(removal)
 				return true
 			}
@@ -90,6 +91,18 @@ func (r *remover) replaces(t *trail) bool {
 
 func (r *remover) hasRemoved(w *Write) bool {
 	return (w.Pos == r.after.own || r.before.isInRow(w)) && !r.after.isInRow(w) && r.reaches(r.trail(w.Own.ID, w.Key))
+}
+
+// hasCounted reports whether the remover's tables had a write of some row applied where a settlement applies it.
+// The view before cannot say, since every application counts there.
+func (r *remover) hasCounted(row *Row, w *Write, s *Settlement) bool {
+	source := r.before.scan.source
+	known := Row{Settlements: slices.DeleteFunc(slices.Clone(row.Settlements), func(other *Settlement) bool { return !r.before.hasOperation(other.Marker.Pos) })}
+	chosen := known.applicationOf(source, w)
+	if chosen == nil || !slices.Equal(chosen.Application.Key, s.Application.Key) || !source.KnewUpheld(r.after.own, w.Pos) {
+		return false
+	}
+	return slices.Equal(s.Application.Key, w.Key) || !r.before.isInRow(w)
 }
 
 func (r *remover) trail(table schema.TableID, key []op.Value) *trail {

@@ -20,6 +20,9 @@ type Effect struct {
 	// Grants would change status, to the one that they have here.
 	Grants             []Grant
 	Cancelled, Revived []Pos // ascending
+	// Abandoned has the barred writes that would lose their grants. Their verdicts stay, but they could no longer be applied,
+	// and any that have been would leave their rows.
+	Abandoned []Pos
 }
 
 // An Outcome is the effect of operations that are staged, with the verdicts on either side of them.
@@ -75,6 +78,7 @@ func (r Reviewer) barriersAmong(bodies []op.Body) (acts []*act, _ error) {
 // effectBetween compares two views.
 func effectBetween(before, after View) (e Effect) {
 	e.Cancelled, e.Revived = bitmap.Diff(before.Cancelled, after.Cancelled)
+	e.Abandoned = slices.Collect(before.Barred().Minus(after.Barred()).Intersect(after.Cancelled).All())
 	e.Revocations = slices.Collect(atMost(limit.Listed, after.ChangedRevocations(before)))
 	e.Grants = slices.Collect(atMost(limit.Listed, after.toggledGrants(&before)))
 	e.Grants = slices.AppendSeq(e.Grants, atMost(limit.Listed, after.ChangedGrants(before)))

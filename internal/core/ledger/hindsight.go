@@ -71,11 +71,16 @@ type FormerVerdicts struct {
 func (f *FormerVerdicts) IsLive(p Pos) bool {
 	isLive, isKnown := f.isLive[p]
 	if !isKnown {
-		o := f.all.view.source.Op(p)
-		isLive = !f.isBarred(p) && !slices.ContainsFunc(o.Uses, func(g authority.GrantID) bool { return !f.upholds(g, o) })
+		isLive = !f.isBarred(p) && f.IsUpheld(p)
 		f.isLive[p] = isLive
 	}
 	return isLive
+}
+
+// IsUpheld reports whether all an operation's grants uphold it. It is then live, unless a policy change bars it.
+func (f *FormerVerdicts) IsUpheld(p Pos) bool {
+	o := f.all.view.source.Op(p)
+	return !slices.ContainsFunc(o.Uses, func(g authority.GrantID) bool { return !f.upholds(g, o) })
 }
 
 func (f *FormerVerdicts) isBarred(p Pos) bool {

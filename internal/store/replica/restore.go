@@ -47,7 +47,7 @@ func (s *settler) restore(ctx context.Context, given map[int]op.Value) error {
 			change.Sets = append(change.Sets, op.Set{Column: number, Value: row[number]})
 		}
 	}
-	return s.stageEdits(nil, &change)
+	return s.stageEdits(nil, &change, nil)
 }
 
 // tryRestoring inserts the hidden row, undoes that, and gives the row as SQL stored it.

@@ -12,8 +12,11 @@ import (
 // These make statements about one row of a table. Values are by column number.
 
 // SelectKey gives the row's primary key as it is stored, or no row.
-func SelectKey(t *schema.Table, key []op.Value) Statement {
-	sql := "SELECT " + joinColumns(t, t.Key, "", ", ") + " FROM " + Quote(t.Name) + " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
+func SelectKey(t *schema.Table, key []op.Value) Statement { return SelectColumns(t, key, t.Key) }
+
+// SelectColumns gives some of the row's values, or no row.
+func SelectColumns(t *schema.Table, key []op.Value, columns []int) Statement {
+	sql := "SELECT " + joinColumns(t, columns, "", ", ") + " FROM " + Quote(t.Name) + " WHERE " + joinColumns(t, t.Key, " = ?", " AND ")
 	return Statement{SQL: sql, Params: key}
 }
 

@@ -167,8 +167,13 @@ func (a *Adjuster) Clear(own *schema.Table, key []op.Value, sets []op.Set) (clea
 // RecountAt gives the change that recounts just behind the write of a conflict about counts, and that write's signed time.
 // It reports false if there is no such place.
 func (a *Adjuster) RecountAt(c conflict.Conflict) (recount op.Change, signedMs int64, hasPlace bool) {
-	t, w := a.fold.tableOf(c.Row.Table), c.Write
+	t := a.fold.tableOf(c.Row.Table)
+	signedMs, anchors, hasPlace := a.Behind(c.Write)
+	return a.update(t, c.Row.Key, a.row(t, c.Row.Key), c.RecountsAtWrite(), anchors...), signedMs, hasPlace
+}
+
+// Behind gives the signed time and the anchors that put a change just behind a write.
+func (a *Adjuster) Behind(w *conflict.Write) (signedMs int64, anchors []op.Anchor, hasPlace bool) {
 	write := merge.Stamp{Time: w.OrderMs, Depth: w.Depth, Pos: w.Pos, Place: w.ID.Place}
-	recount = a.update(t, c.Row.Key, a.row(t, c.Row.Key), c.RecountsAtWrite(), a.behind(write)...)
-	return recount, w.TimeMs + w.Lift, !a.sharesItsTime(write)
+	return w.TimeMs + w.Lift, a.behind(write), !a.sharesItsTime(write)
 }

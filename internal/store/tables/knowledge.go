@@ -28,7 +28,14 @@ func (s *conflictSource) inHindsight() *ledger.Hindsight {
 
 func (s *conflictSource) IsUndisputed(p Pos) bool { return s.inHindsight().IsUndisputed(p) }
 
-func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge {
+func (s *conflictSource) KnownTo(p Pos) conflict.Knowledge { return s.knowledgeOf(p) }
+
+func (s *conflictSource) KnewUpheld(writer, p Pos) bool {
+	k := s.knowledgeOf(writer)
+	return k.holds(p) && k.verdicts.IsUpheld(p)
+}
+
+func (s *conflictSource) knowledgeOf(p Pos) *knowledge {
 	k := &knowledge{source: s, pos: p, own: [1]Pos{p}, partition: s.partitionAt(p), witnesses: map[string][]Pos{}}
 	k.verdicts = s.inHindsight().Under(k.holds)
 	return k

@@ -85,8 +85,18 @@ func (db *database) isSettled(w write) bool {
 	rows := op.RowsOf(settlement.Body)
 	target := db.rows[w.table().ID][spell(rows[1].Key)]
 	return target != nil && !db.isInRow(w) && slices.ContainsFunc(target.writes, func(applied write) bool {
-		return applied.by == settlement && !db.isStranded(target, applied)
+		isRemoved := func(n *node) bool { return db.hasRemoved(n, applied) && db.hasCounted(n, w, applied) }
+		return applied.by == settlement && (!db.isAstray(target, applied) || slices.ContainsFunc(db.live, isRemoved))
 	})
+}
+
+// hasCounted holds if the writer of a removal, whose sight is complete, had a write applied to the row that an application is to.
+func (db *database) hasCounted(n *node, w, applied write) bool {
+	s := db.sightOf(n)
+	known := database{markers: slices.DeleteFunc(slices.Clone(db.markers), func(marker write) bool { return !s.knows[marker.by] })}
+	chosen := known.applicationOf(w)
+	isThere := chosen != nil && slices.Equal(op.RowsOf(chosen.Body)[1].Key, applied.Key)
+	return isThere && s.upholds(w.by) && (slices.Equal(applied.Key, w.Key) || !s.before.isInRow(w))
 }
 
 // isRestorable holds for a key that does not show, and has a life that exists and hides itself,

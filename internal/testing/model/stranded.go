@@ -10,7 +10,12 @@ import (
 
 // isStranded holds for a person's write that is in no row, unless it was removed on purpose or awaits a restore in a hidden row.
 func (db *database) isStranded(r *row, w write) bool {
-	return !r.isInRow(w) && !w.isAdjustment() && !db.isRemoved(w) && !(r.isInHiddenRow(w) && db.awaitsRestore(r, w))
+	return db.isAstray(r, w) && !db.isRemoved(w)
+}
+
+// isAstray is isStranded, whether or not the write was removed.
+func (db *database) isAstray(r *row, w write) bool {
+	return !r.isInRow(w) && !w.isAdjustment() && !(r.isInHiddenRow(w) && db.awaitsRestore(r, w))
 }
 
 func (w write) isAdjustment() bool {
@@ -24,6 +29,7 @@ func (db *database) isRemoved(w write) bool {
 // A sight is what an operation knows, and the tables before and after the operation.
 type sight struct {
 	knows         map[*node]bool
+	upholds       func(*node) bool // it holds that operation, and takes it for live or for barred
 	before, after *database
 }
 
@@ -45,6 +51,9 @@ func (db *database) sightOf(n *node) *sight {
 	j := h.judge(barriersOf(h.nodes), db.verdicts.seen)
 	j.present, j.barriers = db.verdicts, slices.DeleteFunc(j.barriers, func(b *node) bool { return !held[b.ID] })
 	db.sights[n] = &sight{knows: map[*node]bool{}}
+	db.sights[n].upholds = func(other *node) bool {
+		return held[other.ID] && !slices.ContainsFunc(other.Uses, func(g op.GrantRef) bool { return !j.upholds(g, other) })
+	}
 	for id := range held {
 		db.sights[n].knows[h.byID[id]] = j.live(h.byID[id])
 	}

@@ -127,7 +127,7 @@ func (d *delivery) revokeSomeone() {
 // revoke holds a dry run to what the revocation then does. It reports whether that was refused for its key's cancelled work.
 func (d *delivery) revoke(revocation apitype.Revocation) (isRefused bool) {
 	action := replica.Action{Revoke: &revocation}
-	before := d.given.Current()
+	before, wasBarred := d.given.Current(), d.Ledger.View().Barred()
 	effect, err := d.DryRun(time.Time{}, action)
 	if errors.Is(err, schema.ErrConstraint) && strings.Contains(err.Error(), "keep_live") {
 		return true
@@ -146,7 +146,9 @@ func (d *delivery) revoke(revocation apitype.Revocation) (isRefused bool) {
 	check(err)
 	after := d.commitOwn()
 	for id := range after.Cancelled {
-		if before.Live[id] != slices.Contains(effect.CancelledOps, id) {
+		p := d.Log.Find(id)
+		isAbandoned := wasBarred.Has(p) && !d.Ledger.View().Barred().Has(p)
+		if (before.Live[id] || isAbandoned) != slices.Contains(effect.CancelledOps, id) {
 			panic(fmt.Sprintf("the dry run was wrong about cancelling %s", id.Short()))
 		}
 	}
