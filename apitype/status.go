@@ -26,8 +26,8 @@ type Status struct {
 	Waiting   int     `json:"waiting"`   // saved, and not visible yet
 	Orphans   int     `json:"orphans"`   // held in memory, short of a parent
 	Heads     []op.ID `json:"heads"`
-	StateHash op.ID   `json:"state_hash"`
-	// Rebuilding is set while tables are rebuilt after a change of the schema. The state hashes may be provisional until that ends: equal ones still mean equal states, but unequal ones mean nothing.
+	StateHash op.ID   `json:"state_hash,omitzero"`
+	// Rebuilding is set while tables are rebuilt after a change of the schema. The state hashes may be unknown until that ends, and are then left out.
 	Rebuilding bool `json:"rebuilding,omitempty"`
 	// Partitions is the root and then the followed groups, if the database has groups. StateHash covers them all.
 	Partitions []Partition `json:"partitions,omitempty"`
@@ -72,7 +72,7 @@ type Status struct {
 // A Partition is the root, or one group that the replica follows.
 type Partition struct {
 	Group     *string `json:"group" jsonschema_extras:"nullable=true"` // nil for the root
-	StateHash op.ID   `json:"state_hash"`
+	StateHash op.ID   `json:"state_hash,omitzero"`
 	Position  int64   `json:"position"` // its visible operations
 	Synced    bool    `json:"synced"`
 }

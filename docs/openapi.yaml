@@ -1854,7 +1854,7 @@ components:
         position: {type: integer, format: int64, description: its visible operations}
         synced: {type: boolean}
       type: object
-      required: [group, state_hash, position, synced]
+      required: [group, position, synced]
       description: A Partition is the root, or one group that the replica follows.
     Peer:
       properties:
@@ -2176,7 +2176,7 @@ components:
         orphans: {type: integer, format: int64, description: 'held in memory, short of a parent'}
         heads: {items: {$ref: '#/components/schemas/Hex'}, type: array}
         state_hash: {$ref: '#/components/schemas/Hex'}
-        rebuilding: {type: boolean, description: '`rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be provisional until that ends: equal ones still mean equal states, but unequal ones mean nothing.'}
+        rebuilding: {type: boolean, description: '`rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be unknown until that ends, and are then left out.'}
         partitions: {items: {$ref: '#/components/schemas/Partition'}, type: array, description: '`partitions` is the root and then the followed groups, if the database has groups. `state_hash` covers them all.'}
         behind: {type: integer, format: int64, description: '`behind` is about how many operations the peers have that this replica lacks, and `seconds_left` how long they will take at the recent pace, or 0.'}
         seconds_left: {type: number}
@@ -2197,7 +2197,7 @@ components:
         peers: {items: {$ref: '#/components/schemas/Peer'}, type: array}
         forked: {items: {$ref: '#/components/schemas/Hex'}, type: array}
       type: object
-      required: [db, key, acts_as, ready, synced, position, cancelled, waiting, orphans, heads, state_hash, behind, seconds_left, lag_ms, unacknowledged, last_sync_ms, rules, upgrade_needed, allowance, alerts, writers, metered, battery_low, paused, addrs, peers, forked]
+      required: [db, key, acts_as, ready, synced, position, cancelled, waiting, orphans, heads, behind, seconds_left, lag_ms, unacknowledged, last_sync_ms, rules, upgrade_needed, allowance, alerts, writers, metered, battery_low, paused, addrs, peers, forked]
       description: A Status describes a replica.
     StoredValue:
       properties:

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"sort"
-	"strings"
 
 	"tidewatch.example/tidewatch/check/app"
 	"tidewatch.example/tidewatch/check/model"
@@ -261,7 +260,7 @@ func (e *epoch) judgeState(m *model.Model, ev *record.Event) {
 		// The heads are only those of what the replica follows.
 		want = slices.DeleteFunc(want, func(id string) bool { return e.j.isForeign(id, e.replica) })
 		slices.Sort(want)
-		e.hold(record.SameHash, (ev.Name == hash || e.j.standsIn(ev, want)) && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
+		e.hold(record.SameHash, (ev.Name == hash || ev.Name == "" && ev.Detail == record.Rebuilding) && slices.Equal(slices.Sorted(slices.Values(ev.Heads)), want), ev,
 			"at position %d the hash is %.12s and the heads %v, not %.12s and %v", ev.Position, ev.Name, ev.Heads, hash, want)
 		e.hold(record.Revoked, ev.Count == m.Cancelled(), ev, "at position %d it counts %d cancelled operations, not %d", ev.Position, ev.Count, m.Cancelled())
 	case record.Final:
@@ -374,14 +373,4 @@ func (e *epoch) judgeDisk(disk *record.Event) {
 		}
 	}
 	e.hold(record.Acknowledged, missing == nil, disk, "the disk lacks %d writes that it had acknowledged: %v", len(missing), missing)
-}
-
-// standsIn reports whether a status may give its hash in place of the state's. It must say that the tables are being
-// rebuilt, and no status with other heads may have given that hash.
-func (j *judge) standsIn(status *record.Event, heads []string) bool {
-	if status.Detail != record.Rebuilding || strings.Trim(status.Name, "0") == "" {
-		return false
-	}
-	first, _ := j.standIns.LoadOrStore(status.Name, heads)
-	return slices.Equal(first.([]string), heads)
 }

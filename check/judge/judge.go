@@ -96,8 +96,6 @@ func (r *Report) PrintBroken(w io.Writer) {
 const skew = 100_000
 
 type judge struct {
-	standIns sync.Map // the heads for which each hash was given during a rebuild
-
 	*Report
 	world    *app.World
 	records  [][]record.Event

@@ -77,7 +77,7 @@ const Unasked = "unasked"
 // GivenUp is the Name of a Word that follows another, once the replica has confirmed that it has given up its lost work.
 const GivenUp = "given up"
 
-// Rebuilding is the Detail of a Status which says that the tables are being rebuilt. Its hash may then be one of its heads.
+// Rebuilding is the Detail of a Status which says that the tables are being rebuilt. It may then have no hash.
 const Rebuilding = "rebuilding"
 
 // Present is the From of a read that gives "at" alone.

@@ -70,7 +70,7 @@ func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 	}
 	t.Add("rules", fmt.Sprint(s.Rules))
 	t.Add("heads", shorts(s.Heads))
-	if s.Rebuilding {
+	if s.StateHash == (tidewatch.ID{}) {
 		t.Add("state hash", "not known until the tables are rebuilt")
 	} else {
 		t.Add("state hash", s.StateHash.String())
@@ -149,7 +149,11 @@ func (g *globals) printPartitions(partitions []tidewatch.Partition) {
 		if !p.Synced {
 			state = "not synced"
 		}
-		t.Add(name, terminal.Number(p.Position), p.StateHash.Short(), state)
+		hash := p.StateHash.Short()
+		if p.StateHash == (tidewatch.ID{}) {
+			hash = "not known"
+		}
+		t.Add(name, terminal.Number(p.Position), hash, state)
 	}
 	t.Print(g.out, "  ")
 }

@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +102,7 @@ func TestStatementsRunDuringARebuildAsTheyWouldAfterIt(t *testing.T) {
 			},
 			wait: []string{
 				`INSERT INTO site VALUES (5, 'old', 'shape', 9)`, `SELECT * FROM whole`, `SELECT rowid, * FROM site`, `SELECT count(*) FROM item NATURAL JOIN item AS same`,
+				`SELECT id FROM other WHERE EXISTS (SELECT * FROM site WHERE rowid = other.id + 1)`,
 				`INSERT INTO other SELECT * FROM site WHERE id > 1`, `UPDATE site SET name = 'y' WHERE id = 1 RETURNING *`, `DROP VIEW whole`,
 			},
 		},
@@ -185,25 +189,17 @@ func TestCallsThatNeedARebuildWaitForItAndHoldUpNoOther(t *testing.T) {
 	}
 }
 
-func TestStatesThatDifferDuringARebuildHaveDifferentHashes(t *testing.T) {
+func TestAStatusHasTheTrueHashOrNone(t *testing.T) {
 	t.Parallel()
 	h := withRows(t, 1)
 	finish := h.migrateAndHold(`ALTER TABLE site DROP COLUMN spare`)
-	defer finish()
-	seen := map[op.ID]bool{{}: true}
-	for i := range 3 {
-		must(h.answer(h.ctx(), fmt.Sprintf(`INSERT INTO other (id) VALUES (%d)`, i)))
-		s := h.shown.Current()
-		defer s.Release()
-		if !s.LacksHash() {
-			t.Fatal("the hash is known before the rebuild")
-		}
-		for _, hash := range []op.ID{s.Hash(), s.HashOf("")} {
-			if seen[hash] {
-				t.Errorf("after write %d the hash is %v, which is zeros or that of another state", i, hash)
-			}
-			seen[hash] = true
-		}
+	during := must(h.Status())
+	if text := string(must(json.Marshal(during))); !during.Rebuilding || strings.Contains(text, "state_hash") {
+		t.Errorf("during the rebuild the status is %s", text)
+	}
+	finish()
+	if after := must(h.Status()); after.StateHash == (op.ID{}) || !slices.Equal(after.Heads, during.Heads) {
+		t.Errorf("after the rebuild the hash is %v, and the heads have gone from %v to %v", after.StateHash, during.Heads, after.Heads)
 	}
 }
 

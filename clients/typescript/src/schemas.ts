@@ -797,7 +797,7 @@ export interface components {
         Partition: {
             /** null for the root */
             group: string | null;
-            state_hash: components["schemas"]["Hex"];
+            state_hash?: components["schemas"]["Hex"];
             /**
              * Format: int64
              * its visible operations
@@ -1266,8 +1266,8 @@ export interface components {
              */
             orphans: number;
             heads: components["schemas"]["Hex"][];
-            state_hash: components["schemas"]["Hex"];
-            /** `rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be provisional until that ends: equal ones still mean equal states, but unequal ones mean nothing. */
+            state_hash?: components["schemas"]["Hex"];
+            /** `rebuilding` is set while tables are rebuilt after a change of the schema. The state hashes may be unknown until that ends, and are then left out. */
             rebuilding?: boolean;
             /** `partitions` is the root and then the followed groups, if the database has groups. `state_hash` covers them all. */
             partitions?: components["schemas"]["Partition"][];

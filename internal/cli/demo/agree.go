@@ -41,7 +41,7 @@ func wholesAgree(statuses []tidewatch.Status) (bool, error) {
 	sameHash := true
 	for _, s := range statuses {
 		slices.SortFunc(s.Heads, tidewatch.ID.Compare)
-		if !slices.Equal(s.Heads, statuses[0].Heads) {
+		if s.Rebuilding || !slices.Equal(s.Heads, statuses[0].Heads) {
 			return false, nil
 		}
 		sameHash = sameHash && s.StateHash == statuses[0].StateHash

@@ -179,6 +179,7 @@ function tag(hex, digits = 12) {
   swatch.style.background = colour(hex);
   return h("code.tag", { title: hex }, swatch, hex.slice(0, digits));
 }
+var stateTag = (hash, digits) => hash ? tag(hash, digits) : h("span.muted", "rebuilding");
 var tones = { live: "good", cancelled: "bad", revoked: "bad", waiting: "warn", overwritten: "warn" };
 var badge = (text, tone = tones[text]) => h("span", { class: `badge ${tone ?? ""}` }, text);
 var isNumber = (v) => typeof v === "number" || typeof v === "bigint" || v instanceof Real;
@@ -1306,7 +1307,7 @@ function drawPeer(peer, drop) {
 var drawPartition = (p) => h("li.entry", h(
   "span.line.grow",
   p.group === null ? h("em", "the root") : h("bdi", p.group),
-  tag(p.state_hash, 8),
+  stateTag(p.state_hash, 8),
   h("span.muted", plural(p.position, "operation")),
   p.synced ? badge("synced", "good") : badge("not synced", "warn")
 ));
@@ -1324,7 +1325,7 @@ function drawSelf(s) {
     h("div.card.padded", facts(
       ["Key", keyLink(s.key, 64)],
       ["Database", tag(s.db, 64)],
-      ["State hash", tag(s.state_hash, 64)],
+      ["State hash", stateTag(s.state_hash, 64)],
       ["Rules", s.rules],
       ["Allowance", s.allowance && `${bytes(Number(s.allowance.left))} left`],
       ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
@@ -1777,7 +1778,7 @@ function drawSummary() {
   const { status } = replica;
   return status && [
     h("span.wide", h("span.label", "operations"), count(status.position)),
-    h("span", h("span.label", "state"), tag(status.state_hash, 8)),
+    h("span", h("span.label", "state"), stateTag(status.state_hash, 8)),
     condition(status, replica.error)
   ];
 }

@@ -231,8 +231,8 @@ function drawSummary({ devices }) {
   return states > 1 ? badge(`${states} different states`, "warn") : badge(`All ${members.length} members agree`, "good");
 }
 function brief({ status, ...device }) {
-  const { state_hash: hash, position, cancelled } = status;
-  const partitions = status.partitions?.map((p) => ({ group: p.group, hash: p.state_hash })) ?? [{ group: null, hash }];
+  const { state_hash: hash = "unknown", position, cancelled } = status;
+  const partitions = status.partitions?.map((p) => ({ group: p.group, hash: p.state_hash ?? hash })) ?? [{ group: null, hash }];
   const groups = status.partitions?.map((p) => p.group).filter((group) => group !== null);
   return { ...device, hash, position, cancelled, partitions, groups };
 }

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -65,5 +66,33 @@ func TestABranchLeavesLittleForAnyOneSync(t *testing.T) {
 	must(t, s.WriteOut(branch))
 	if most.Load() > 2*limit.BranchSyncBytes {
 		t.Errorf("one sync had %d MB to write", most.Load()>>20)
+	}
+}
+
+func TestNoCheckpointPassesWithPagesThatAFailedSyncHasLost(t *testing.T) {
+	fs := disktest.New()
+	s := open(t, fs)
+	origin := commit(t, s, "%s", fill(1))
+	defer origin.Release()
+	must(t, s.Checkpoint(origin))
+	branch, err := s.Branch(origin)
+	must(t, err)
+	must(t, branch.Exec(`UPDATE t SET v = 7, pad = randomblob(length(pad))`))
+	fs.SetHook(func(c disktest.Call) error {
+		if c.Kind == disktest.Sync {
+			return errors.New("the disk has failed")
+		}
+		return nil
+	})
+	if s.WriteOut(branch) == nil {
+		t.Fatal("the sync has not failed")
+	}
+	fs.SetHook(nil)
+	must(t, s.slots.file.Uncache())
+	s.Adopt(branch)
+	adopted := s.Publish()
+	defer adopted.Release()
+	if err := s.Checkpoint(adopted); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the checkpoint gives %v", err)
 	}
 }

@@ -99,6 +99,8 @@ type slotGroup struct {
 	used       uint64 // they have references
 	written    uint64 // since the last sync began
 	syncing    uint64 // they were written before that, and no sync has succeeded since
+	// sums has the checksums of the slots in written and syncing. It is nil while there are none.
+	sums *[groupSlots]uint32
 }
 
 // groupOf returns a slot's group, and the slot's place there.
@@ -205,10 +207,14 @@ func (s *slots) writeSlot(buf *page) (uint32, error) {
 		s.release(place{slot: slot})
 		return 0, fmt.Errorf("write pages: %w", err)
 	}
+	sum := crc32.Checksum(buf[:], castagnoli)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g, i := s.groupOf(slot)
-	g.written |= 1 << i
+	if g.sums == nil {
+		g.sums = new([groupSlots]uint32)
+	}
+	g.written, g.sums[i] = g.written|1<<i, sum
 	return slot, nil
 }
 
@@ -238,7 +244,11 @@ func (s *slots) sync() error {
 	err := s.file.Sync()
 	s.syncFailed = err != nil
 	if err == nil {
-		s.eachGroup(func(g *slotGroup) { g.syncing = 0 })
+		s.eachGroup(func(g *slotGroup) {
+			if g.syncing = 0; g.written == 0 {
+				g.sums = nil
+			}
+		})
 	}
 	return err
 }
@@ -252,13 +262,14 @@ func (s *slots) eachGroup(visit func(*slotGroup)) {
 }
 
 // rewrite writes again the slots that a failed sync may have lost: see disk.File.
+// The system may have dropped its copy of one since, and the store is then damaged.
 func (s *slots) rewrite() error {
 	var doubtful []place
 	s.mu.Lock()
 	for slot := uint32(firstSlot); int(slot) < firstSlot+groupSlots*len(s.groups); slot++ {
 		if g, i := s.groupOf(slot); (g.written|g.syncing)&(1<<i) != 0 {
 			s.refer(slot)
-			doubtful = append(doubtful, place{slot: slot})
+			doubtful = append(doubtful, place{slot: slot, sum: g.sums[i]})
 		}
 	}
 	s.mu.Unlock()
@@ -267,6 +278,9 @@ func (s *slots) rewrite() error {
 	for _, p := range doubtful {
 		if err := s.readAt(buf[:], p.slot, 0); err != nil {
 			return err
+		}
+		if crc32.Checksum(buf[:], castagnoli) != p.sum {
+			return s.asDamage(p, errors.New("a failed sync has lost it"))
 		}
 		if _, err := s.file.WriteAt(buf[:], int64(p.slot)*Size); err != nil {
 			return err

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/apitype"
@@ -50,30 +47,11 @@ func (s *Snapshot) Heads() []op.ID {
 	return mapped(heads, s.log.ID)
 }
 
-// Hash is the state hash.
-func (s *Snapshot) Hash() op.ID {
-	if s.LacksHash() {
-		return s.hashOfHistory(nil)
-	}
-	return s.state.Hash()
-}
+// Hash is the state hash, or zero while the snapshot LacksHash.
+func (s *Snapshot) Hash() op.ID { return s.state.Hash() }
 
-// HashOf is the state hash of some partitions.
-func (s *Snapshot) HashOf(partitions ...string) op.ID {
-	if s.LacksHash() {
-		return s.hashOfHistory(partitions)
-	}
-	return s.state.HashOf(partitions...)
-}
-
-// hashOfHistory takes the place of a state hash that is not known yet. It covers what the state is
-// computed from, so two that are equal still mean equal states. It equals no true state hash.
-func (s *Snapshot) hashOfHistory(partitions []string) op.ID {
-	heads := mapped(s.heads, s.log.ID)
-	slices.SortFunc(heads, func(a, b op.ID) int { return bytes.Compare(a[:], b[:]) })
-	following := s.view.Following
-	return sha256.Sum256(fmt.Appendf(nil, "tidewatch rebuilding\x00%q %t %q %d %v", partitions, following.Limited, following.Groups, s.view.Len, heads))
-}
+// HashOf is Hash for some partitions.
+func (s *Snapshot) HashOf(partitions ...string) op.ID { return s.state.HashOf(partitions...) }
 
 // Status is that of the saved operation at p.
 func (s *Snapshot) Status(p Pos) apitype.OpStatus {

@@ -46,7 +46,7 @@ func (s *Snapshot) IsRebuilding() bool { return s.state.Unready() != nil }
 // HasClosedTables reports whether that includes all questions about conflicts and the histories of rows.
 func (s *Snapshot) HasClosedTables() bool { return s.state.HasClosedTables() }
 
-// LacksHash reports whether the state hash is unknown until then. Hash and HashOf then give a hash of the history.
+// LacksHash reports whether the state hash is unknown until then. Hash and HashOf then give zeros.
 func (s *Snapshot) LacksHash() bool { return s.state.LacksHash() }
 
 // Follow brings it up to a snapshot that has been shown since it began. The first

@@ -27,8 +27,10 @@ type conn struct {
 	box       *Box // nil in an outline
 	writes    bool // it is one of those that serve scratches
 	isOutline bool
-	feeds     *schema.Catalog // whose full-text indexes it has triggers for, if any
-	moreHeap  int64           // the bytes of memory that it may use for those
+	// isListingTables is set from when an outline runs PRAGMA table_list until it compiles the next statement.
+	isListingTables bool
+	feeds           *schema.Catalog // whose full-text indexes it has triggers for, if any
+	moreHeap        int64           // the bytes of memory that it may use for those
 
 	// These belong to its present user.
 	catalog *schema.Catalog

@@ -107,6 +107,7 @@ func (c *conn) compile(sql string) (*plan, error) {
 		stmt, _, err := c.db.Prepare(sql)
 		return &plan{stmt: stmt}, err
 	}
+	c.isListingTables = false
 	p := &plan{kind: KindOf(sql)}
 	if err := c.screen(sql, p.kind); err != nil {
 		return nil, err

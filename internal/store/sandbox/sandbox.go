@@ -79,7 +79,11 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, table, column, _, 
 	}
 	var err error
 	if c.isOutline {
-		err = authorizeOutline(action, table)
+		// That pragma compiles a query of each view, only to count its columns. The client's own statement has been judged by then.
+		c.isListingTables = c.isListingTables || action == sqlite3.AUTH_PRAGMA && strings.EqualFold(table, "table_list")
+		if !c.isListingTables || action != sqlite3.AUTH_READ {
+			err = authorizeOutline(action, table)
+		}
 	} else {
 		err = c.authorizeAction(action, table, column)
 	}

@@ -62,7 +62,7 @@ func (c *conn) fitToUnready(sql string, kind Kind) (string, error) {
 		return sql, nil
 	case err != nil && !c.mayBeUnreadysFault(err):
 		return sql, nil
-	case kind == Read && len(c.unready.Gaps) > 0:
+	case kind == Read && len(c.unready.Gaps) > 0 && !namesRowID(sql):
 		sql = c.withoutGaps(sql)
 		if isFit, _ = c.isFit(sql); isFit {
 			return sql, nil
@@ -133,6 +133,11 @@ func (c *conn) withColumnList(sql string) string {
 		return sql
 	}
 	return sql[:w.afterTarget] + " (" + quoteAll(t.ExportedColumns(nil)) + ") " + sql[w.afterTarget:]
+}
+
+// namesRowID reports whether a statement has one of the rowid's names. A common table expression has no rowid, and SQLite would take an outer query's for it.
+func namesRowID(sql string) bool {
+	return slices.ContainsFunc(slices.Collect(tokens(sql)), func(t token) bool { return slices.Contains(schema.RowIDNames, strings.ToLower(t.name())) })
 }
 
 // withoutGaps has a query read each table that has gaps through a common table expression of the same name, which has none.

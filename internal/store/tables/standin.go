@@ -47,7 +47,7 @@ func (s *State) Unready() *sandbox.Unready {
 // HasClosedTables reports whether the state cannot answer questions about the merge state.
 func (s *State) HasClosedTables() bool { return s.standIn.refuseIfClosed() != nil }
 
-// LacksHash reports whether the state hash is not known yet. Hash and HashOf then give zeros, which must not be shown.
+// LacksHash reports whether the state hash is not known yet. Hash and HashOf then give zeros, which stand for none.
 func (s *State) LacksHash() bool { return s.standIn != nil && s.standIn.lacksHash }
 
 // needsStandIn reports whether adopting a catalog could take long, and the fold may put that off.

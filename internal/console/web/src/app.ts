@@ -8,7 +8,7 @@ import { conflicts } from "./conflicts.js";
 import { contacts } from "./contacts.js";
 import { decisions } from "./decisions.js";
 import { byID, type Child, field, fill, form, h, painter, problem } from "./dom.js";
-import { badge, count, duration, plural, tag } from "./format.js";
+import { badge, count, duration, plural, stateTag } from "./format.js";
 import { grants } from "./grants.js";
 import { onPoll, pollStatus, replica } from "./live.js";
 import { peers } from "./peers.js";
@@ -63,7 +63,7 @@ function drawSummary() {
   const { status } = replica;
   return status && [
     h("span.wide", h("span.label", "operations"), count(status.position)),
-    h("span", h("span.label", "state"), tag(status.state_hash, 8)),
+    h("span", h("span.label", "state"), stateTag(status.state_hash, 8)),
     condition(status, replica.error),
   ];
 }

@@ -36,6 +36,9 @@ export function tag(hex: string, digits = 12) {
   return h("code.tag", { title: hex }, swatch, hex.slice(0, digits));
 }
 
+/** stateTag is for a state hash, which a replica leaves out while it rebuilds its tables. */
+export const stateTag = (hash: string | undefined, digits: number) => hash ? tag(hash, digits) : h("span.muted", "rebuilding");
+
 const tones: Record<string, string> = { live: "good", cancelled: "bad", revoked: "bad", waiting: "warn", overwritten: "warn" };
 
 export const badge = (text: string, tone = tones[text]) => h("span", { class: `badge ${tone ?? ""}` }, text);

@@ -139,8 +139,8 @@ function drawSummary({ devices }: Network) {
 
 /** brief keeps only what is drawn of a device, so that traffic alone redraws nothing. */
 function brief({ status, ...device }: DeviceView) {
-  const { state_hash: hash, position, cancelled } = status;
-  const partitions = status.partitions?.map((p) => ({ group: p.group, hash: p.state_hash })) ?? [{ group: null, hash }];
+  const { state_hash: hash = "unknown", position, cancelled } = status;
+  const partitions = status.partitions?.map((p) => ({ group: p.group, hash: p.state_hash ?? hash })) ?? [{ group: null, hash }];
   const groups = status.partitions?.map((p) => p.group).filter((group) => group !== null);
   return { ...device, hash, position, cancelled, partitions, groups };
 }

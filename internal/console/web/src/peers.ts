@@ -3,7 +3,7 @@
 import { history } from "./charts.js";
 import { db } from "./client.js";
 import { empty, facts, field, fill, form, h, painter, problem } from "./dom.js";
-import { badge, bytes, count, joined, plural, tag } from "./format.js";
+import { badge, bytes, count, joined, plural, stateTag, tag } from "./format.js";
 import { keyLink } from "./history.js";
 import { onPoll, replica } from "./live.js";
 import type { Peer, Status } from "./tidewatch.js";
@@ -52,7 +52,7 @@ function drawPeer(peer: MeteredPeer, drop: (key: string) => unknown) {
 }
 
 const drawPartition = (p: Partition) => h("li.entry", h("span.line.grow",
-  p.group === null ? h("em", "the root") : h("bdi", p.group), tag(p.state_hash, 8), h("span.muted", plural(p.position, "operation")),
+  p.group === null ? h("em", "the root") : h("bdi", p.group), stateTag(p.state_hash, 8), h("span.muted", plural(p.position, "operation")),
   p.synced ? badge("synced", "good") : badge("not synced", "warn")));
 
 const drawPartitions = (all?: Partition[]) => all && [h("h2", "Groups that it follows"), h("ul.card.list.groups", all.map(drawPartition))];
@@ -63,7 +63,7 @@ function drawSelf(s: Status) {
     h("div.figures", figure(s.position, "operations"), figure(s.cancelled, "cancelled"),
       figure(s.behind, "still to fetch"), figure(s.unacknowledged, "saved only here")),
     h("div.card.padded", facts(
-      ["Key", keyLink(s.key, 64)], ["Database", tag(s.db, 64)], ["State hash", tag(s.state_hash, 64)],
+      ["Key", keyLink(s.key, 64)], ["Database", tag(s.db, 64)], ["State hash", stateTag(s.state_hash, 64)],
       ["Rules", s.rules], ["Allowance", s.allowance && `${bytes(Number(s.allowance.left))} left`],
       ["Listens on", joined(s.addrs.map((addr) => h("code", addr)))],
       ["Forked keys", s.forked.length && h("span.line", s.forked.slice(0, 100).map((key) => keyLink(key)))])),

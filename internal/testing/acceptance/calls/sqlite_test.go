@@ -604,6 +604,17 @@ func TestChangesInATriggerCountsItsWriteToAView(t *testing.T) {
 	WantRows(t, `[["a" 1]]`, must(db.Query(t.Context(), `SELECT * FROM totals`)))
 }
 
+func TestTheFirstListOfTablesMayHaveAView(t *testing.T) {
+	t.Parallel()
+	for _, query := range []string{`SELECT * FROM pragma_table_list`, `PRAGMA table_list`} {
+		db := Found(t, `CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER); CREATE VIEW v AS SELECT * FROM t`)
+		if rows := fmt.Sprint(must(db.Query(t.Context(), query)).Rows); !strings.Contains(rows, `"v" "view" 2`) {
+			t.Errorf("%s gives %s", query, rows)
+		}
+		WantCode(t, tidewatch.ErrForbidden, second(db.Query(t.Context(), `SELECT * FROM pragma_table_list, v`)))
+	}
+}
+
 func TestAStatementAfterAPragmaIsRefusedAndNotDropped(t *testing.T) {
 	t.Parallel()
 	db, _ := TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY)`, `INSERT INTO t VALUES ('k')`)
