@@ -13,3 +13,5 @@
 **Test.** `TestAnAppliedRecountKeepsLaterAdditions`, and the search `TestApplyingBarredWritesInAnyOrderGivesTheRowsOfNoBar`.
 
 **Cost.** A barred value no longer beats a later edit of the same cell. To override that edit, give the value again.
+
+The case that first showed the bug recounted with a plain value, which is now refused. With `recount()` in its place, that case gives the right result.

@@ -13,3 +13,5 @@
 **Test.** `TestAnAppliedWriteIsListedAgainUnlessItsRemoverShowedIt`. The second implementation has the same rule, and the searches of crowded histories compare the two.
 
 **Cost.** None. A write that was lost in this way is listed after the upgrade.
+
+The case that first showed the bug recounted with a plain value, which is now refused. With `recount()` in its place, that case gives the right result.
