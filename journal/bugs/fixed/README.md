@@ -1211,3 +1211,14 @@ A † marks a fix that has had no independent check yet.
 - [counter-only-save](counter-only-save.md): saving a row of only a key and counters erased other devices' additions
 - [replace-by-unique-erases-additions](replace-by-unique-erases-additions.md): a `REPLACE` that found its row by a `UNIQUE` column erased additions
 - [view-save-erases-additions](view-save-erases-additions.md): saving a row through a view erased additions, if the trigger used an upsert, a join or a new insert
+- [applied-barred-recount-erases-later-additions](applied-barred-recount-erases-later-additions.md): applying a barred recount erased every later addition
+- [applied-barred-rename-deletes-children](applied-barred-rename-deletes-children.md): applying a barred change of key, in the order of the list, deleted the row's children
+- [applied-insert-runs-trigger-twice](applied-insert-runs-trigger-twice.md): applying a barred or stranded insert ran its trigger a second time
+- [barred-conflict-cannot-be-dismissed](barred-conflict-cannot-be-dismissed.md): nobody could settle a write that a new `WITH CHECK` had barred
+- [failed-sync-rewrites-old-pages](failed-sync-rewrites-old-pages.md): after a failed fsync, a checkpoint of the tables could pass with old bytes in its pages
+- [hash-while-rebuilding](hash-while-rebuilding.md): during a rebuild, two replicas with the same operations gave different state hashes
+- [recut-undoes-applied-barred-write](recut-undoes-applied-barred-write.md): `recut --keep-live` took an applied barred write out of its row, and said that nothing was cancelled
+- [rowid-misread-during-rebuild](rowid-misread-during-rebuild.md): during a rebuild after `DROP COLUMN`, a subquery's `rowid` was taken for the outer query's
+- [slow-settler](slow-settler.md): a correction on a device with a slow clock lost to another settler's copy of the write
+- [table-list-refused-with-a-view](table-list-refused-with-a-view.md): the first `pragma_table_list` was refused if the schema had a view
+- [withdrawal-loses-applied-write](withdrawal-loses-applied-write.md): after a withdrawal, an applied write whose row had been removed was in no row and no conflict
