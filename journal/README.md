@@ -168,6 +168,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [smaller-node.md](smaller-node.md): the node's jobs go to types that own them
 - [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
 - [what-a-list-owes.md](what-a-list-owes.md): how a replica remembers a backlog whose link has broken
+- [synced-is-a-lease.md](synced-is-a-lease.md): `synced` expires by the clock, and a doubt holds only while its source may read
 - [one-meaning-of-synced.md](one-meaning-of-synced.md): one set of what is missing, and when a replica says that it is synced
 - [the-session-token.md](the-session-token.md): how a client's memory finds out a disk that has gone back
 - [proved-readers.md](proved-readers.md): the owner names an export's reader, and the read-only token has no role

@@ -231,11 +231,10 @@ func (f *Floor) NarrowingOfPart() []string {
 func (f *Floor) State(partition string, heads []op.ID, canSave bool) Part {
 	r := f.rowOf(partition)
 	follows := (f.following.Has(partition) || f.following.IsHub) && f.following.IsGranted && canSave
-	stated := lacked
+	lacks := f.missing(r, lacked)
 	if r.isWhole() {
-		stated = doubted
+		lacks = f.statedDoubts(r)
 	}
 	wasFilled := !r.isWhole() && r.wasFilled() && !r.misses(lacked)
-	lacks := slices.DeleteFunc(f.missing(r, stated), IsShort)
 	return Part{Partition: partition, Follows: follows, IsWhole: r.isWhole(), WasFilled: wasFilled, Heads: heads, Lacks: lacks}
 }

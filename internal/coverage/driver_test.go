@@ -38,6 +38,10 @@ func (r *running) IsRevoked(k op.Key) bool { return r.world.isRevoked(r.device.l
 func (r *running) IsOpened(string) bool   { return true } // A device follows only groups of which it knows.
 func (r *running) IsMember(k op.Key) bool { return !r.IsRevoked(k) }
 
+func (r *running) MayRead(k op.Key, partition string) bool {
+	return k != op.Key{} && r.IsMember(k) && granted[deviceOf(k)].has(numberOf(partition))
+}
+
 func (r *running) IsSuperior(k op.Key, _ string) bool {
 	return !r.IsRevoked(k) && r.world.outranks(deviceOf(k), r.device.id)
 }

@@ -161,7 +161,11 @@ func readRow(r *codec.Reader) *row {
 	for range r.Count(math.MaxInt32, 3, "the number of claims") {
 		o := origin{kind: kind(r.AtMost(uint64(relayed), "a kind")), isOwn: r.AtMost(1, "the mark of own writes") == 1}
 		r.Fill(o.source[:])
-		read.add(o, readIDs(r, math.MaxInt32)...)
+		ids := readIDs(r, math.MaxInt32)
+		if o.kind&doubts != 0 { // Earlier builds made a doubt of the source's key, where they had no room for a name.
+			ids = slices.DeleteFunc(ids, func(id op.ID) bool { return id == op.ID(o.source) && id != Unnamed })
+		}
+		read.add(o, ids...)
 	}
 	return read
 }

@@ -13,7 +13,7 @@ const Root = ""
 
 // A Log is what a floor needs to know of its replica. Every answer is as of the last save.
 type Log interface {
-	// Has reports whether an operation is saved. For a short id it also reports true if the author has been revoked, and all that the cut keeps is saved.
+	// Has reports whether an operation is saved. For a short id it also reports true if the author has lost its grant there, and all that the cut keeps is saved.
 	Has(id op.ID) bool
 	// Holds reports whether any operation of a partition is saved.
 	Holds(partition string) bool
@@ -23,6 +23,8 @@ type Log interface {
 	IsRevoked(k op.Key) bool
 	// IsMember reports whether a key has a live grant.
 	IsMember(k op.Key) bool
+	// MayRead reports whether a key has a live grant that covers a partition.
+	MayRead(k op.Key, partition string) bool
 	// IsSuperior reports whether a key could alone revoke all this device's grants in a partition.
 	IsSuperior(k op.Key, partition string) bool
 	// Readers yields the other members that may read a partition, and Unlisted if the log may not show them all.
@@ -88,6 +90,8 @@ type Floor struct {
 	cancelled map[op.ID]bool
 	// consulted has the members that have been asked, keepers or not, since the folder was last found to be old or damaged.
 	consulted map[op.Key]bool
+	// behind is what SetBehind was last told.
+	behind []op.Key
 	// isOnlyCalled is what SetOnlyCalled was last told.
 	isOnlyCalled bool
 	// isAccepted is set once the owner has accepted an old disk in this run.
@@ -194,10 +198,10 @@ func (f *Floor) NoteAllGroupsKnown() {
 	f.revision++
 }
 
-// NoteVerdictsChanged has the floor listen again to word of operations that were cancelled, and forget the doubts of revoked keys.
+// NoteVerdictsChanged has the floor listen again to word of operations that were cancelled, and forget the word of keys that may no longer read.
 func (f *Floor) NoteVerdictsChanged() {
 	clear(f.cancelled)
-	f.dropDoubtsOfFormerMembers()
+	f.dropStaleWords()
 }
 
 // MarkCopied takes in that the folder was copied or restored.
@@ -284,6 +288,7 @@ func (f *Floor) Open() {
 		f.isAllOpen = true
 		f.setInquiries(asked) // A log that was only cut knows that it has all back.
 	}
+	f.dropStaleWords()
 	f.revision++
 }
 
@@ -299,6 +304,7 @@ func (f *Floor) Accept() {
 	f.setInquiries(asked)
 	clear(f.open)
 	f.isAllOpen, f.isAccepted, f.waivedBefore = true, true, f.generation
+	f.dropStaleWords()
 	f.revision++
 }
 

@@ -28,7 +28,7 @@ const (
 	proved
 	// hearsay is what sources have said that they lack, and what they named before their latest statement.
 	hearsay
-	// relayed is what a whole source has in doubt. It is passed on no further, so no ring of replicas can keep it alive.
+	// relayed is what a whole source is behind on. It is passed on no further, so no ring of replicas can keep it alive.
 	relayed
 
 	had     = cut | dropped
@@ -150,6 +150,19 @@ func (r *row) remove(kinds kind, id op.ID) (origins []origin) {
 	}
 	r.dropEmptyClaims()
 	return origins
+}
+
+// removeIf takes the ids that meet a condition out of one origin's claim, and reports whether there were any.
+func (r *row) removeIf(o origin, meets func(op.ID) bool) (changed bool) {
+	for i := range r.claims {
+		if c := &r.claims[i]; c.origin == o {
+			before := len(c.ids)
+			c.ids = slices.DeleteFunc(c.ids, meets)
+			changed = len(c.ids) < before
+		}
+	}
+	r.dropEmptyClaims()
+	return changed
 }
 
 func (r *row) dropEmptyClaims() {

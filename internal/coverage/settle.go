@@ -18,13 +18,17 @@ func (f *Floor) Settle(source op.Key, p Part) {
 		return
 	}
 	r := f.editRow(p.Partition)
+	wasWhole := r.isWhole()
 	f.noteChange(r.isOld || r.fill != filled)
 	r.fill, r.isOld, r.isSkipped, r.isStalled, r.levelWith = filled, false, false, false, nil
 	for _, c := range r.take(ofKind(told)) {
 		f.revision++
 		if c.source != source {
-			f.addDoubts(p.Partition, doubted, c.source, f.absent(c.ids))
+			f.addDoubts(p.Partition, doubted, c.source, f.absent(c.ids), f.countEntries(doubts))
 		}
+	}
+	if p.Partition == Root && !wasWhole {
+		f.dropStaleWords()
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A list names an operation by its chain and its place there, and not by its id. A short id holds such a name, and only the Log can read it.
-// It serves as a doubt like any id, but it is neither sought nor stated, since the name means something only between two peers.
+// It serves as a doubt like any id, but it is not sought, since a search goes by ids.
 
 // ShortBytes is how much of a short id is the name. The bytes before those are zero, which no operation's id has.
 const ShortBytes = 16
@@ -36,12 +36,12 @@ func splitShort(ids []op.ID) (short, full []op.ID) {
 }
 
 // hearShort makes doubts of some short ids, the latest first. The source keeps at most so many, and its earlier ones
-// give way, since a list's later operations descend from those. It returns how many entries the floor has gained.
+// give way, since a list's later operations descend from those. It returns how many doubts the floor has gained.
 func (f *Floor) hearShort(partition string, source op.Key, ids []op.ID, most, entries int) int {
 	o := origin{kind: doubted, source: source}
 	earlier, _ := splitShort(f.rowOf(partition).entriesOf(o))
 	ids = slices.DeleteFunc(ids, f.IsGivenUp)
-	if len(ids) == 0 || len(earlier) == 0 && entries >= mostDoubts || !f.log.IsMember(source) {
+	if len(ids) == 0 || len(earlier) == 0 && !f.mayDoubt(partition, source, entries) {
 		return 0
 	}
 	if entries >= mostNamedDoubts {

@@ -6,7 +6,8 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// These bound what sources can make a floor hold. A source that finds no room leaves only Unnamed.
+// These bound what sources can make a floor hold, beside doubts and the rows of groups that are open.
+// A source that finds no room leaves only Unnamed.
 // Superiors have a room of their own, so that no liar can crowd out a firm entry.
 const (
 	mostRows            = 2 * MaxParts
@@ -50,30 +51,26 @@ func (f *Floor) Hear(source op.Key, parts []Part) {
 
 // note makes entries of what some parts name and the log lacks, in the partitions that listen.
 func (f *Floor) note(source op.Key, parts []Part, listens func(partition string) bool) {
-	count := f.countEntries()
+	count, doubtCount := f.countEntries(lacked), f.countEntries(doubts)
 	for _, p := range parts {
 		if p.IsWhole && !listens(p.Partition) {
 			continue
 		}
 		lacks := slices.DeleteFunc(f.absent(p.Lacks), func(id op.ID) bool { return f.cancelled[id] || f.IsGivenUp(id) })
 		if !listens(p.Partition) {
-			count += f.hearDoubts(p.Partition, doubted, source, lacks, count)
+			doubtCount = f.addDoubts(p.Partition, doubted, source, lacks, doubtCount)
 			continue
 		}
 		heads := f.absent(p.Heads)
 		if len(heads)+len(lacks) == 0 {
 			continue
 		}
-		if f.rows[p.Partition] == nil && len(f.rows) >= mostRows {
-			f.noteChange(f.other.add(origin{kind: hearsay}, Unnamed))
+		if f.rows[p.Partition] == nil && len(f.rows) >= mostRows && !f.log.IsOpened(p.Partition) {
+			f.NoteUnfinished(Root) // The group may be invented. If it is not, a whole follower of the root tells of it again.
 			continue
 		}
-		room := mostEntries
-		if f.log.IsSuperior(source, p.Partition) {
-			room = mostSuperiorEntries
-		}
 		teller := source
-		switch isTooLong := count+len(heads)+len(lacks) > room; {
+		switch isTooLong := count+len(heads)+len(lacks) > f.roomFor(source, p.Partition); {
 		case p.IsWhole:
 			if isTooLong || slices.Contains(lacks, Unnamed) { // The statement was cut short.
 				f.NoteUnfinished(p.Partition)
@@ -81,7 +78,7 @@ func (f *Floor) note(source op.Key, parts []Part, listens func(partition string)
 			if isTooLong {
 				heads = nil
 			}
-			count += f.hearDoubts(p.Partition, relayed, source, slices.DeleteFunc(lacks, func(id op.ID) bool { return id == Unnamed }), count)
+			doubtCount = f.addDoubts(p.Partition, relayed, source, lacks, doubtCount)
 			lacks = nil
 		case isTooLong:
 			heads, lacks, teller = nil, []op.ID{Unnamed}, op.Key{}
@@ -93,10 +90,19 @@ func (f *Floor) note(source op.Key, parts []Part, listens func(partition string)
 	}
 }
 
-func (f *Floor) countEntries() (count int) {
+func (f *Floor) roomFor(source op.Key, partition string) int {
+	if f.log.IsSuperior(source, partition) {
+		return mostSuperiorEntries
+	}
+	return mostEntries
+}
+
+func (f *Floor) countEntries(kinds kind) (count int) {
 	for _, r := range f.rows {
 		for _, c := range r.claims {
-			count += len(c.ids)
+			if c.kind&kinds != 0 {
+				count += len(c.ids)
+			}
 		}
 	}
 	return count
@@ -179,7 +185,7 @@ func (f *Floor) missing(r *row, kinds kind) (ids []op.ID) {
 }
 
 // NoteCancelled takes in that an operation which a source has named is cancelled here. The replica saves
-// no such operation on another's word, but its ancestors may be live, so its parents take its place.
+// no such operation on another's word, but its ancestors may be live, so its parents take its place, within the bounds.
 // It reports whether the operation was an entry.
 func (f *Floor) NoteCancelled(partition string, id op.ID, parents []op.ID) bool {
 	r := f.rows[partition]
@@ -187,8 +193,18 @@ func (f *Floor) NoteCancelled(partition string, id op.ID, parents []op.ID) bool 
 		return false
 	}
 	origins := r.remove(named|hearsay|doubts, id)
+	if len(f.cancelled) >= mostEntries {
+		clear(f.cancelled)
+	}
 	for _, o := range origins {
-		r.add(o, f.absent(parents)...)
+		switch lacking := slices.DeleteFunc(f.absent(parents), IsShort); {
+		case o.kind&doubts != 0:
+			f.addDoubts(partition, o.kind, o.source, lacking, f.countEntries(doubts))
+		case f.countEntries(lacked)+len(lacking) > f.roomFor(o.source, partition):
+			r.add(o, Unnamed)
+		default:
+			r.add(o, lacking...)
+		}
 		f.cancelled[id] = true
 		f.revision++
 	}

@@ -29,7 +29,7 @@ type Part struct {
 	// WasFilled is set if the sender is not whole only because it has been restored, or has left the partition out, since it was filled.
 	WasFilled bool
 	Heads     []op.ID // those of the sender's saved operations, the latest last
-	Lacks     []op.ID // the sender's missing entries, or its doubts if it is whole
+	Lacks     []op.ID // the sender's missing entries, or if it is whole the doubts that it is behind on
 }
 
 // Part returns what the statement says of a partition, which is the zero Part if it says nothing.

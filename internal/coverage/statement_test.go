@@ -14,17 +14,22 @@ import (
 )
 
 // aLog has some operations, and one superior.
-type aLog struct{ has map[op.ID]bool }
+type aLog struct {
+	has map[op.ID]bool
+	// barred has the keys that may read nothing.
+	barred map[op.Key]bool
+}
 
 var superior, equal = op.Key{1}, op.Key{2}
 
-func (l aLog) Has(id op.ID) bool                { return l.has[id] }
-func (aLog) Holds(string) bool                  { return true }
-func (aLog) IsRevoked(op.Key) bool              { return false }
-func (aLog) IsOpened(string) bool               { return true }
-func (aLog) IsMember(op.Key) bool               { return true }
-func (aLog) Readers(string) iter.Seq[op.Key]    { return slices.Values([]op.Key{superior, equal}) }
-func (aLog) IsSuperior(k op.Key, _ string) bool { return k == superior }
+func (l aLog) Has(id op.ID) bool                       { return l.has[id] }
+func (aLog) Holds(string) bool                         { return true }
+func (aLog) IsRevoked(op.Key) bool                     { return false }
+func (aLog) IsOpened(string) bool                      { return true }
+func (aLog) IsMember(op.Key) bool                      { return true }
+func (l aLog) MayRead(k op.Key, partition string) bool { return !l.barred[k] }
+func (aLog) Readers(string) iter.Seq[op.Key]           { return slices.Values([]op.Key{superior, equal}) }
+func (aLog) IsSuperior(k op.Key, _ string) bool        { return k == superior }
 
 func manyIDs(seed byte, count int) (ids []op.ID) {
 	for i := range count {
@@ -52,7 +57,7 @@ func TestAStatementThatIsCutShortFitsAFrameAndSaysSo(t *testing.T) {
 }
 
 func TestALiarFillsLittleOfAFloorAndCrowdsOutNoSuperior(t *testing.T) {
-	log := aLog{map[op.ID]bool{}}
+	log := aLog{has: map[op.ID]bool{}}
 	f := coverage.New(log)
 	following := coverage.Following{IsGranted: true}
 	f.Refresh(following)

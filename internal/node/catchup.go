@@ -267,6 +267,7 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	c.hearBacklogs(c.arrears.review(now, peers))
 	c.unsaved.review(c.arrears.delivering, n.history.Len(), n.history.Saved())
 	c.voidTicketsIfOld()
+	k.SetBehind(c.membersAhead())
 	unreached := c.callRoll(peers)
 	due := roll.review(now, peers, unreached, k.following.Groups)
 	c.noteAsked(peers)
@@ -301,6 +302,22 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	return next, earlier(earlier(again, deliveringUntil), due)
 }
 
+// membersAhead is the sources of doubts that the replica is really behind, ascending: those that are delivering, and the hubs.
+func (c *catchUp) membersAhead() (members []op.Key) {
+	for _, doubt := range c.floor.Doubts() {
+		if doubt.Cause == coverage.Doubted && (c.unsaved.has(doubt.Source) || c.isHub(doubt.Source)) {
+			members = append(members, doubt.Source)
+		}
+	}
+	slices.SortFunc(members, op.Key.Compare)
+	return slices.Compact(members)
+}
+
+// isHub reports whether a member may read every group of a database that has groups.
+func (c *catchUp) isHub(member op.Key) bool {
+	return c.node.following.Load().Partitioned && c.node.replica.Ledger.Membership(member).All
+}
+
 // settle takes each member at its word of the partitions in which the log has saved all that it had. A word that would excuse
 // something, or end a first download that others may have more of, counts only if mayExcuse is set. It reports whether a save is awaited.
 func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending bool) {
@@ -308,6 +325,9 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 	// A member can make a doubt at will, so no doubt hurries a save.
 	isAwaited := func(part coverage.Part) bool {
 		return !k.IsOpen() || k.following.Has(part.Partition) && k.IsListening(part.Partition)
+	}
+	isLinked := func(member op.Key) bool {
+		return slices.ContainsFunc(peers, func(p engine.PeerStatus) bool { return p.Key == member })
 	}
 	for _, p := range peers {
 		if p.StatedUpTo == 0 || !p.Member || !isLevel(p) {
@@ -332,6 +352,9 @@ func (c *catchUp) settle(peers []engine.PeerStatus, mayExcuse bool) (isPending b
 			k.NoteLevel(p.Key, part)
 			if part.IsWhole && !p.IsBusy && !isOwing {
 				k.ForgetListed(p.Key, name)
+				if p.CaughtUpIn.All {
+					k.EndRelayed(part, isLinked)
+				}
 			}
 			if !p.IsBusy && (mayExcuse || k.IsClear(name) && (k.IsOpen() || k.IsSuperior(p.Key, name))) {
 				k.Settle(p.Key, part)

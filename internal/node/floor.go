@@ -123,7 +123,7 @@ func (k *floorKeeper) recall(r *repair) {
 	k.afterFirstSave = append(k.afterFirstSave, journal.ForgetMissing, journal.ForgetIncomplete)
 }
 
-// Has, Holds, IsOpened, IsRevoked, IsMember and IsSuperior make the keeper the floor's log.
+// Has, Holds, IsOpened, IsRevoked, IsMember, MayRead and IsSuperior make the keeper the floor's log.
 
 func (k *floorKeeper) Has(id op.ID) bool {
 	if id == coverage.Unnamed {
@@ -137,7 +137,8 @@ func (k *floorKeeper) Has(id op.ID) bool {
 	}
 	// Nobody lists what is cancelled, and a short id cannot be sought and judged.
 	author, partition, isKnown := k.node.engine.ChainOf(id)
-	return isKnown && k.IsRevoked(author) && !k.node.replica.Ledger.LacksMarked(author, partition)
+	hasLostGrant := isKnown && (k.IsRevoked(author) || k.IsMember(author) && !k.MayRead(author, partition))
+	return hasLostGrant && !k.node.replica.Ledger.LacksMarked(author, partition)
 }
 
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }
@@ -166,6 +167,14 @@ func (k *floorKeeper) IsOpened(partition string) bool {
 
 func (k *floorKeeper) IsMember(key op.Key) bool {
 	return k.node.history.Logged() == 0 || k.node.replica.Ledger.Membership(key).Member // An empty log cannot tell yet.
+}
+
+func (k *floorKeeper) MayRead(key op.Key, partition string) bool {
+	if k.node.history.Logged() == 0 {
+		return true
+	}
+	membership := k.node.replica.Ledger.Membership(key)
+	return membership.Member && (partition == schema.Root || membership.Has(partition))
 }
 
 func (k *floorKeeper) IsSuperior(key op.Key, partition string) bool {

@@ -213,6 +213,13 @@ func (in *inbox) dueAt() time.Time {
 	return in.due
 }
 
+// isOverdue reports whether a step that was due by some time has yet to end.
+func (in *inbox) isOverdue(by time.Time) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return !in.due.IsZero() && in.due.Before(by) && in.armed.Before(by)
+}
+
 func (in *inbox) queued() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -118,7 +118,7 @@ func (n *Node) checkSync(since uint64, named []string) (state apitype.SyncState,
 	isLevel := len(state.Awaited)+len(state.Unreached) == 0
 	// Writes that were cut from the log, and are not back, have no acknowledgement to wait for.
 	isSafe := !n.readiness.get().lacksOwn && !n.peers.acks.awaitsAck(peers) && !n.engine.IsHandingOver()
-	state.Done = isLevel && n.CatchingUp() == nil && n.syncing().everywhere() && isSafe
+	state.Done = isLevel && n.CatchingUp() == nil && n.syncing().onceShown().everywhere() && isSafe
 	if state.Done {
 		heads = n.history.AppendIDs(nil, n.history.Heads())
 	}

@@ -177,6 +177,8 @@ type Node struct {
 	requests    requestLocks
 	members     members
 	following   atomic.Pointer[following]
+	vouchers    atomic.Pointer[vouchers]
+	unshown     unshownWatch
 	sizes       partitionSizes
 	alerts      reporter
 	voucher     voucher

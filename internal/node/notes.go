@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
@@ -37,9 +38,13 @@ func (b *notary) attestation(p coverage.Progress) op.Attestation {
 	return op.Attestation{Purpose: "progress", DB: b.node.replica.Ledger.DB(), Content: content}
 }
 
-// Own signs only a generation that is durable, or a crash would pass for a rollback.
+// Own signs only a generation that is durable, or a crash would pass for a rollback. An old folder signs nothing until it may answer in
+// some group, since a backup that is only being tried out would otherwise pass the original off as rolled back.
 func (b *notary) Own() (wire.Note, bool) {
 	n := b.node
+	if !n.floor.IsOpen() && n.floor.IsOld() && !n.floor.IsWhole(schema.Root) {
+		return wire.Note{}, false
+	}
 	if p := n.floor.Progress(uint64(n.history.Logged())); p != b.own.Progress && p.Saved > 0 && n.floor.isSaved() {
 		b.own = wire.Note{Progress: p, Sig: n.replica.Signer.Attest(b.attestation(p))}
 	}

@@ -187,6 +187,9 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	if due := w.reviewed.Add(gap); len(n.links) > limit.StepLinks && was.waited && now.Before(due) {
 		return due
 	}
+	if n.syncing().everywhere() {
+		w.lastSyncMs = now.UnixMilli()
+	}
 	began := time.Now()
 	peers := n.linkedPeers()
 	w.changed, w.reviewed = false, now
@@ -200,6 +203,7 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	// Both go by one position, or the replica could be ready a step before its groups are synced.
 	shown := n.shown.Position()
 	again = earlier(again, n.groups.lacks.review(now, n, n.catchUp.lacks(), shown))
+	n.vouchers.Store(vouchersAmong(peers, n.links))
 	groupsShown := n.reviewGroups(peers, shown)
 	n.reviewDropped(now)
 	again = earlier(again, n.reviewJoin(now, peers, shown))
@@ -255,9 +259,6 @@ func isCaughtUp(p engine.PeerStatus) bool {
 // it has what a peer had only once the tables show all that was admitted by then.
 func (n *Node) changeReadiness(now time.Time, was, next readyState, shown history.Pos) bool {
 	w := &n.peers
-	if n.syncing().everywhere() {
-		w.lastSyncMs = now.UnixMilli()
-	}
 	improves := next.waited && !was.waited || next.inTouch && !was.inTouch
 	done := !improves || w.showing.reached(n, next, shown)
 	if done {

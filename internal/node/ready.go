@@ -62,8 +62,11 @@ func (s readyState) isCut() bool { return s.damaged || s.lacksOwn }
 
 // addTo returns a report that also has the alerts for a sure lack and for a doubt, if there are any. It does not change the report that it is given.
 func (s readyState) addTo(report alert.Report, own op.Key) alert.Report {
-	if s.doubt.Cause != coverage.None {
+	switch s.doubt.Cause {
+	case coverage.Doubted:
 		report.Alerts = append([]apitype.Alert{alert.Doubted(s.doubt.Source, describe(s.doubt))}, report.Alerts...)
+	case coverage.Relayed:
+		report.Alerts = append([]apitype.Alert{alert.Relayed(s.doubt.Source, describe(s.doubt))}, report.Alerts...)
 	}
 	if s.sureLack != "" {
 		report.Alerts = append([]apitype.Alert{alert.Lacking(own, s.sureLack)}, report.Alerts...)

@@ -15,19 +15,21 @@ import (
 )
 
 // This file has the one meaning of "synced". A replica is synced in a partition if it is level there with a linked member,
-// and is not known to lack anything there or in the root. Queries, the status, metrics, sync and erasure all go by that.
+// and is not known to lack anything there or in the root, for as long as its lease holds (lease.go).
+// Queries, the status, metrics, sync and erasure all go by that.
 
 // A syncing is where the replica was synced at one moment. It is immutable.
 type syncing struct {
 	*following
 	// isInTouch is set if the replica answers, has the database's rules, and is level in the root with a linked member that does not wait.
 	isInTouch bool
+	lease     lease
 }
 
 // syncing is safe on any goroutine.
 func (n *Node) syncing() syncing {
 	s := n.readiness.get() // A review publishes the readiness last, so it is read first.
-	return syncing{n.following.Load(), s.inTouch && s.waited && !n.shown.upgradeNeeded()}
+	return syncing{n.following.Load(), s.inTouch && s.waited && !n.shown.upgradeNeeded(), leaseAt(n, time.Now())}
 }
 
 // in reports whether the replica is synced in a partition.
@@ -36,12 +38,14 @@ func (s syncing) in(partition string) bool {
 }
 
 // isLevelIn is the half of in that goes by the links and by the replica's own evidence. No member's bare word clears it.
-func (s syncing) isLevelIn(partition string) bool { return s.isInTouch && s.isSynced(partition) }
+func (s syncing) isLevelIn(partition string) bool {
+	return s.isInTouch && s.isSynced(partition) && s.lease.isHeardIn(partition)
+}
 
 // isDoubtedIn is the other half: a member has told of operations that do not show yet.
 // Every group rests on the root, whose revocations and deletes change the group's rows.
 func (s syncing) isDoubtedIn(partition string) bool {
-	return s.lacking[schema.Root] || s.lacking[partition]
+	return s.lacking[schema.Root] || s.lacking[partition] || s.lease.isLateIn(partition)
 }
 
 // everywhere reports whether the replica is synced in the root and in all its groups. Some of a hub's groups are always away,
@@ -51,6 +55,12 @@ func (s syncing) everywhere() bool {
 		return s.in(schema.Root) && !s.lacking[schema.EveryScope]
 	}
 	return s.in(schema.Root) && !slices.ContainsFunc(s.groups, func(group string) bool { return !s.in(group) })
+}
+
+// onceShown is what would hold once the tables showed all that is admitted.
+func (s syncing) onceShown() syncing {
+	s.lease.unshown = nil
+	return s
 }
 
 // isLevel is everywhere by the links alone, for the decisions that no member's bare word may hold up.

@@ -38,7 +38,7 @@ func (s *playedStart) behind(member op.Key, partitions ...string) engine.PeerSta
 func (s *playedStart) unsynced() (partitions []string) {
 	f := following{groups: []string{"north", "south"}, lacking: s.catchUp.lacks()}
 	f.All = true
-	synced := syncing{&f, s.state.inTouch}
+	synced := syncing{following: &f, isInTouch: s.state.inTouch}
 	if !synced.everywhere() {
 		partitions = append(partitions, schema.EveryScope)
 	}

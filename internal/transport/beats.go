@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -35,16 +36,48 @@ type heartbeat struct {
 	isLed   atomic.Bool  // the peer does
 	// unansweredFor is zero unless this end has hailed since anything was heard, and then one more than the ticks since that hail.
 	unansweredFor atomic.Int32
+
+	// Bytes are dated by the tick before their reading, and heardAt has the date of the last. A tick that comes late dates
+	// by the tick before itself, since what a woken process reads may have come long ago. Each is nil until it is first set.
+	date, heardAt atomic.Pointer[time.Time]
+	tickedAt      *time.Time // Only the ticks use it.
 }
 
 func (h *heartbeat) noteHeard() {
+	h.heardAt.Store(h.date.Load())
 	h.unheard.Store(0)
 	h.unansweredFor.Store(0)
+}
+
+// between is the time from one moment to a later one, including any sleep of the machine, during which Go's monotonic clock stops.
+func between(from, to time.Time) time.Duration {
+	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
+}
+
+// IsHeard reports whether the peer has been heard within the link's limit of silence, by the clock. A link that has not ends at
+// its next tick, unless this process has been paused or asleep.
+func (l *Link) IsHeard(now time.Time) bool {
+	ticks := time.Duration(silentTicks)
+	if l.leads.Load() || l.isLed.Load() {
+		ticks += ledTicks
+	}
+	return between(*cmp.Or(l.heardAt.Load(), &l.opened), now) <= (ticks+1)*tickTime
+}
+
+// moveDate is called at each tick.
+func (l *Link) moveDate(now time.Time) {
+	last := cmp.Or(l.tickedAt, &l.opened)
+	if l.tickedAt = &now; between(*last, now) > 2*tickTime {
+		l.date.Store(last)
+	} else {
+		l.date.Store(&now)
+	}
 }
 
 // keepBeat is called at each tick. A beat is data, so TCP retries it and gives up on
 // it like any other, and a peer that has forgotten the link answers with a reset.
 func (l *Link) keepBeat() {
+	l.moveDate(time.Now())
 	if l.handling.Load() {
 		l.noteHeard()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 )
 
 // ledLinks links a phone to three hubs, and has it lead the beat. No hub can be heard while its valve is shut.
@@ -90,5 +91,25 @@ func TestAHubEndsTheLinkOfAPhoneThatHasStoppedHailing(t *testing.T) {
 	}
 	if !errors.Is(far[0].Err(), errSilent) {
 		t.Errorf("the link ended with %v", far[0].Err())
+	}
+}
+
+// What a woken process reads from its sockets may have come just after it fell asleep.
+func TestBytesThatAreReadAfterASleepAreDatedBeforeIt(t *testing.T) {
+	now := time.Now()
+	l := &Link{opened: now}
+	tickAndHear := func(pause time.Duration) bool {
+		now = now.Add(pause)
+		l.moveDate(now)
+		l.noteHeard()
+		return l.IsHeard(now)
+	}
+	for i, step := range []struct {
+		pause   time.Duration
+		isHeard bool
+	}{{tickTime, true}, {tickTime, true}, {time.Hour, false}, {tickTime, true}} {
+		if tickAndHear(step.pause) != step.isHeard {
+			t.Errorf("after tick %d, the peer counts as heard: %t", i, !step.isHeard)
+		}
 	}
 }

@@ -36,3 +36,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [raise-misses-concurrent-grant](raise-misses-concurrent-grant.md): Raising a role's allowance misses the grants that an offline coordinator has made meanwhile. Run the statement again to reach them.
 - [old-key-taken-for-browser](old-key-taken-for-browser.md): About one key in 1,024 that the first release made is taken for a browser's, and refused as a new founder's. Make another key with `tidewatch id` in a new folder.
 - [revocations-carry-branches](revocations-carry-branches.md): In a database that began under rules 1, two stolen coordinators can have every device store thousands of cancelled branches of 1 MB each. An upgrade does not end that.
+
+## Found at b0b9117f or later
+
+- [liar-clears-synced](liar-clears-synced.md): a member that names a false operation keeps its own peers from saying `synced`

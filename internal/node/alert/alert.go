@@ -121,6 +121,11 @@ func Doubted(member op.Key, what string) apitype.Alert {
 	return apitype.Alert{Kind: Incomplete, Key: member, Message: fmt.Sprintf("keeps this replica from being synced: %s. Link the two, or revoke that key if it lies. If the operations are gone for good, give --give-up-lost-work once", what)}
 }
 
+// Relayed is the alert for a member that is behind, and so keeps this replica from being synced. That member may well be honest.
+func Relayed(member op.Key, what string) apitype.Alert {
+	return apitype.Alert{Kind: Incomplete, Key: member, Message: fmt.Sprintf("keeps this replica from being synced: %s. Its own alerts name that member. Link this replica to it or to another hub, or give --give-up-lost-work once", what)}
+}
+
 // Full is the alert for a device that turns members away: this device, or a peer that this device needs.
 func Full(device, own op.Key) apitype.Alert {
 	message := "is full, and has no room for this device's link. Give this device another peer's address, or add a hub"

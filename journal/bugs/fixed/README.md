@@ -1222,3 +1222,12 @@ A † marks a fix that has had no independent check yet.
 - [slow-settler](slow-settler.md): a correction on a device with a slow clock lost to another settler's copy of the write
 - [table-list-refused-with-a-view](table-list-refused-with-a-view.md): the first `pragma_table_list` was refused if the schema had a view
 - [withdrawal-loses-applied-write](withdrawal-loses-applied-write.md): after a withdrawal, an applied write whose row had been removed was in no row and no conflict
+- [copy-stops-the-original](copy-stops-the-original.md): trying out a backup stopped the original at its next restart
+- [crowded-hub-doubts-for-good](crowded-hub-doubts-for-good.md): a hub that had everything doubted for good, and so did each phone that joined through it
+- [false-head-spreads-to-joiners](false-head-spreads-to-joiners.md): one member's false id left every phone that joined through a hub unsynced, and blaming the hub
+- [made-up-parents-freeze-hub](made-up-parents-freeze-hub.md): a member could freeze a hub by answering a search with made-up operations
+- [moved-member-leaves-group-unsynced](moved-member-leaves-group-unsynced.md): a member who was moved in mid-write left her old group unsynced for good
+- [stalled-disk-says-synced](stalled-disk-says-synced.md): a replica whose disk hung said `synced` for as long as it hung
+- [stranger-spoils-every-new-group](stranger-spoils-every-new-group.md): a stranger could spoil every group that a restored hub opened later
+- [synced-while-folding](synced-while-folding.md): a hub said `synced` for 15 s while it worked on a large revocation
+- [synced-while-held-back](synced-while-held-back.md): a replica that held back thousands of writes said `synced`

@@ -29,10 +29,12 @@ The last is the nearest to a fix. It was refused because it lets a bare claim ta
 
 **Fix.** All four rules made somebody wait. Under [the one rule](../../one-rule-for-old-disks.md) the hub keeps the member's word as a *doubt*, from a link as from a file, and passes it to the devices that it fills. They answer and write, but do not say that they are synced, and an alert names the member or the hub.
 
-**Test.** `TestAMembersWordOfALossClearsSyncedAndStopsNothing` has links, and `TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack` has files. Both are in internal/testing/acceptance/catchup.
+**Test.** `TestAMembersWordOfALossClearsSyncedAndStopsNothing` has links, and `TestAMembersLossStopsNoWorkingHubWhichIsToldUntilABackupBringsItBack` has files. Both are in internal/testing/acceptance/catchup.
 
 **Cost.** A thief can keep its peers, and the devices that those fill, from saying that they are synced, until it is revoked. A doubt goes no further than that, and a device that is working already takes none at second hand.
 
 **A fault of the fix.** A replica took a peer's echo of its own loss for a doubt, and named that peer. `TestAStalePeerDoesNotSyncADroppedGroup` showed it now and then, and `TestAReplicaDoesNotDoubtTheEchoOfItsOwnLoss` in internal/coverage always does.
 
 **An independent try at breaking it.** A member with a cut log told a hub of its loss; the hub cleared synced, and still answered, enrolled, exported and revoked that member.
+
+**Later.** The same rule let one liar keep every newcomer from being synced, as [false-head-spreads-to-joiners](false-head-spreads-to-joiners.md) tells. A hub now passes on only what a delivering member or another hub has told of, and the two tests demand that this member's word stops at the hub.

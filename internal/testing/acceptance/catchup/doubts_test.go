@@ -36,10 +36,9 @@ func TestAMembersWordOfALossClearsSyncedAndStopsNothing(t *testing.T) {
 			wantAnswer(t, newcomer)
 			awaitOp(t, c.Hub, addNote(t, newcomer, 2, "by the newcomer"))
 			awaitOp(t, newcomer, addNote(t, c.Hub, 3, "by the hub"))
-			for _, db := range []*tidewatch.DB{c.Hub, newcomer} {
-				if must(db.Query(t.Context(), `SELECT * FROM notes`)).Synced || must(db.Status()).Synced {
-					t.Error("a replica that has heard of the loss says that it is synced")
-				}
+			Eventually(t, "the word has not spread", func() bool { return must(newcomer.Status()).Synced })
+			if must(c.Hub.Query(t.Context(), `SELECT * FROM notes`)).Synced || must(c.Hub.Status()).Synced {
+				t.Error("the replica that has heard of the loss says that it is synced")
 			}
 
 			since := must(c.Hub.CheckSync(t.Context(), 0)).Since
@@ -93,6 +92,34 @@ func TestALaterBacklogIsNotForgottenWhenItsLinkBreaks(t *testing.T) {
 			t.Fatalf("the phone says that it is synced with %d notes", len(rows.Rows))
 		}
 		return rows.Synced
+	})
+}
+
+// The hub is fetching a backlog over a slow link. The newcomer's link is quick, so it is level with the hub all the while.
+func TestANewcomerIsNotSyncedThroughAHubThatIsBehind(t *testing.T) {
+	const notes = 60
+	c := newHub(t, clerksNotes)
+	hubDir, newDir := newClerk(c, "*"), newClerk(c, "*")
+	hub := c.Open(hubDir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 50_000)}})
+	Eventually(t, "the hub is synced", func() bool { return must(hub.Status()).Synced })
+	for i := range notes {
+		addNote(t, c.Hub, i, Noise(10_000))
+	}
+	hasAll := func(db *tidewatch.DB) (hasAll, isSynced bool) {
+		rows, _ := db.Query(t.Context(), `SELECT id FROM notes`)
+		return len(rows.Rows) == notes, rows.Synced
+	}
+	Within(t, 5*time.Minute, "the hub knows that it is behind", func() bool {
+		isWhole, isSynced := hasAll(hub)
+		return isWhole || !isSynced
+	})
+	newcomer := c.Open(newDir, tidewatch.Options{Peers: must(hub.Status()).Addrs})
+	Within(t, 5*time.Minute, "the newcomer is synced", func() bool {
+		isWhole, isSynced := hasAll(newcomer)
+		if isSynced && !isWhole {
+			t.Fatal("the newcomer says that it is synced, and lacks what its hub is fetching")
+		}
+		return isSynced
 	})
 }
 

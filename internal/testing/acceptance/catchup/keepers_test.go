@@ -334,3 +334,21 @@ func testAnIntactFolderInheritsNoKeeperThatIsNoMember(t *testing.T) {
 		must(0, phone.Close())
 	}
 }
+
+func TestABackupThatIsOnlyTriedOutDoesNotStopTheOriginal(t *testing.T) {
+	fakeclock.Test(t, testABackupThatIsOnlyTriedOutDoesNotStopTheOriginal)
+}
+
+func testABackupThatIsOnlyTriedOutDoesNotStopTheOriginal(t *testing.T) {
+	c := newHub(t, clerksNotes)
+	desk, _ := c.Enrol("clerk", "*")
+	away, _ := c.Enrol("clerk", "*")
+	awaitOp(t, away, addNote(t, c.Hub, 1, "one"))
+	time.Sleep(2 * time.Second) // for the hub to note that both have its writes
+	must(0, errors.Join(away.Close(), c.Hub.Close()))
+	toDesk := must(desk.Status()).Addrs
+	drill := c.Open(BackUp(t, c.Dir), tidewatch.Options{Copied: true, Peers: toDesk})
+	wantNoAnswer(t, drill, 2*limit.NoteGap)
+	must(0, drill.Close())
+	wantAnswer(t, c.Open(c.Dir, tidewatch.Options{Peers: toDesk}))
+}

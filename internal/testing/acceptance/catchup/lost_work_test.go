@@ -34,7 +34,7 @@ func TestAMemberWhoseOnlySourceIsLostSaysSoAndAnswersWhenItsOwnerAccepts(t *test
 }
 
 // The hub has a task of the north already. A member whose log is cut brings the first two of its four, and says that it lacks more.
-func TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack(t *testing.T) {
+func TestAMembersLossStopsNoWorkingHubWhichIsToldUntilABackupBringsItBack(t *testing.T) {
 	c := newHub(t, clerksTasks)
 	memberDir, newDir := newClerk(c, "north"), newClerk(c, "north")
 	offline := tidewatch.Options{Offline: true}
@@ -72,7 +72,7 @@ func TestAMembersLossStopsNoWorkingHubAndBothAreToldUntilABackupBringsItBack(t *
 	carry(stick(c.Hub, newDir), newcomer)
 	wantAnswer(t, newcomer)
 	WantRows(t, `[["north" 4]]`, TasksOf(t, newcomer))
-	if !doubts(c.Hub, member.Key()) || !doubts(newcomer, c.Hub.Key()) {
+	if !doubts(c.Hub, member.Key()) || doubts(newcomer, c.Hub.Key()) {
 		t.Errorf("the hub's alerts are %v, and the newcomer's %v", must(c.Hub.Status()).Alerts, must(newcomer.Status()).Alerts)
 	}
 

@@ -1,0 +1,24 @@
+# A doubt is a condition, and `synced` is a lease
+
+**The problem.** Checks from outside found `synced` true through a sleep, a hung disk, 15 s of folding and 17 s of held writes. They found it false for good on replicas that had everything. Both came from evidence that outlived what it stood for: a link that was once heard, a debt that was once admitted, a doubt that was once credible.
+
+**The lease.** A review's finding holds in a partition only while a level member has been heard within the link's limit of silence, no operation there has been admitted for two seconds without being shown, and no step is two seconds late. The reader checks the first and the last by the clock, so neither needs the replica to be running well.
+
+| option | why not |
+| --- | --- |
+| Close every link when a tick finds that the clock has jumped | A step of the calendar would make a hub drop 3,000 links, and a query can come before the tick |
+| Date bytes when they are read | A woken process reads what came just after it fell asleep. Bytes are dated by the tick before, which also keeps the clock off the path of each read |
+| Go by `lag_ms` | It stays 0 while operations are held back |
+| One flag for all that is unshown | A thief's paced operation in one group would clear every group on a hub |
+| Have the reader compare the oldest unshown operation's age | Only a step can see that it has been shown, so the flag would flicker between steps |
+
+**Doubts.** A doubt names an operation, so anyone can end it by bringing that. It holds only while its source may read the partition. One function adds doubts, within the bounds.
+
+A newcomer must not be `synced` through a hub that is behind, and one liar must not reach every newcomer. So a hub states just the doubts of members that are delivering, and of other hubs. It now states those that a list has named too, which it used to leave out.
+
+| option | why not |
+| --- | --- |
+| Never pass a doubt on | A newcomer would be `synced` through a hub that is fetching a backlog |
+| Judge by the hub's latest statement, and store nothing | `join` is a short run, so the next run would have forgotten |
+| Judge every peer so, new or not | The word of one lost hub would spread over two links, where it now crosses one |
+| Have a hub that is behind vouch for nobody | Each overdue list would clear the flag of thousands of phones |
