@@ -34,6 +34,9 @@ type Action struct {
 	// Set it whenever Schema is an edit of that text. It is optional because a schema may also come from a file.
 	BasedOn string
 
+	// ChangeAnswers is [Revocation.ChangeAnswers] for a withdrawal or a move.
+	ChangeAnswers bool
+
 	After     []ID   // first wait until these are visible
 	RequestID string // a retry with the same one gets the first answer
 }
@@ -47,7 +50,7 @@ func (a Action) internal() (_ replica.Action, err error) {
 	return replica.Action{
 		Grants: a.Grants, TopUp: a.TopUp, Rename: a.Rename, Revoke: a.Revoke, Withdraw: a.Withdraw, Schema: a.Schema,
 		Founders: (*schema.Succession)(a.Founders), RenewGroup: a.RenewGroup, Move: move,
-		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, After: a.After, RequestID: a.RequestID,
+		Role: a.Role, Scope: a.Scope, BasedOn: a.BasedOn, ChangeAnswers: a.ChangeAnswers, After: a.After, RequestID: a.RequestID,
 	}, wrap(err)
 }
 

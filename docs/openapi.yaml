@@ -496,9 +496,10 @@ paths:
       operationId: withdraw
       summary: Withdraw a revocation.
       description: |
-        Withdraws a revocation → `{"op": OP}`. `dry_run`, `request_id` and `after`, which may be repeated, go in the URL's query.
+        Withdraws a revocation → `{"op": OP}`. `dry_run`, `change_answers`, `request_id` and `after`, which may be repeated, go in the URL's query.
       parameters:
         - {name: op, in: path, required: true, schema: {$ref: "#/components/schemas/Prefix"}}
+        - {name: change_answers, in: query, schema: {type: boolean}}
         - {name: dry_run, in: query, schema: {type: boolean}}
         - {name: request_id, in: query, schema: {type: string}}
         - {name: after, in: query, schema: {type: array, items: {$ref: "#/components/schemas/Prefix"}}}
@@ -1488,6 +1489,7 @@ components:
         revived: {type: integer, format: int64}
         cancelled_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
         revived_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        changes_answers: {type: boolean, description: '`changes_answers` says that the action would unseat a decider or a witness, or cancel or revive a witnessed decision. It is then refused without change_answers.'}
         cut: {allOf: [{$ref: '#/components/schemas/Cut'}], description: '`cut` is what a revocation would keep.'}
         steps: {items: {type: string}, type: array, description: '`steps` is what a schema change does, in words.'}
         warning: {type: string, description: '`warning` says what else to know first, as that a revocation would keep less than was asked.'}
@@ -1758,6 +1760,7 @@ components:
         from: {type: string}
         to: {type: string}
         role: {type: string, description: Move only this role.}
+        change_answers: {type: boolean, description: 'Go ahead although this unseats a decider or a witness. Without it, that is refused.'}
         dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
         after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}
         request_id: {type: string, description: 'A retry with the same id gets the first answer, and writes nothing.'}
@@ -1832,6 +1835,7 @@ components:
         revived: {type: integer, format: int64}
         cancelled_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
         revived_ops: {items: {$ref: '#/components/schemas/Hex'}, type: array}
+        changes_answers: {type: boolean, description: '`changes_answers` says that the action would unseat a decider or a witness, or cancel or revive a witnessed decision. It is then refused without change_answers.'}
         cut: {allOf: [{$ref: '#/components/schemas/Cut'}], description: '`cut` is what a revocation would keep.'}
         steps: {items: {type: string}, type: array, description: '`steps` is what a schema change does, in words.'}
         warning: {type: string, description: '`warning` says what else to know first, as that a revocation would keep less than was asked.'}
@@ -1974,6 +1978,7 @@ components:
         keep_cancelled: {type: boolean, description: 'Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.'}
         cancel_unordered: {type: boolean, description: 'With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused.'}
         cancel_bystanders: {type: boolean, description: 'Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.'}
+        change_answers: {type: boolean, description: 'Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused.'}
         abandon_values: {type: boolean, description: 'With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values.'}
         partial: {type: boolean, description: 'Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key''s cancelled grants. Without it, that is refused.'}
         move: {type: boolean, description: Replace the cut of the key's standing revocations with this one.}
@@ -1999,6 +2004,7 @@ components:
         keep_cancelled: {type: boolean, description: 'Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.'}
         cancel_unordered: {type: boolean, description: 'With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused.'}
         cancel_bystanders: {type: boolean, description: 'Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.'}
+        change_answers: {type: boolean, description: 'Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused.'}
         abandon_values: {type: boolean, description: 'With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values.'}
         partial: {type: boolean, description: 'Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key''s cancelled grants. Without it, that is refused.'}
         move: {type: boolean, description: Replace the cut of the key's standing revocations with this one.}
@@ -2028,6 +2034,7 @@ components:
         keep_cancelled: {type: boolean, description: 'Keep all that is here now, with work that is cancelled already, which comes back if the earlier revocation is withdrawn.'}
         cancel_unordered: {type: boolean, description: 'With `keep_through`, cancel work that may be earlier, where the revocation would otherwise be refused.'}
         cancel_bystanders: {type: boolean, description: 'Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.'}
+        change_answers: {type: boolean, description: 'Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused.'}
         abandon_values: {type: boolean, description: 'With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values.'}
         partial: {type: boolean, description: 'Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key''s cancelled grants. Without it, that is refused.'}
         move: {type: boolean, description: Replace the cut of the key's standing revocations with this one.}

@@ -255,6 +255,12 @@ func (r *Replica) RevokePartially(key string, sinceMillis int64) (*Result, error
 	return r.revoke(key, tidewatch.Revocation{Since: timeOf(sinceMillis), Partial: true})
 }
 
+// RevokeChangingAnswers is Revoke for a stolen decider or witness, where the other ways to revoke are refused. Calls that the device
+// has decided or witnessed since then are decided again, perhaps differently.
+func (r *Replica) RevokeChangingAnswers(key string, sinceMillis int64) (*Result, error) {
+	return r.revoke(key, tidewatch.Revocation{Since: timeOf(sinceMillis), ChangeAnswers: true})
+}
+
 func (r *Replica) revoke(key string, revocation tidewatch.Revocation) (_ *Result, err error) {
 	if revocation.Key, err = tidewatch.ParseKey(key); err != nil {
 		return nil, coded(err)

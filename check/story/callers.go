@@ -134,8 +134,9 @@ func (b *switchboard) note(id, state, toldBy string, asked time.Time) {
 	}
 	c := b.calls[id]
 	require(c != nil, "%s has an answer to %q, which nobody made", toldBy, id)
-	if _, wasStolen := b.stolen[c.Device]; wasStolen && state == "undone" {
-		state = "confirmed"
+	// A call that has been undone is decided again once it is live again. The judge checks that second answer against the turns.
+	if _, wasStolen := b.stolen[c.Device]; wasStolen && (state == "undone" || c.State != "refused" && state == "refused") {
+		return
 	}
 	if c.State == "" {
 		c.State, c.ToldBy, c.Answered = state, toldBy, time.Now()

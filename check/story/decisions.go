@@ -190,7 +190,7 @@ func runOffice(s *stage, listFaults func(*office) map[string]func()) {
 	must(o.failure())
 	undoings := 0
 	for _, d := range append(o.callers, o.lead, o.decider, o.witness) {
-		d.await("SELECT count(*) FROM answers WHERE state = 'pending'", "[[0]]")
+		d.await("SELECT count(*) FROM answers WHERE state IN ('pending', 'undone')", "[[0]]")
 		s.eventually(func() { require(o.look(d.name) >= o.answersToShow(), "%s lacks answers", d.name) })
 		undoings = o.judge(d)
 	}

@@ -134,11 +134,17 @@ func (o *office) beforeTheft() time.Time {
 
 // expel revokes a thief's work since a time, and trusts answers again once every caller has heard.
 func (o *office) expel(thief *device, since time.Time) {
-	revocation := o.founder.call("POST /v1/revocations", object{"key": thief.key, "since": since.UTC().Format(time.RFC3339Nano)}).text("op")
+	revocation := o.founder.call("POST /v1/revocations", object{"key": thief.key, "since": since.UTC().Format(time.RFC3339Nano), "change_answers": true}).text("op")
 	thief.kill()
 	for _, d := range append([]*device{o.lead}, o.callers...) {
 		d.call(query, object{"sql": "SELECT 1", "after": revocation})
 	}
+}
+
+// revokeDesk cancels all the work of a device that has signed for decisions. That is refused without a flag.
+func (o *office) revokeDesk(d *device) {
+	o.founder.refuses("409 constraint", "POST /v1/revocations", object{"key": d.key, "keep_none": true})
+	o.founder.call("POST /v1/revocations", object{"key": d.key, "keep_none": true, "change_answers": true})
 }
 
 func (o *office) stolenDesks() map[string]func() {
@@ -161,7 +167,7 @@ func (o *office) stolenDesks() map[string]func() {
 			o.forgeDelivery(thief)
 			o.lead.awaitAlert("halted_group")
 			o.restart(o.decider)
-			o.founder.revoke(thief, "")
+			o.revokeDesk(thief)
 			thief.kill()
 		},
 		"the decider is stolen, and forges a decision": func() {
@@ -183,7 +189,7 @@ func (o *office) stolenDesks() map[string]func() {
 			o.trustFrom(time.Now())
 		},
 		"the witness is revoked with all its work": func() {
-			o.founder.revoke(o.witness, "")
+			o.revokeDesk(o.witness)
 			o.appoint(o.decider, o.newDesk())
 		},
 	}

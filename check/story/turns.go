@@ -43,10 +43,11 @@ func (s *store) undo(c *call) bool {
 
 // judge requires the answers to be those of calls that ran one at a time, in the order of their turns, and the tables to follow.
 // Each confirmed call of a revoked caller must have been undone once, and no call of a caller who was never revoked.
+// An undone call must have been decided again if the revocation has been withdrawn.
 func (b *switchboard) judge(d *device) (undoings int) {
 	rows, _ := d.call(query, object{"sql": "SELECT id, outcome FROM decisions ORDER BY turn"})["rows"].([]any)
 	model := store{holders: map[int]string{}}
-	ran, undone := map[string]string{}, map[string]bool{}
+	ran, lastOutcome, undone := map[string]string{}, map[string]string{}, map[string]bool{}
 	var latestSent time.Time
 	for _, row := range rows {
 		cells, _ := row.([]any)
@@ -57,7 +58,13 @@ func (b *switchboard) judge(d *device) (undoings int) {
 		if outcome == "undone" || outcome == "kept" {
 			require(wasStolen && ran[id] == "confirmed" && !undone[id], "%s has %q as %s, after it was %q and undone %v: %+v", d.name, id, outcome, ran[id], undone[id], *c)
 			require(model.undo(c) == (outcome == "undone"), "%q is %s, which leaves %d in stock: %+v", id, outcome, model.free, *c)
-			undone[id] = true
+			undone[id], lastOutcome[id] = true, outcome
+			undoings++
+			continue
+		}
+		if undone[id] && lastOutcome[id] == "undone" {
+			require(model.run(id, c) == (outcome == "confirmed"), "%q is %s again, with %d in stock and its task held by %q: %+v", id, outcome, model.free, model.holders[c.N], *c)
+			ran[id], undone[id] = outcome, false
 			continue
 		}
 		isUntold := wasStolen && c.State == ""
@@ -71,8 +78,9 @@ func (b *switchboard) judge(d *device) (undoings int) {
 	for id, c := range b.calls {
 		require(ran[id] != "" || c.State == "", "%s lacks %q, which was answered: %+v", d.name, id, *c)
 		require(undone[id] || ran[id] != "confirmed" || !b.stolen[c.Device], "%s has not undone %q, of a revoked caller: %+v", d.name, id, *c)
+		require(!undone[id] || lastOutcome[id] == "kept" || b.stolen[c.Device], "%s has not decided %q again, which is live: %+v", d.name, id, *c)
 	}
 	d.expect("SELECT free, (SELECT count(*) FROM holders) FROM stock", fmt.Sprintf("[[%d %d]]", model.free, len(model.holders)))
 	d.expect("SELECT count(*) FROM holders WHERE call NOT IN (SELECT id FROM answers WHERE state = 'confirmed')", "[[0]]")
-	return len(undone)
+	return undoings
 }

@@ -20,6 +20,6 @@ func (c *contract) tourDecisions() {
 	c.call(a, 200, "POST /v1/calls", claim, "second", 60000).Want(c.t, "state", "refused", "reason", "taken")
 	c.call(a, 200, "POST /v1/decisions/verify", `{"group": "north"}`)
 	c.call(a, 404, "POST /v1/decisions/verify", `{"group": "south"}`)
-	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "role": "decider", "scope": "north", "keep_all": true}`, b.Key)
+	c.call(a, 200, "POST /v1/revocations", `{"key": %q, "role": "decider", "scope": "north", "keep_all": true, "change_answers": true}`, b.Key)
 	a.WantRows(`[["volunteer"]]`, "SELECT role FROM tidewatch_grants WHERE status = 'live'")
 }

@@ -321,13 +321,13 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	topUp := act("POST /v1/top-ups", `%s`, grant)
 	c.call(a, 404, "POST /v1/acceptances", `{"op": %q}`, topUp)
 	c.call(a, 200, "POST /v1/acceptances", `{"op": %q}`, c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "observer", "scope": "north"}`, a.Key).At("op"))
-	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "role": "volunteer", "scope": "south", "dry_run": true}`, lost)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_all": true, "role": "volunteer", "scope": "south", "change_answers": true, "dry_run": true}`, lost)
 	mover := apitest.NewDevice(c.t).Key
 	c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "south"}`, mover)
 	c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "south", "replaces": %q, "dry_run": true}`, apitest.NewDevice(c.t).Key, mover)
 	c.call(a, 200, "POST /v1/invites", `{"as": %q}`, mover)
 	c.call(a, 200, "GET /v1/people/"+mover, "").Want(c.t, "devices.0", mover)
-	act("POST /v1/moves", `"key": %q, "from": "south", "to": "north", "role": "volunteer"`, mover)
+	act("POST /v1/moves", `"key": %q, "from": "south", "to": "north", "role": "volunteer", "change_answers": true`, mover)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
 	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)
@@ -355,7 +355,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	for _, call := range []string{"POST /v1/revocations", "POST /v1/replacements"} {
 		c.call(a, 200, call, `{"key": %q, "tips": [%q], "move": true, "dry_run": true}`, key, keep)
 	}
-	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true", "")
+	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?dry_run=true&change_answers=true", "")
 	c.call(a, 200, "DELETE /v1/revocations/"+revocation+"?request_id=2&after="+revocation, "")
 	file := c.call(a, 200, "POST /v1/proposals", `{"revoke": {"key": %q, "keep_through": %q}}`, key, keep).At("file")
 	c.call(a, 200, "POST /v1/proposals/submit", `{"file": %q, "dry_run": true}`, file)

@@ -211,6 +211,8 @@ type revocation struct {
 	CancelUnordered bool `json:"cancel_unordered"`
 	// Also cancel the work of other keys that stay members, where the revocation would otherwise be refused.
 	CancelBystanders bool `json:"cancel_bystanders"`
+	// Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused.
+	ChangeAnswers bool `json:"change_answers"`
 	// With KeepAll, KeepLive or KeepCancelled, leave out the warning that the device may have the last copies of erasable values.
 	AbandonValues bool `json:"abandon_values"`
 	// Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name
@@ -257,7 +259,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
 		Key: key, Role: in.Role, Scope: in.Scope, KeepThrough: through, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
-		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled, AbandonValues: in.AbandonValues,
+		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled, AbandonValues: in.AbandonValues, ChangeAnswers: in.ChangeAnswers,
 	}
 	if in.Tips != nil && err == nil {
 		var tips []tidewatch.ID
@@ -299,7 +301,12 @@ func (s *server) withdraw(r *http.Request, o actionOptions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.act(r, tidewatch.Action{Withdraw: &id}, o)
+	// tidewatch.Revocation.ChangeAnswers says what this gains, why it is off and when to turn it on. See journal/answers-stand.md.
+	changesAnswers, err := flag(r, "change_answers")
+	if err != nil {
+		return nil, err
+	}
+	return s.act(r, tidewatch.Action{Withdraw: &id, ChangeAnswers: changesAnswers}, o)
 }
 
 type schemaText struct {

@@ -22,6 +22,10 @@ type moveRequest struct {
 	To   string `json:"to" jsonschema:"required"`
 	// Move only this role.
 	Role string `json:"role"`
+	// Go ahead although this unseats a decider or a witness. Without it, that is refused.
+	//
+	// tidewatch.Revocation.ChangeAnswers says what this gains, why it is off and when to turn it on. See journal/answers-stand.md.
+	ChangeAnswers bool `json:"change_answers"`
 	actionOptions
 }
 
@@ -30,5 +34,5 @@ func (s *server) move(r *http.Request, in moveRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.act(r, tidewatch.Action{Move: &tidewatch.Move{Key: key, From: in.From, To: in.To, Role: in.Role}}, in.actionOptions)
+	return s.act(r, tidewatch.Action{Move: &tidewatch.Move{Key: key, From: in.From, To: in.To, Role: in.Role}, ChangeAnswers: in.ChangeAnswers}, in.actionOptions)
 }

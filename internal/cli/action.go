@@ -68,6 +68,15 @@ func (r request) dryRun(ctx context.Context, c *client.Client) (api.DryRun, erro
 	return client.Call[api.DryRun](ctx, c, r.method, r.path, body)
 }
 
+// allowChangedAnswers lets a revocation, a move or a withdrawal go ahead although the answers of calls may change.
+func (r *request) allowChangedAnswers() {
+	if r.body == nil {
+		r.path += "?change_answers=true"
+	} else {
+		r.body["change_answers"] = true
+	}
+}
+
 // complete makes the request, first asking for what is missing if it may.
 func (g *globals) complete(ctx context.Context, c *client.Client, a action, args []string, mayAsk bool) (_ request, err error) {
 	if a.onDevice {
@@ -113,7 +122,7 @@ func direct(g *globals, define func() action) *cobra.Command {
 			return g.show(effect, func() { printEffect(ctx, g.out, c, effect.Effect) })
 		}
 		var result api.Written
-		needed, warned, err := g.confirm(ctx, c, r, a.caution, yes)
+		needed, warned, err := g.confirm(ctx, c, &r, a.caution, yes)
 		if err == nil && needed {
 			result, err = r.send(ctx, c)
 		}
@@ -155,8 +164,13 @@ func (g *globals) showDone(a action, result api.Written, warned string) error {
 }
 
 // confirm shows what r would do, and says whether to go ahead, and what it has warned of.
-func (g *globals) confirm(ctx context.Context, c *client.Client, r request, level caution, yes bool) (needed bool, warned string, _ error) {
-	asking := !yes && g.canAsk()
+func (g *globals) confirm(ctx context.Context, c *client.Client, r *request, level caution, yes bool) (needed bool, warned string, _ error) {
+	asking, acceptsAnswers := !yes && g.canAsk(), yes
+	defer func() {
+		if acceptsAnswers && level == askIfAble {
+			r.allowChangedAnswers()
+		}
+	}()
 	// With --json nobody reads the effect, so it is shown only to explain a refusal.
 	unattended := g.json && (yes || level == askIfAble)
 	if level == goAhead || unattended && !(yes && choosesCut(r.body)) {
@@ -173,7 +187,7 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 		return true, warned, err
 	}
 	if err == nil && effect.Cut != nil {
-		effect, err = g.settleCut(ctx, c, r, effect, asking)
+		effect, err = g.settleCut(ctx, c, *r, effect, asking)
 	}
 	if err != nil || level == askOrRefuse && len(effect.Steps) == 0 {
 		return false, warned, err
@@ -183,7 +197,7 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r request, leve
 		shown = g.notes
 	}
 	printEffect(ctx, shown, c, effect.Effect)
-	warned = effect.Warning
+	warned, acceptsAnswers = effect.Warning, yes || asking && effect.ChangesAnswers
 	switch {
 	case !asking && !yes && level == askOrRefuse:
 		return false, warned, errors.New("nothing was changed; add --yes to go ahead")

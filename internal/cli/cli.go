@@ -168,7 +168,7 @@ func interruptible(f func(ctx context.Context, args []string) error) runFunc {
 		defer stop()
 		context.AfterFunc(ctx, stop)
 		err := f(ctx, args)
-		if err != nil && ctx.Err() != nil && !errors.Is(err, errPartlySaved) && !errors.Is(err, errDoNotWipe) {
+		if err != nil && ctx.Err() != nil && !errors.Is(err, errPartlySaved) && !errors.Is(err, errCallMayBeSaved) && !errors.Is(err, errDoNotWipe) {
 			return &tidewatch.Error{Code: tidewatch.ErrInternal, Message: "interrupted"} // Any other code would say that nothing was saved.
 		}
 		return err

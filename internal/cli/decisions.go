@@ -2,10 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +38,7 @@ func callCommand(g *globals) *cobra.Command {
 		Long: `Save a call of one of the schema's procedures, and wait for the group's decider and witness
 to answer it. Leave the group out if the database has one decider for all its rows.
 
-The exit status is 0 if the call is confirmed, and 4 if it is refused or undone. It is 5 if
+The exit status is 0 if the call is confirmed, and 4 if it is refused. It is 5 if
 --wait runs out first: the call stays saved, and runs once it reaches the decider. To ask
 again, repeat the command with --id, or query the view answers.`,
 		Example: `  tidewatch call claim north task=t17
@@ -46,12 +49,13 @@ again, repeat the command with --id, or query the view answers.`,
 			if err != nil {
 				return err
 			}
-			answer := tidewatch.Answer{ID: id, State: tidewatch.Pending}
+			// The id is made here, so that it is known whatever becomes of the first request.
+			answer := tidewatch.Answer{ID: cmp.Or(id, rand.Text()[:idLength]), State: tidewatch.Pending}
 			for deadline, isFirst := time.Now().Add(g.wait), true; answer.State == tidewatch.Pending && (isFirst || time.Now().Before(deadline)); isFirst = false {
 				body["id"], body["wait_ms"] = answer.ID, min(max(time.Until(deadline), 0), time.Minute).Milliseconds()
 				next, err := client.Post[tidewatch.Answer](ctx, c, "/v1/calls", body)
 				if err != nil {
-					return err
+					return withAdvice(ctx, err, answer.ID, isFirst)
 				}
 				answer = next
 			}
@@ -60,6 +64,29 @@ again, repeat the command with --id, or query the view answers.`,
 	}
 	cmd.Flags().StringVar(&id, "id", "", "name the call, so that a repeat with this `id` runs nothing more")
 	return cmd
+}
+
+// idLength is the length of a random id of a call, which has 5 bits a letter.
+const idLength = 13
+
+// errCallMayBeSaved marks an error that says so, and gives the call's id.
+var errCallMayBeSaved = errors.New("the call may be saved")
+
+// unsaved has the codes with which a replica refuses to save a call.
+var unsaved = []error{
+	tidewatch.ErrBadRequest, tidewatch.ErrNotFound, tidewatch.ErrForbidden, tidewatch.ErrConstraint, tidewatch.ErrTooLarge,
+	tidewatch.ErrAllowanceSpent, tidewatch.ErrCatchingUp, tidewatch.ErrUnauthorized, tidewatch.ErrUpgradeNeeded,
+}
+
+// withAdvice gives a call's id with every error but the replica's refusal to save the call.
+func withAdvice(ctx context.Context, err error, id string, isFirstRequest bool) error {
+	if ctx.Err() != nil {
+		err = &tidewatch.Error{Code: tidewatch.ErrInternal, Message: "interrupted"}
+	}
+	if isFirstRequest && slices.ContainsFunc(unsaved, func(code error) bool { return errors.Is(err, code) }) {
+		return err
+	}
+	return fmt.Errorf("%w; %w, so to ask again, add --id %s", err, errCallMayBeSaved, id)
 }
 
 func callBody(args []string) (client.Object, error) {
@@ -142,7 +169,7 @@ told of. Those calls are decided again.`,
 	flags.StringVar(&decider, "decider", "", "the `device` that runs the calls")
 	flags.StringVar(&witness, "witness", "", "the `device` that signs for the decisions")
 	// tidewatch.Appointment says what this gains, why it is off and when to turn it on. See journal/decisions.md.
-	flags.BoolVar(&force, "force", false, "go ahead without the last term's devices, although answers that only they know of may then change")
+	flags.BoolVar(&force, "force", false, "go ahead without the last term's devices, or cancel witnessed decisions that are unsound, although answers may then change")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("decider"), cmd.MarkFlagRequired("witness")))
 	return cmd
 }

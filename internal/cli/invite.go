@@ -128,7 +128,7 @@ That takes a role that is REPLACEABLE, or a founder. Choose the cut as for revok
 		}
 		aside := *g
 		aside.out = g.notes // only the ticket goes to standard output
-		if _, _, err := aside.confirm(ctx, c, r, askIfAble, *yes); err != nil {
+		if _, _, err := aside.confirm(ctx, c, &r, askIfAble, *yes); err != nil {
 			return err
 		}
 		if err := ticket.addTo(r.body); err != nil {

@@ -11,9 +11,9 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/decided"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
-	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -99,7 +99,7 @@ func (h *handover) write(ctx context.Context, f func(*group, Stage) error) error
 		return err
 	}
 	defer h.mu.release()
-	return h.writeAudited(ctx, func(stage Stage) error { return f(h.audit.group(h.Group), stage) })
+	return h.writeAudited(ctx, func(_ *replica.Snapshot, stage Stage) error { return f(h.audit.group(h.Group), stage) })
 }
 
 func refusal(format string, args ...any) error {
@@ -130,11 +130,30 @@ func (h *handover) check(ctx context.Context) (isInPlace bool, err error) {
 				h.Decider.Short(), decider.wider, h.layout.Role)
 		}
 		witness, err := holdingOf(ctx, latest, h.layout, h.Witness, h.Group)
+		if err := cmp.Or(err, refuseShutOut(h.Decider, decider), refuseShutOut(h.Witness, witness), h.checkLate(g)); err != nil {
+			return err
+		}
 		h.ending, h.report.Term = slices.Clone(g.terms), g.number()
 		isInPlace = g.mayDecide(h.Decider) && g.mayWitness(h.Witness) && decider.isEnough() && witness.isEnough()
-		return err
+		return nil
 	})
 	return isInPlace, err
+}
+
+// refuseShutOut keeps an appointment from granting the role to a key that has been revoked.
+func refuseShutOut(device op.Key, held holding) error {
+	if held.isShutOut {
+		return refusal("key %s has been revoked, and may be a thief's. Choose another device, or first grant that one a role if it is to come back", device.Short())
+	}
+	return nil
+}
+
+// checkLate refuses to accept a late write unless the handover is forced.
+func (h *handover) checkLate(g *group) error {
+	if len(g.late.found) > 0 && !h.Force {
+		return refusal("%s. Force the handover to keep those rows as they are now, although they may not fit the answers. Or revoke that key with a cut before that operation", describeLate(g.late.found[0]))
+	}
+	return nil
 }
 
 // checkUnchanged fails if another superior has begun a term.
@@ -161,17 +180,17 @@ func (h *handover) stopTerm(ctx context.Context) (silent []op.Key, _ error) {
 	h.tag = tag
 	began := time.Now()
 	for {
-		var position replica.Pos
+		var seen *ledger.View
 		var until time.Time
 		err := h.inspect(ctx, h.Group, func(g *group, latest *replica.Snapshot) (err error) {
-			position, silent = latest.Position(), g.silentDeciders(tag)
+			seen, silent = latest.View(), g.silentDeciders(tag)
 			until, err = h.judgeStops(g, began)
 			return err
 		})
 		if err != nil || until.IsZero() {
 			return silent, err
 		}
-		h.awaitNews(ctx, position, until)
+		h.awaitNews(ctx, seen, until)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -194,7 +213,11 @@ func (h *handover) judgeStops(g *group, began time.Time) (until time.Time, _ err
 			}
 		}
 	}
-	hasQuorum, waited := g.hasQuorum(h.tag), time.Since(began)
+	var voteless op.Key
+	if g.isVoter(h.key) && !h.hasVote(g) {
+		voteless = h.key
+	}
+	hasQuorum, waited := g.hasQuorum(h.tag, voteless), time.Since(began)
 	switch {
 	case hasQuorum && (len(awaited) == 0 || waited >= stopGrace):
 		return until, nil
@@ -203,16 +226,30 @@ func (h *handover) judgeStops(g *group, began time.Time) (until time.Time, _ err
 	case waited < stopPatience:
 		return began.Add(stopPatience), nil
 	case h.Force:
-		h.report.Warning = strings.TrimSuffix("too few devices have stopped, so any answer that has not reached this one may change; "+h.report.Warning, "; ")
+		h.warn("too few devices have stopped, so any answer that has not reached this one may change")
 		return until, nil
 	}
 	return until, refusal("%s did not answer within %v. A handover needs two of the decider, the witness and the device that appointed them, "+
-		"and the witness if the decisions need mending. Link this device to them, or force it if they are lost", strings.Join(awaited, " and "), stopPatience)
+		"and the witness if the decisions need mending. A device that has accepted an old disk during the term does not count. "+
+		"Link this device to the others, or force it if they are lost", cmp.Or(strings.Join(awaited, " and "), "the appointer"), stopPatience)
 }
 
-func (h *handover) revoke(ctx context.Context, r apitype.Revocation) error {
+// revoke ends some of a key's grants of the role, or all if only is nil. The pair has been told to stop, so only a cancelled answer is an obstacle.
+func (h *handover) revoke(ctx context.Context, r apitype.Revocation, only []op.GrantRef) error {
 	r.Role, r.Scope = h.layout.Role, h.Group
-	if _, err := h.host.Do(ctx, replica.Action{Revoke: &r}); err != nil {
+	guard := func(latest *replica.Snapshot, outcome ledger.Outcome) error {
+		done, err := harmOf(ctx, latest, h.layout, act{cancelled: outcome.Cancelled})
+		if err != nil || len(done.cancelled) == 0 {
+			return err
+		}
+		if !h.Force {
+			return refusal("the group can be mended only by cancelling decisions that callers may have been told of (%s). "+
+				"Force the handover to have those calls decided again, perhaps differently", counted(done.cancelled))
+		}
+		h.warn("witnessed decisions have been cancelled, so their answers may change")
+		return nil
+	}
+	if _, err := h.host.Do(ctx, replica.Action{Revoke: &r, OnlyGrants: only, ChangeAnswers: true, Guard: guard}); err != nil {
 		return err
 	}
 	if !slices.Contains(h.report.Revoked, r.Key) {
@@ -221,13 +258,19 @@ func (h *handover) revoke(ctx context.Context, r apitype.Revocation) error {
 	return nil
 }
 
+func (h *handover) warn(warning string) {
+	if !strings.Contains(h.report.Warning, warning) {
+		h.report.Warning = strings.TrimSuffix(warning+"; "+h.report.Warning, "; ")
+	}
+}
+
 func (h *handover) holding(ctx context.Context, device op.Key) (holding, error) {
 	latest := h.host.Latest()
 	defer latest.Release()
 	return holdingOf(ctx, latest, h.layout, device, h.Group)
 }
 
-// fence cancels whatever the silent deciders have decided that is not here.
+// fence ends some keys' role, which cancels whatever they have decided that is not here.
 func (h *handover) fence(ctx context.Context, silent []op.Key) error {
 	for _, decider := range silent {
 		held, err := h.holding(ctx, decider)
@@ -235,10 +278,10 @@ func (h *handover) fence(ctx context.Context, silent []op.Key) error {
 			return err
 		}
 		if held.wider != "" && !h.Force {
-			return refusal("the silent decider %s has become %s, and could go on deciding. Revoke it first", decider.Short(), held.wider)
+			return refusal("key %s has become %s, and could go on deciding. Revoke it first", decider.Short(), held.wider)
 		}
 		if held.hasOwn {
-			if err := h.revoke(ctx, apitype.Revocation{Key: decider, KeepCancelled: true}); err != nil {
+			if err := h.revoke(ctx, apitype.Revocation{Key: decider, KeepCancelled: true}, nil); err != nil {
 				return err
 			}
 		}
@@ -248,43 +291,40 @@ func (h *handover) fence(ctx context.Context, silent []op.Key) error {
 
 // repair revokes the role of whoever has written what makes the group unsound.
 func (h *handover) repair(ctx context.Context) error {
-	var done []cut
+	var cutKeys []op.Key
+	var done []signed
 	for range mostRepairs {
-		var revocations []apitype.Revocation
-		var fault string
+		var actions []replica.Action
 		err := h.inspect(ctx, h.Group, func(g *group, latest *replica.Snapshot) error {
-			log, ancestry := latest.Log(), new(oplog.Ancestry)
-			fault = g.fault()
-			for _, c := range g.repairs(func(earlier, later replica.Pos) bool { return ancestry.HasSeen(log, later, earlier) }) {
-				if slices.Contains(done, c) {
-					return cannotRepair(fault)
-				}
-				tips := []op.ID{}
-				for _, p := range []replica.Pos{log.Entry(c.firstDoomed).Prev, c.lastKept} {
-					if p != 0 {
-						tips = append(tips, log.ID(p))
-					}
-				}
-				done, revocations = append(done, c), append(revocations, apitype.Revocation{Key: c.key, Tips: tips})
+			doomed := g.doomed(precedenceIn(latest))
+			cuts, beyond := cutsOf(latest, doomed, h.layout.Role, h.Group)
+			if len(doomed) > 0 && slices.Contains(done, doomed[0]) {
+				beyond = &doomed[0]
 			}
-			return log.Err()
+			if beyond != nil {
+				return refusal("%s. Revoke the key %s with a cut before the operation %s, and try again", g.fault(), beyond.signer.Short(), beyond.id.Short())
+			}
+			for _, c := range cuts {
+				done = append(done, c.firstDoomed...)
+				actions = append(actions, replica.Action{Revoke: &apitype.Revocation{Key: c.key(), Tips: c.tips(latest)}, OnlyGrants: []op.GrantRef{c.grant}})
+			}
+			return latest.Log().Err()
 		})
-		if err != nil || len(revocations) == 0 {
+		if err != nil {
 			return err
 		}
-		for _, r := range revocations {
-			if err := h.revoke(ctx, r); errors.Is(err, replica.ErrNotFound) {
-				return cannotRepair(fault)
-			} else if err != nil {
+		if len(actions) == 0 {
+			break
+		}
+		for _, a := range actions {
+			if err := h.revoke(ctx, *a.Revoke, a.OnlyGrants); err != nil {
 				return err
 			}
+			cutKeys = append(cutKeys, a.Revoke.Key)
 		}
 	}
-	return nil // beginTerm refuses if a fault is left.
-}
-
-func cannotRepair(fault string) error {
-	return refusal("%s. Revoke that key with a cut before that operation, and try again", fault)
+	// A key may have other grants of the role than those that were cut. BeginTerm refuses if a fault is left.
+	return h.fence(ctx, cutKeys)
 }
 
 func (h *handover) grant(ctx context.Context) error {
@@ -293,6 +333,11 @@ func (h *handover) grant(ctx context.Context) error {
 		held, err := h.holding(ctx, device)
 		if err != nil {
 			return err
+		}
+		if !slices.Contains(h.report.Revoked, device) { // A revocation may have arrived during the handover.
+			if err := refuseShutOut(device, held); err != nil {
+				return err
+			}
 		}
 		if !held.isEnough() {
 			grants = append(grants, apitype.Grant{Key: device, Role: h.layout.Role, Scope: h.Group})
@@ -308,7 +353,7 @@ func (h *handover) grant(ctx context.Context) error {
 // beginTerm writes in the group, so whoever has the term also has the decisions that were kept, and the revocations.
 func (h *handover) beginTerm(ctx context.Context) error {
 	return h.write(ctx, func(g *group, stage Stage) error {
-		if err := h.checkUnchanged(g); err != nil {
+		if err := cmp.Or(h.checkUnchanged(g), h.checkLate(g)); err != nil {
 			return err
 		}
 		if !g.isMended() {

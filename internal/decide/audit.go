@@ -3,11 +3,13 @@ package decide
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/decided"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -41,26 +43,33 @@ func (a *audit) group(name string) *group {
 	return a.groups[name]
 }
 
-func (a *audit) reader(s *replica.Snapshot) reader { return reader{s, a.layout.ID, &a.scratch} }
+func (a *audit) reader(s *replica.Snapshot) reader { return reader{s, a.layout, &a.scratch} }
 
-// advance reads on to a snapshot. If that fails, the next call begins again.
+// precedenceIn answers from a snapshot's log.
+func precedenceIn(s *replica.Snapshot) precedence {
+	log, ancestry := s.Log(), new(oplog.Ancestry)
+	return func(earlier, later replica.Pos) bool { return ancestry.HasSeen(log, later, earlier) }
+}
+
+// advance reads on to a snapshot. If that fails, the next call begins again. So it does once the layout has changed, since it judges by the present one.
 func (a *audit) advance(ctx context.Context, s *replica.Snapshot) error {
 	view := s.View()
 	l := a.scratch.layouts.of(view.Catalog)
-	if l == nil || a.layout == nil || l.ID != a.layout.ID {
+	if l == nil || l != a.layout && !reflect.DeepEqual(l, a.layout) {
 		*a = audit{groups: map[string]*group{}, scratch: a.scratch}
 	}
 	if a.layout = l; l == nil {
 		return nil
 	}
 	var err error
+	pass := auditPass{a, s, precedenceIn(s)}
 	if view.Generation != a.generation {
-		err = a.rejudge(ctx, s)
+		err = pass.rejudge(ctx)
 	}
 	if err == nil {
 		err = a.reader(s).readFrom(ctx, a.position+1, func(r reading) {
 			a.mayHaveRevoked = a.mayHaveRevoked || r.changesGrants
-			a.add(s, r, nil)
+			pass.add(r, nil)
 		})
 	}
 	if err = cmp.Or(err, s.Log().Err()); err != nil {
@@ -71,13 +80,26 @@ func (a *audit) advance(ctx context.Context, s *replica.Snapshot) error {
 	return nil
 }
 
+// An auditPass is one call of advance.
+type auditPass struct {
+	*audit
+	snapshot *replica.Snapshot
+	precedes precedence
+}
+
 // rejudge reads again the operations of each group in which one has another verdict.
-func (a *audit) rejudge(ctx context.Context, s *replica.Snapshot) error {
+func (a auditPass) rejudge(ctx context.Context) error {
 	stale := map[*group]bool{}
-	for _, p := range slices.Concat(bitmap.Diff(a.cancelled, s.View().Cancelled)) {
+	changed := slices.Concat(bitmap.Diff(a.cancelled, a.snapshot.View().Cancelled))
+	for _, p := range changed {
 		i, _ := slices.BinarySearchFunc(a.touches, p, func(t touch, p replica.Pos) int { return cmp.Compare(t.pos, p) })
 		for ; i < len(a.touches) && a.touches[i].pos == p; i++ {
 			stale[a.touches[i].group] = true
+		}
+	}
+	for _, g := range a.groups {
+		if g.hasCancelledTerm && len(changed) > 0 { // Whether that term counts depends on the verdict on a grant.
+			stale[g] = true
 		}
 	}
 	if len(stale) == 0 {
@@ -90,21 +112,17 @@ func (a *audit) rejudge(ctx context.Context, s *replica.Snapshot) error {
 		if !stale[t.group] {
 			continue
 		}
-		record, err := s.Log().Read(t.pos)
-		if err != nil {
-			return err
-		}
-		r, err := a.reader(s).read(t.pos, record)
+		r, err := a.reader(a.snapshot).readAt(t.pos)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		a.add(s, r, t.group)
+		a.add(r, t.group)
 	}
 	return nil
 }
 
 // add adds an operation to its groups. If only is set, the operation has been added before, and now goes to that group alone.
-func (a *audit) add(s *replica.Snapshot, r reading, only *group) {
+func (a auditPass) add(r reading, only *group) {
 	for name, rows := range r.groups {
 		g := a.group(name)
 		if only == nil {
@@ -112,56 +130,93 @@ func (a *audit) add(s *replica.Snapshot, r reading, only *group) {
 		} else if g != only {
 			continue
 		}
-		if s.View().Cancelled.Has(r.pos) {
-			addCancelled(g, rows)
+		if a.snapshot.View().Cancelled.Has(r.pos) {
+			a.addCancelled(g, r, rows)
 		} else {
-			a.addLive(g, r.signed, rows, func() bool { return s.View().IsFounders(r.pos) })
+			a.addLive(g, r, rows)
 		}
 	}
 }
 
-func addCancelled(g *group, rows []row) {
+// addCancelled looks for terms. The pair of a cancelled term may have answered callers, unless the decider's grant has been cancelled too.
+func (a auditPass) addCancelled(g *group, by reading, rows []row) {
 	for _, r := range rows {
-		if r.inserts(decided.Calls) {
-			g.cancelled = append(g.cancelled, r.call())
+		if !r.inserts(decided.Terms) {
+			continue
+		}
+		g.hasCancelledTerm = true
+		if t := r.term(by); t.number == g.number()+1 && a.wasGranted(t, g.name) {
+			t.isCancelled = true
+			g.addTerm(t, a.precedes)
 		}
 	}
 }
 
-// addLive takes the founders' changes to decided rows for no strays. They may do anything, and nobody could revoke them.
-func (a *audit) addLive(g *group, by signed, rows []row, isFounders func() bool) {
-	var made *block
-	var hasEffects, isMalformed bool
+// wasGranted reports whether a term's past has a grant of the role to its decider that is not cancelled.
+func (a auditPass) wasGranted(t term, group string) bool {
+	for grant := range a.snapshot.View().Grants() {
+		if grant.Key == t.decider && grant.Role == a.layout.Role && grant.Scope == group && a.precedes(grant.Local.Pos(), t.pos) {
+			return true
+		}
+	}
+	return false
+}
+
+// addLive takes a founder's change to decided rows for no stray, and a founder's row for no decision. Nobody could revoke a founder.
+func (a auditPass) addLive(g *group, by reading, rows []row) {
+	var made []row
+	var late []decided.Part
+	var hasEffects bool
 	for _, r := range rows {
 		switch {
 		case r.isDecided:
 			hasEffects = true
-		case r.Verb != op.Delete && r.table.Name == decided.Calls:
-			g.pending.add(r.call())
+		case r.lateParts != nil:
+			late = append(late, slices.DeleteFunc(r.lateParts, func(p decided.Part) bool { return slices.Contains(late, p) })...)
+		case r.inserts(decided.Calls):
+			g.docket.addInsert(r.call(), r.content(), by.pos)
 		case r.table.Name == decided.Decisions:
-			if made == nil {
-				made = &block{signed: by, batch: r.text("batch"), first: r.int("turn"), last: r.int("turn") - 1}
-			}
-			made.last++
-			isMalformed = isMalformed || r.Verb != op.Insert || r.text("batch") != made.batch || r.int("turn") != made.last
-			g.pending.remove(r.call())
+			made = append(made, r)
 		case r.inserts(decided.Witnessed):
 			g.addWitness(r.text("batch"), r.int("turn"))
 		case r.inserts(decided.Terms):
-			g.addTerm(term{signed: by, number: r.int("term"), decider: r.key("decider"), witness: r.key("witness"), after: r.int("after_turn")})
+			g.addTerm(r.term(by), a.precedes)
 			a.mayHaveRevoked = true
 		case r.inserts(decided.Handovers):
-			g.addRequest(request{by, r.int("term"), r.text("tag")})
+			g.addRequest(request{by.signed, r.int("term"), r.text("tag")})
 		case r.Verb == op.Delete && r.table.Name == decided.Handovers:
 			g.dropRequests(func(open request) bool { return open.tag == r.text("tag") })
 		case r.inserts(decided.Stops):
 			g.addStop(r.text("tag"), by.signer)
 		}
 	}
-	switch {
-	case isMalformed || made == nil && hasEffects && !isFounders():
-		g.strays = append(g.strays, by)
-	case made != nil:
-		g.addBlock(*made)
+	if len(late) > 0 {
+		g.late.addWrite(by.signed, late, a.precedes)
 	}
+	if len(made) == 0 && !hasEffects || !g.isDecider(by.signer) && a.snapshot.View().IsFounders(by.pos) {
+		return
+	}
+	if b, isWellFormed := blockOf(by.signed, made); !isWellFormed {
+		g.strays = append(g.strays, by.signed)
+	} else {
+		for _, r := range made {
+			b.isOutOfOrder = !g.docket.addDecision(r.decision(), by.pos, a.layout) || b.isOutOfOrder
+		}
+		g.late.addBlock(b, by.layout, a.precedes)
+		g.addBlock(b, a.precedes)
+	}
+}
+
+// blockOf checks that an operation's changes to the table of decisions are inserts of one batch, with turns that follow each other.
+func blockOf(by signed, rows []row) (b block, isWellFormed bool) {
+	if len(rows) == 0 {
+		return b, false
+	}
+	b = block{signed: by, batch: rows[0].text("batch"), first: rows[0].int("turn"), last: rows[0].int("turn") - 1}
+	for _, r := range rows {
+		if b.last++; r.Verb != op.Insert || r.text("batch") != b.batch || r.int("turn") != b.last {
+			return b, false
+		}
+	}
+	return b, true
 }

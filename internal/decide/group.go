@@ -23,6 +23,9 @@ type term struct {
 	number           int64
 	decider, witness op.Key
 	after            int64 // the last turn that the appointer held
+	beganMs          int64 // see reading
+	// isCancelled says that the term only tells who must stop, and whose decisions stand. Nobody works under such a term.
+	isCancelled bool
 }
 
 // voters is the three devices of which two must stop. One device may be several of them.
@@ -41,6 +44,8 @@ type block struct {
 	batch       string
 	first, last int64 // turns
 	isWitnessed bool
+	// isOutOfOrder says that the block undoes a call that was not confirmed so, or runs one that is confirmed.
+	isOutOfOrder bool
 }
 
 // A group is what the live operations say of one group's decisions. They are added in the order of the log, which is causal.
@@ -57,12 +62,15 @@ type group struct {
 	unwitnessed map[string][]int // places in blocks, by batch
 
 	// The group is unsound if it has any of these.
-	misplaced *block   // the first whose turns do not follow those before it
+	misplaced *block   // the first that does not follow the block before it, by its turns and by its past
+	forged    *block   // the first that does follow, and is out of order
 	intruder  *block   // the first since the term began that its decider has not signed
 	strays    []signed // operations that change decided rows and decide nothing, or change decisions
+	late      lateWrites
 
-	pending   queue
-	cancelled []call // those that a revocation has cancelled, and that may need undoing
+	docket docket
+	// hasCancelledTerm says that the audit has met one, whether or not that is among the terms.
+	hasCancelledTerm bool
 }
 
 func newGroup(name string) *group {
@@ -77,14 +85,14 @@ func (g *group) number() int64 {
 	return g.terms[0].number
 }
 
-func (g *group) addTerm(t term) {
+func (g *group) addTerm(t term, precedes precedence) {
 	if t.number < g.number() {
 		return
 	}
-	if t.number > g.number() {
-		g.terms = nil
+	g.terms = append(slices.DeleteFunc(g.terms, func(old term) bool { return old.number < t.number || old.isCancelled }), t)
+	if !t.isCancelled {
+		g.late.addTerm(t, precedes)
 	}
-	g.terms = append(g.terms, t)
 	g.dropRequests(func(r request) bool { return r.term < t.number })
 	g.intruder = nil
 	for i := range g.blocks {
@@ -119,9 +127,13 @@ func (g *group) hasStopped(tag string, device op.Key) bool {
 	return slices.Contains(g.stops[tag], device)
 }
 
-func (g *group) addBlock(b block) {
-	if b.first != g.turns+1 && g.misplaced == nil {
+func (g *group) addBlock(b block, precedes precedence) {
+	switch {
+	case g.misplaced != nil || g.forged != nil:
+	case b.first != g.turns+1 || len(g.blocks) > 0 && !precedes(g.blocks[len(g.blocks)-1].pos, b.pos):
 		g.misplaced = new(b)
+	case b.isOutOfOrder:
+		g.forged = new(b)
 	}
 	g.checkSigner(b)
 	g.turns = max(g.turns, b.last)
@@ -160,14 +172,22 @@ func (g *group) fault() string {
 	switch {
 	case len(g.strays) > 0:
 		return fmt.Sprintf("key %s has changed decided rows without a procedure, in operation %s", g.strays[0].signer.Short(), g.strays[0].id.Short())
+	case len(g.late.found) > 0:
+		return describeLate(g.late.found[0])
 	case g.intruder != nil:
 		return fmt.Sprintf("key %s is not its decider, and has decided turn %d, in operation %s", g.intruder.signer.Short(), g.intruder.first, g.intruder.id.Short())
 	case g.misplaced != nil:
 		return fmt.Sprintf("turn %d is decided twice, or follows a gap, in operation %s of key %s", g.misplaced.first, g.misplaced.id.Short(), g.misplaced.signer.Short())
+	case g.forged != nil:
+		return fmt.Sprintf("key %s has run a call twice, or undone one that was not confirmed, from turn %d, in operation %s", g.forged.signer.Short(), g.forged.first, g.forged.id.Short())
 	case slices.ContainsFunc(g.terms, func(t term) bool { return t.after > g.turns }):
 		return fmt.Sprintf("the decisions after turn %d have been cancelled", g.turns)
 	}
 	return ""
+}
+
+func describeLate(w signed) string {
+	return fmt.Sprintf("key %s has changed decided rows under an earlier schema, which did not decide them, in operation %s", w.signer.Short(), w.id.Short())
 }
 
 // halt says why the pair must not work, or is empty.
@@ -177,6 +197,8 @@ func (g *group) halt() string {
 		return "nobody has been appointed"
 	case len(g.terms) > 1:
 		return fmt.Sprintf("keys %s and %s have each appointed a decider", g.terms[0].signer.Short(), g.terms[1].signer.Short())
+	case g.terms[0].isCancelled:
+		return fmt.Sprintf("the appointment by key %s has been cancelled", g.terms[0].signer.Short())
 	case len(g.requests) > 0:
 		return fmt.Sprintf("key %s has begun a handover, and has not finished it", g.requests[0].signer.Short())
 	}
@@ -190,6 +212,10 @@ func (g *group) isVoter(device op.Key) bool {
 // isOfPair reports whether a device has been appointed in the latest term.
 func (g *group) isOfPair(device op.Key) bool {
 	return slices.ContainsFunc(g.terms, func(t term) bool { return t.decider == device || t.witness == device })
+}
+
+func (g *group) isDecider(device op.Key) bool {
+	return slices.ContainsFunc(g.terms, func(t term) bool { return t.decider == device })
 }
 
 func (g *group) mayDecide(device op.Key) bool {
@@ -211,9 +237,10 @@ func (g *group) owedStops(device op.Key) (tags []string) {
 }
 
 // hasQuorum reports whether enough devices have answered a request. Only the witness can say which of some unsound decisions callers have been told of.
-func (g *group) hasQuorum(tag string) bool {
+// The voteless device, which may be zero, does not count.
+func (g *group) hasQuorum(tag string, voteless op.Key) bool {
 	for _, t := range g.terms {
-		silent := slices.DeleteFunc(t.voters(), func(k op.Key) bool { return g.hasStopped(tag, k) })
+		silent := slices.DeleteFunc(t.voters(), func(k op.Key) bool { return g.hasStopped(tag, k) && k != voteless })
 		if len(silent) > 1 || g.fault() != "" && slices.Contains(silent, t.witness) {
 			return false
 		}
@@ -239,8 +266,10 @@ func (g *group) silentDeciders(tag string) (keys []op.Key) {
 	return keys
 }
 
-// isMended reports whether a new term can begin. Decisions that a revocation has cancelled from the end are no obstacle.
-func (g *group) isMended() bool { return g.misplaced == nil && g.intruder == nil && len(g.strays) == 0 }
+// isMended reports whether the group needs no revocation. Decisions that have been cancelled from the end are no obstacle.
+func (g *group) isMended() bool {
+	return g.misplaced == nil && g.forged == nil && g.intruder == nil && len(g.strays) == 0
+}
 
 // nextNumber is that of a term which ends the present ones, and closes every request.
 func (g *group) nextNumber() int64 {

@@ -167,11 +167,11 @@ func (c *checker) groupOf(known slots) *group {
 	clear(g.unwitnessed)
 	*g = group{name: g.name, stops: g.stops, unwitnessed: g.unwitnessed, requests: g.requests[:0], blocks: g.blocks[:0]}
 	cancelled := c.cancelled(known)
-	g.addTerm(term{signed: signed{pos: 1, signer: lead.key()}, number: 1, decider: desk.key(), witness: office.key()})
+	g.addTerm(term{signed: signed{pos: 1, signer: lead.key()}, number: 1, decider: desk.key(), witness: office.key()}, c.precedes)
 	for _, at := range c.inCausalOrder(make([]slot, 0, 16), known&^cancelled) {
 		switch e, by := &c.events[at], (signed{pos: at.pos(), signer: at.actor().key()}); e.verb {
 		case decides:
-			g.addBlock(block{signed: by, batch: at.tag(), first: int64(e.number), last: int64(e.number)})
+			g.addBlock(block{signed: by, batch: at.tag(), first: int64(e.number), last: int64(e.number)}, c.precedes)
 		case witnesses:
 			g.addWitness(e.of.tag(), int64(c.events[e.of].number))
 		case asks:
@@ -185,7 +185,7 @@ func (c *checker) groupOf(known slots) *group {
 			if at.actor() == chief {
 				t.decider, t.witness = boat.key(), boat.key()
 			}
-			g.addTerm(t)
+			g.addTerm(t, c.precedes)
 		}
 	}
 	return g
@@ -233,7 +233,7 @@ func (c *checker) superiorMoves(a actor, known slots, g *group) []event {
 	isUnchanged := len(g.terms) == 1 && g.number() == int64(asked.number)
 	if passed == nil {
 		isFree := isUnchanged && (g.rivalOf(a.key()) == nil || c.ignoresRivals)
-		if isFree && (g.hasQuorum(tag) || c.ignoresQuorum) && (!c.needsWitness || g.hasStopped(tag, g.terms[0].witness)) {
+		if isFree && (g.hasQuorum(tag, op.Key{}) || c.ignoresQuorum) && (!c.needsWitness || g.hasStopped(tag, g.terms[0].witness)) {
 			pass := event{verb: passes, target: actors}
 			if silent := g.silentDeciders(tag); len(silent) > 0 && !c.skipsFence {
 				pass.target = actor(silent[0][0] - 1)
@@ -246,8 +246,8 @@ func (c *checker) superiorMoves(a actor, known slots, g *group) []event {
 	if passed.target != actors && !isRevoked {
 		return append(moves, event{verb: revokes, target: passed.target, keeps: known})
 	}
-	if cuts := g.repairs(c.precedes); len(cuts) > 0 {
-		return append(moves, c.revocationOf(cuts[0], g))
+	if doomed := g.doomed(c.precedes); len(doomed) > 0 {
+		return append(moves, c.revocationOf(doomed, known, g))
 	}
 	if isUnchanged && g.isMended() {
 		moves = append(moves, event{verb: appoints, number: uint8(g.nextNumber()), after: uint8(g.turns)})
@@ -255,14 +255,19 @@ func (c *checker) superiorMoves(a actor, known slots, g *group) []event {
 	return moves
 }
 
-func (c *checker) revocationOf(each cut, g *group) event {
-	doomed := slot(each.firstDoomed - 2)
-	e := event{verb: revokes, target: actor(each.key[0] - 1), keeps: c.events[doomed].past & slotsOf(doomed.actor())}
+// revocationOf cuts the first doomed operation's key. It keeps all that key's known events but the doomed ones, and the later ones on their branches.
+func (c *checker) revocationOf(doomed []signed, known slots, g *group) event {
+	key := doomed[0].signer
 	if c.keepsAny {
-		each.lastKept = g.blocks[0].pos
+		doomed = nil
+		for _, b := range g.blocks[1:] {
+			doomed = append(doomed, b.signed)
+		}
 	}
-	if kept := slot(each.lastKept - 2); each.lastKept != 0 {
-		e.keeps |= c.withPast(kept) & slotsOf(kept.actor())
+	e := event{verb: revokes, target: actor(key[0] - 1), keeps: known}
+	for _, d := range doomed {
+		at := slot(d.pos - 2)
+		e.keeps &^= slotsOf(at.actor()) >> at << at
 	}
 	return e
 }

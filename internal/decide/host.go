@@ -17,6 +17,8 @@ type Host interface {
 	// CatchingUp says why the replica does not answer yet, or returns nil. WaitReady waits for that.
 	CatchingUp() error
 	WaitReady(ctx context.Context) error
+	// OldDiskAcceptedMs is when the owner last had the replica go on with a disk that may be old, or 0.
+	OldDiskAcceptedMs() int64
 
 	// Latest is the snapshot that readers get now.
 	Latest() *replica.Snapshot

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 )
@@ -8,10 +9,10 @@ import (
 // A call names a row of the table of calls, within a group.
 type call struct{ caller, id string }
 
-// A queue has the calls that have no decision. One caller's stay in order, and callers take turns, so that a flood from one
+// A queue has the calls that are due to be run. One caller's stay in order, and callers take turns, so that a flood from one
 // delays each other caller by one call. The zero queue is empty.
 type queue struct {
-	calls   map[call]bool
+	ranks   map[call]uint32          // the order in which the calls were made
 	lines   map[string]*list.Element // by caller; each is in callers
 	callers list.List                // of *line, none of which is empty
 }
@@ -19,29 +20,34 @@ type queue struct {
 // A line is one caller's calls.
 type line struct{ calls []call }
 
-func (q *queue) isEmpty() bool { return len(q.calls) == 0 }
+func (q *queue) isEmpty() bool { return len(q.ranks) == 0 }
 
-func (q *queue) add(c call) {
-	if q.calls == nil {
-		q.calls, q.lines = map[call]bool{}, map[string]*list.Element{}
+// add takes a rank that is not zero.
+func (q *queue) add(c call, rank uint32) {
+	if q.ranks == nil {
+		q.ranks, q.lines = map[call]uint32{}, map[string]*list.Element{}
 	}
-	if q.calls[c] {
+	if q.ranks[c] != 0 {
 		return
 	}
-	q.calls[c] = true
+	q.ranks[c] = rank
 	if q.lines[c.caller] == nil {
 		q.lines[c.caller] = q.callers.PushBack(&line{})
 	}
 	l := q.lines[c.caller].Value.(*line)
-	l.calls = append(l.calls, c)
+	place := len(l.calls)
+	if place > 0 && q.ranks[l.calls[place-1]] > rank { // The call has been undone, and is live again.
+		place, _ = slices.BinarySearchFunc(l.calls, rank, func(each call, rank uint32) int { return cmp.Compare(q.ranks[each], rank) })
+	}
+	l.calls = slices.Insert(l.calls, place, c)
 }
 
 // remove also sends the caller to the back.
 func (q *queue) remove(c call) {
-	if !q.calls[c] {
+	if q.ranks[c] == 0 {
 		return
 	}
-	delete(q.calls, c)
+	delete(q.ranks, c)
 	place := q.lines[c.caller]
 	l := place.Value.(*line)
 	i := slices.Index(l.calls, c)

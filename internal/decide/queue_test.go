@@ -7,8 +7,8 @@ import (
 
 func TestCallersTakeTurnsAndEachKeepsItsOrder(t *testing.T) {
 	var q queue
-	for _, c := range []call{{"flood", "9"}, {"flood", "8"}, {"flood", "7"}, {"flood", "9"}, {"ann", "b"}, {"bob", "x"}, {"ann", "a"}} {
-		q.add(c)
+	for i, c := range []call{{"flood", "9"}, {"flood", "8"}, {"flood", "7"}, {"flood", "9"}, {"ann", "b"}, {"bob", "x"}, {"ann", "a"}} {
+		q.add(c, uint32(i+1))
 	}
 	want := func(most int, calls string) {
 		t.Helper()
@@ -24,4 +24,6 @@ func TestCallersTakeTurnsAndEachKeepsItsOrder(t *testing.T) {
 		q.remove(c)
 	}
 	want(9, "[{flood 8} {ann a}]")
+	q.add(call{"flood", "9"}, 1)
+	want(9, "[{flood 9} {ann a} {flood 8}]")
 }

@@ -21,7 +21,7 @@ import (
 // mostProblems is where a replay stops.
 const mostProblems = 100
 
-// A replay runs a group's decisions again, and compares each operation with what it should have been.
+// A replay runs a group's decisions again, each as its signer, and compares each operation with what it should have been.
 //
 // Building the tables as an operation's signer had them is dear. So the replay goes on in one draft for as long as that agrees with
 // the log, and builds the signer's tables only for an operation that differs. That one may have read what others wrote meanwhile.
@@ -31,17 +31,17 @@ type replay struct {
 	group   string
 
 	draft   *replica.Draft  // has the effects of the blocks so far; nil if it cannot be relied on
+	signer  op.Key          // of the draft
 	catalog *schema.Catalog // of the draft
 	layout  *decided.Layout
 
-	wasCancelled map[call]bool
-	isDecided    map[call]bool
-	report       apitype.DecisionsReport
+	calls  *callCheck
+	report apitype.DecisionsReport
 }
 
 // Verify checks that a group's decisions are sound, and that each is what its procedure gives. It writes nothing.
 func (s *Service) Verify(ctx context.Context, name string, progress func(apitype.Progress)) (apitype.DecisionsReport, error) {
-	r := &replay{host: s.host, wasCancelled: map[call]bool{}, isDecided: map[call]bool{}, report: apitype.DecisionsReport{Problems: []string{}}}
+	r := &replay{host: s.host, report: apitype.DecisionsReport{Problems: []string{}}}
 	err := s.host.Call(ctx, func(ctx context.Context) (err error) {
 		if _, r.group, err = s.resolve(name, false); err != nil {
 			return err
@@ -49,14 +49,18 @@ func (s *Service) Verify(ctx context.Context, name string, progress func(apitype
 		r.present = s.host.Latest()
 		defer r.present.Release()
 		defer r.dropDraft()
-		var fresh audit // The service's forgets the cancelled calls that it has dealt with.
+		var fresh audit // The service's own may not wait for a replay.
 		if err := fresh.advance(ctx, r.present); err != nil {
 			return err
 		}
-		if fresh.groups[r.group] == nil {
+		g := fresh.groups[r.group]
+		if g == nil {
 			return fmt.Errorf("%w: the group %q has no calls and no decider here", replica.ErrNotFound, r.group)
 		}
-		return r.check(ctx, fresh.layout, fresh.groups[r.group], replica.NewMeter(time.Now, progress))
+		if r.calls, err = newCallCheck(s.host, r.present, &fresh, g); err != nil {
+			return err
+		}
+		return cmp.Or(r.check(ctx, g, replica.NewMeter(time.Now, progress)), r.present.Log().Err())
 	})
 	r.report.OK = len(r.report.Problems) == 0
 	return r.report, err
@@ -66,113 +70,99 @@ func (r *replay) note(format string, args ...any) {
 	r.report.Problems = append(r.report.Problems, fmt.Sprintf(format, args...))
 }
 
-func (r *replay) check(ctx context.Context, present *decided.Layout, g *group, meter *replica.Meter) error {
+func (r *replay) check(ctx context.Context, g *group, meter *replica.Meter) error {
+	for _, fault := range decided.Judge(r.present.View().Catalog) {
+		r.note("the group has halted: %v", fault)
+	}
 	if halt := g.halt(); halt != "" {
 		r.note("the group has halted: %s", halt)
 	}
-	for _, c := range g.cancelled {
-		r.wasCancelled[c] = true
+	for _, w := range g.late.accepted[:min(len(g.late.accepted), mostNamed)] {
+		r.note("%s, and a forced appointment has accepted that", describeLate(w))
 	}
 	for _, b := range g.blocks {
 		if len(r.report.Problems) >= mostProblems {
 			r.note("the replay has stopped before turn %d", b.first)
 			break
 		}
-		jobs, err := r.checkEffects(ctx, b)
-		if err != nil {
+		if err := r.checkBlock(ctx, b); err != nil {
 			return err
 		}
-		for i, j := range jobs {
-			if err := r.checkCall(ctx, present, b, b.first+int64(i), j); err != nil {
-				return err
-			}
-		}
-		r.report.Decisions += int64(len(jobs))
 		meter.Mark(r.report.Decisions, r.report.Decisions, g.turns)
 	}
-	for c := range g.pending.calls {
-		if !r.isDecided[c] {
-			r.report.Undecided++
-		}
-	}
+	r.report.Undecided = int64(len(g.docket.pending.ranks))
 	return nil
 }
 
-// checkCall compares a decision's copy of its call with the call.
-func (r *replay) checkCall(ctx context.Context, present *decided.Layout, b block, turn int64, j job) error {
-	if j.isUndo {
-		return nil
-	}
-	made, _, err := r.present.Query(ctx, statement(present.SQL(`SELECT name = ? AND args = ? FROM calls WHERE {group} = ? AND caller = ? AND id = ?`), j.name, j.args, r.group, j.caller, j.id))
-	what := fmt.Sprintf("turn %d, in operation %s of key %s, decides the call %q of %.12s", turn, b.id.Short(), b.signer.Short(), j.id, j.caller)
-	switch {
-	case err != nil:
-		return err
-	case r.isDecided[j.call]:
-		r.note("%s a second time", what)
-	case r.wasCancelled[j.call]:
-	case len(made.Rows) == 0:
-		r.note("%s, which was never made", what)
-	case made.Rows[0][0].Int() != 1:
-		r.note("%s, which now has another procedure or other arguments", what)
-	}
-	r.isDecided[j.call] = true
-	return nil
-}
-
-// checkEffects runs a block's jobs, and returns them.
-func (r *replay) checkEffects(ctx context.Context, b block) (jobs []job, _ error) {
+func (r *replay) checkBlock(ctx context.Context, b block) error {
 	o, err := r.present.Log().Op(b.pos)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	catalog, err := r.present.View().CatalogOf(r.present.Log(), b.pos)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if catalog != r.catalog {
+	if catalog != r.catalog || b.signer != r.signer {
 		r.dropDraft()
-		r.catalog, r.layout = catalog, decided.LayoutOf(catalog)
+		r.catalog, r.layout, r.signer = catalog, decided.LayoutOf(catalog), b.signer
 	}
-	isRefusal := true
-	for _, each := range rowsByGroup(catalog, r.layout, op.RowsOf(o.Body))[r.group] {
+	var made []decision
+	for _, each := range rowsByGroup(catalog, r.layout, r.layout, op.RowsOf(o.Body))[r.group] {
 		if each.inserts(decided.Decisions) {
-			outcome := each.text("outcome")
-			isRefusal = len(jobs) == 0 && (outcome == decided.Refused || outcome == decided.Kept)
-			jobs = append(jobs, job{each.call(), each.text("name"), each.text("args"), outcome == decided.Undone || outcome == decided.Kept})
+			made = append(made, each.decision())
 		}
 	}
-	for {
-		isOwnPast := r.draft == nil
-		if isOwnPast {
-			if err := r.beginAt(ctx, o.Parents); err != nil {
-				return nil, err
-			}
-		}
-		due, err := r.rehearse(ctx, b, jobs, isRefusal)
+	if err := r.checkEffects(ctx, b, o, made); err != nil {
+		return err
+	}
+	for _, d := range made {
+		problem, err := r.calls.check(ctx, b, o.Parents, d)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		difference := differ(r.describe(op.RowsOf(o.Body)), r.describe(due))
-		if difference == "" {
-			return jobs, nil
-		}
-		r.dropDraft()
-		if isOwnPast {
-			r.note("operation %s of key %s, from turn %d, %s", b.id.Short(), b.signer.Short(), b.first, difference)
-			return jobs, nil
+		if problem != "" {
+			r.note("turn %d, in operation %s of key %s, %s", d.turn, b.id.Short(), b.signer.Short(), problem)
 		}
 	}
+	r.report.Decisions += int64(len(made))
+	return nil
 }
 
-func (r *replay) beginAt(ctx context.Context, parents []op.ID) error {
-	past, err := r.host.Past(ctx, parents)
+// checkEffects runs a block's decisions: first in the running draft, and then in the block's own past, under each identity that the signer has.
+func (r *replay) checkEffects(ctx context.Context, b block, o *op.Op, made []decision) error {
+	var difference string
+	try := func() (bool, error) {
+		due, err := r.rehearse(ctx, b, made)
+		if difference = differ(r.describe(op.RowsOf(o.Body)), r.describe(due)); difference != "" {
+			r.dropDraft()
+		}
+		return difference == "", err
+	}
+	if r.draft != nil {
+		if agrees, err := try(); agrees || err != nil {
+			return err
+		}
+	}
+	past, err := r.host.Past(ctx, o.Parents)
 	if err != nil {
 		return err
 	}
 	defer past.Release()
-	r.draft, err = past.NewDraft()
-	return err
+	inherited, err := inheritedBy(ctx, past, b.signer)
+	if err != nil {
+		return err
+	}
+	for _, identity := range append(inherited, b.signer) {
+		if r.draft, err = past.NewDraftAs(b.signer, identity); err != nil {
+			return err
+		}
+		if agrees, err := try(); agrees || err != nil {
+			return err
+		}
+	}
+	r.note("operation %s of key %s, from turn %d, %s", b.id.Short(), b.signer.Short(), b.first, difference)
+	return nil
 }
 
 func (r *replay) dropDraft() {
@@ -184,30 +174,32 @@ func (r *replay) dropDraft() {
 
 // rehearse gives the changes that an honest decider would have made.
 //
-// The policies may be why a block is one refusal. They have allowed any other block, perhaps for the sake of a further role of the decider's.
-func (r *replay) rehearse(ctx context.Context, b block, jobs []job, isRefusal bool) (changes op.Rows, _ error) {
+// The checks of staging may be why a block is one refusal. They have passed any other block, perhaps for the sake of a further role of the decider's.
+func (r *replay) rehearse(ctx context.Context, b block, made []decision) (changes op.Rows, _ error) {
+	isRefusal := len(made) == 1 && (made[0].outcome == decided.Refused || made[0].outcome == decided.Kept)
 	role, _ := r.catalog.Role(r.layout.Role)
-	allow := func(e *merge.Edit) error {
+	allow := func(edits []merge.Edit) error {
 		if !isRefusal {
 			return nil
 		}
-		return r.catalog.Allows(&e.Change, b.signer, []schema.Held{{Role: role, Scope: r.group}})
+		return replica.CheckEdits(r.catalog, edits, decided.Permit{Group: r.group}, b.signer, []schema.Held{{Role: role, Scope: r.group}})
 	}
+	jobOf := func(d decision) job { return job{call: d.call, content: d.content, isUndo: d.isUndo()} }
 	first := runner{layout: r.layout, group: r.group, batch: b.batch, turn: b.first - 1}
-	edits, failure := r.draft.Rehearse(func(d *replica.Draft) error {
+	edits, failure := r.draft.Rehearse(func(draft *replica.Draft) error {
 		ctx, cancel := context.WithTimeout(ctx, limit.StatementTime)
 		defer cancel()
 		run := first
-		for _, j := range jobs {
-			if err := run.run(ctx, d, j); err != nil {
+		for _, d := range made {
+			if err := run.run(ctx, draft, jobOf(d)); err != nil {
 				return err
 			}
 		}
 		return nil
 	}, allow)
 	err := failure
-	if isCallsFault(failure) && len(jobs) == 1 {
-		edits, err = r.draft.Rehearse(func(d *replica.Draft) error { return first.refuse(ctx, d, jobs[0], failure) }, allow)
+	if isCallsFault(failure) && len(made) == 1 {
+		edits, err = r.draft.Rehearse(func(draft *replica.Draft) error { return first.refuse(ctx, draft, jobOf(made[0]), failure) }, allow)
 	}
 	if err != nil && !isCallsFault(err) {
 		return nil, err

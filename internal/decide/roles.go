@@ -25,25 +25,55 @@ type holding struct {
 	hasOwn bool
 	// wider describes another, or is empty.
 	wider string
+	// isShutOut says that the device has had a grant, and has no live one of any role in the group. The device may be a thief's.
+	isShutOut bool
 }
 
 func (h holding) isEnough() bool { return h.hasOwn || h.wider != "" }
 
-func holdingOf(ctx context.Context, s *replica.Snapshot, l *decided.Layout, device op.Key, group string) (h holding, _ error) {
+// A heldGrant is a row of tidewatch_grants.
+type heldGrant struct {
+	id          op.ID
+	role, scope string
+	isLive      bool
+}
+
+func grantsOf(ctx context.Context, s *replica.Snapshot, device op.Key) (grants []heldGrant, _ error) {
+	found, _, err := s.Query(ctx, statement(`SELECT id, role, scope, status FROM tidewatch_grants WHERE key = ?`, device))
+	for _, each := range found.Rows {
+		g := heldGrant{role: each[1].Text(), scope: each[2].Text(), isLive: each[3].Text() == "live"}
+		if err := g.id.UnmarshalText([]byte(each[0].Text())); err != nil {
+			return nil, err
+		}
+		grants = append(grants, g)
+	}
+	return grants, err
+}
+
+func holdingOf(ctx context.Context, s *replica.Snapshot, l *decided.Layout, device op.Key, group string) (holding, error) {
+	grants, err := grantsOf(ctx, s, device)
+	return holdingBy(grants, s, l, device, group), err
+}
+
+func holdingBy(grants []heldGrant, s *replica.Snapshot, l *decided.Layout, device op.Key, group string) (h holding) {
 	catalog := s.View().Catalog
 	if slices.Contains(catalog.Founders().Keys, device) && catalog.Founders().Threshold == 1 {
 		h.wider = "a founder"
 	}
 	deciding, _ := catalog.Role(l.Role)
-	grants, _, err := s.Query(ctx, statement(`SELECT DISTINCT role, scope FROM tidewatch_grants WHERE key = ? AND status = 'live'`, device))
-	for _, grant := range grants.Rows {
-		role, _ := catalog.Role(grant[0].Text())
-		switch scope := grant[1].Text(); {
-		case role == deciding && scope == group:
+	var hasEnded, isMember bool
+	for _, g := range grants {
+		role, _ := catalog.Role(g.role)
+		isMember = isMember || g.isLive && (catalog.Covers(g.scope, group) || !catalog.Partitioned())
+		switch {
+		case !g.isLive:
+			hasEnded = true
+		case role == deciding && g.scope == group:
 			h.hasOwn = true
-		case (role == deciding || catalog.Outranks(role, deciding)) && catalog.Covers(scope, group):
-			h.wider = grant[0].Text() + " in " + scope
+		case (role == deciding || catalog.Outranks(role, deciding)) && catalog.Covers(g.scope, group):
+			h.wider = g.role + " in " + g.scope
 		}
 	}
-	return h, err
+	h.isShutOut = hasEnded && !isMember && !h.isEnough()
+	return h
 }

@@ -19,8 +19,10 @@ import (
 // A job is a call to run, or to undo.
 type job struct {
 	call
-	name, args string
-	isUndo     bool
+	content
+	isUndo bool
+	// source is the operation that has the content: the call's insert, or the decision that is to be undone.
+	source replica.Pos
 }
 
 // A runner writes the decisions of one batch.
@@ -97,30 +99,30 @@ func (r *runner) run(ctx context.Context, d *replica.Draft, j job) error {
 // large ones: see limit.SmallShare. All the operations share the save's fsync.
 type decider struct {
 	runner
-	state *group
 	stage Stage
 	// rowsByName has the most rows that a call of each procedure has changed, with its decision.
 	rowsByName map[string]int
 
-	// The queue has these jobs, with only their calls filled in.
 	queue []job
 	// alone is how many of those get a transaction each, since they have failed together.
 	alone int
+
+	log reader
+	// sources has the rows of the operations that have been read for the jobs' contents.
+	sources map[replica.Pos][]row
 }
 
 // mostJobs bounds one save's jobs in a group.
 const mostJobs = 4 * limit.GroupWrites
 
-// decideSome stages decisions until there is no work left, or no time.
-func decideSome(l *decided.Layout, g *group, stage Stage, rowsByName map[string]int, hasTime func() bool) error {
-	d := &decider{runner: runner{layout: l, group: g.name, batch: newTag(), turn: g.turns}, state: g, stage: stage, rowsByName: rowsByName}
-	for _, c := range slices.Backward(g.cancelled[max(0, len(g.cancelled)-mostJobs):]) {
-		d.queue = append(d.queue, job{call: c, isUndo: true})
+// decideSome stages decisions until there is no work left, or no time. It stages at least one, or fails.
+// Jobs that have failed together are all tried alone in the same save, however long that takes, since the next save would join them again.
+func decideSome(log reader, g *group, stage Stage, rowsByName map[string]int, hasTime func() bool) error {
+	d := &decider{
+		runner: runner{layout: log.present, group: g.name, batch: newTag(), turn: g.turns},
+		stage:  stage, rowsByName: rowsByName, queue: g.docket.next(mostJobs), log: log, sources: map[replica.Pos][]row{},
 	}
-	for _, c := range g.pending.next(mostJobs - len(d.queue)) {
-		d.queue = append(d.queue, job{call: c})
-	}
-	for isFirst := true; len(d.queue) > 0 && (isFirst || hasTime()); isFirst = false {
+	for isFirst := true; len(d.queue) > 0 && (isFirst || d.alone > 0 || hasTime()); isFirst = false {
 		if err := d.stageNext(); err != nil {
 			return err
 		}
@@ -131,20 +133,18 @@ func decideSome(l *decided.Layout, g *group, stage Stage, rowsByName map[string]
 // stageNext stages one operation, or finds that the jobs for one must be tried alone.
 func (d *decider) stageNext() error {
 	turn, taken := d.turn, 0
-	var last job
-	var needless []job
+	for i := range d.queue[:min(len(d.queue), limit.SmallRows)] {
+		if err := d.fillIn(&d.queue[i]); err != nil {
+			return err
+		}
+	}
 	err := d.stage(d.group, func(ctx context.Context, draft *replica.Draft) error {
-		for _, j := range d.queue {
-			j, isDue, err := d.complete(ctx, draft, j)
+		for _, j := range d.queue[:min(len(d.queue), limit.SmallRows)] {
 			before := draft.ChangedRows()
-			if err != nil || taken > 0 && (d.alone > 0 || before+d.rowsByName[j.name] > limit.SmallRows || taken == limit.SmallRows) {
-				return err
+			if taken > 0 && (d.alone > 0 || before+d.rowsByName[j.name] > limit.SmallRows) {
+				return nil
 			}
-			if taken++; !isDue {
-				needless = append(needless, j)
-				continue
-			}
-			last = j
+			taken++
 			if err := d.run(ctx, draft, j); err != nil {
 				return err
 			}
@@ -155,7 +155,7 @@ func (d *decider) stageNext() error {
 	if err != nil {
 		d.turn = turn
 		switch {
-		case !isCallsFault(err) || last == job{}:
+		case !isCallsFault(err) || taken == 0:
 			return err
 		case taken > 1:
 			d.alone = taken
@@ -163,49 +163,34 @@ func (d *decider) stageNext() error {
 		}
 		// If the fault is the device's after all, as when its role has been revoked, then the refusal fails too.
 		why := err
-		if err := d.stage(d.group, func(ctx context.Context, draft *replica.Draft) error { return d.refuse(ctx, draft, last, why) }); err != nil {
+		if err := d.stage(d.group, func(ctx context.Context, draft *replica.Draft) error { return d.refuse(ctx, draft, d.queue[0], why) }); err != nil {
 			return err
 		}
 	}
-	d.forget(needless)
 	d.queue, d.alone = d.queue[taken:], max(0, d.alone-1)
 	return nil
 }
 
-// complete reads a job's procedure and arguments, and reports whether the job is still to be done.
-func (d *decider) complete(ctx context.Context, draft *replica.Draft, j job) (_ job, isDue bool, _ error) {
-	const (
-		theCall   = `{group} = ?1 AND caller = ?2 AND id = ?3`
-		undecided = `SELECT name, args FROM calls WHERE ` + theCall + ` AND NOT EXISTS (SELECT 1 FROM decisions WHERE ` + theCall + `)`
-		orphaned  = `SELECT name, args FROM (SELECT * FROM decisions WHERE ` + theCall + ` ORDER BY turn DESC LIMIT 1)
-			WHERE outcome = 'confirmed' AND NOT EXISTS (SELECT 1 FROM calls WHERE ` + theCall + `)`
-	)
-	sql := undecided
-	if j.isUndo {
-		sql = orphaned
+// fillIn reads a job's content from the log, unless the job has that already.
+func (d *decider) fillIn(j *job) error {
+	if j.source == 0 {
+		return nil
 	}
-	found, err := draft.Run(ctx, statement(d.layout.SQL(sql), d.group, j.caller, j.id))
-	if err != nil || len(found.Rows) == 0 {
-		return j, false, err
-	}
-	j.name, j.args = found.Rows[0][0].Text(), found.Rows[0][1].Text()
-	p := d.layout.Procedure(j.name)
-	return j, !j.isUndo || p != nil && p.HasUndo, nil
-}
-
-// forget drops jobs that need no decision. The others leave when the audit reads their decisions, or an undoing is found needless
-// in the next save, so a save that fails loses none.
-func (d *decider) forget(needless []job) {
-	for _, j := range needless {
-		if !j.isUndo {
-			d.state.pending.remove(j.call)
-			continue
+	if d.sources[j.source] == nil {
+		found, err := d.log.readAt(j.source)
+		if err != nil {
+			return err
 		}
-		for i, c := range slices.Backward(d.state.cancelled) {
-			if c == j.call {
-				d.state.cancelled = slices.Delete(d.state.cancelled, i, i+1)
-				break
-			}
+		d.sources[j.source] = found.groups[d.group]
+	}
+	for _, r := range d.sources[j.source] {
+		if j.isUndo && r.inserts(decided.Decisions) && r.call() == j.call {
+			j.content = r.content() // The last decision counts.
+		} else if !j.isUndo && r.inserts(decided.Calls) && r.call() == j.call {
+			j.content = r.content() // The first insert counts.
+			break
 		}
 	}
+	j.source = 0
+	return nil
 }

@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/bitmap"
 	"tidewatch.example/tidewatch/internal/core/decided"
+	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -32,6 +35,10 @@ type Service struct {
 	unseated   map[string]string  // by group, which of its pair has lost the role
 	rowsByName map[string]int     // see decider
 
+	// searched has the cancelled operations that awaitTerm has looked through. Only Run uses it.
+	searched bitmap.Set
+
+	faults   atomic.Pointer[cachedFaults]
 	layout   atomic.Pointer[cachedLayout]
 	halts    atomic.Pointer[[]Halt]
 	watchers watchers
@@ -58,7 +65,17 @@ type failure struct {
 }
 
 // A Halt is a group whose calls get no answer.
-type Halt struct{ Group, Reason string }
+type Halt struct {
+	// Group is empty if the schema halts every group.
+	Group, Reason string
+	// Command mends the halt. It is empty if the reason says what to do.
+	Command string
+}
+
+const (
+	appointCommand = "tidewatch appoint GROUP --decider DEVICE --witness DEVICE"
+	migrateCommand = "tidewatch migrate FILE"
+)
 
 const (
 	// retryGap is the wait after a failure of the device.
@@ -75,12 +92,15 @@ func NewService(host Host, logger *slog.Logger) *Service {
 	}
 }
 
-// Halts lists those of the groups in which this device decides, witnesses or has made the appointment.
-func (s *Service) Halts() []Halt {
-	if halts := s.halts.Load(); halts != nil {
-		return *halts
+// Halts lists those of the groups in which this device decides, witnesses or has made the appointment. Every device lists a fault of the schema.
+func (s *Service) Halts() (halts []Halt) {
+	if fault := s.schemaFault(); fault != nil {
+		halts = append(halts, Halt{Reason: fault.Error(), Command: migrateCommand})
 	}
-	return nil
+	if own := s.halts.Load(); own != nil {
+		halts = append(halts, *own...)
+	}
+	return halts
 }
 
 // Run decides, witnesses and stops as the terms say, until ctx ends. A device that no term names only sleeps.
@@ -98,30 +118,6 @@ func (s *Service) Run(ctx context.Context) {
 			case <-ctx.Done():
 			case <-time.After(retryGap):
 			}
-		}
-	}
-}
-
-// awaitTerm waits until the tables name this device in a group's latest term.
-func (s *Service) awaitTerm(ctx context.Context) error {
-	const named = `SELECT 1 FROM terms t WHERE ? IN (decider, witness, appointer) AND term = (SELECT max(term) FROM terms WHERE {group} = t.{group}) LIMIT 1`
-	for {
-		latest := s.host.Latest()
-		position, catalog := latest.Position(), latest.View().Catalog
-		mayDiffer := func(next *replica.Snapshot) bool { return next.View().Catalog != catalog }
-		var found sandbox.Result
-		var err error
-		if l := s.layoutOf(latest); l != nil {
-			var reads sandbox.Reads
-			found, reads, err = latest.Query(ctx, statement(l.SQL(named), s.key))
-			mayDiffer = func(next *replica.Snapshot) bool { return next.Position() > position && next.Affects(reads) }
-		}
-		latest.Release()
-		if err != nil || len(found.Rows) > 0 {
-			return err
-		}
-		if err := s.host.Follow(ctx, mayDiffer); err != nil {
-			return err
 		}
 	}
 }
@@ -149,7 +145,7 @@ func (s *Service) serve(ctx context.Context) error {
 			attended = nil
 		}
 		if !r.hasWorked {
-			s.awaitNews(ctx, r.position, r.retryAt)
+			s.awaitNews(ctx, r.seen, r.retryAt)
 		}
 		if !r.isVoter {
 			return nil
@@ -157,19 +153,22 @@ func (s *Service) serve(ctx context.Context) error {
 	}
 }
 
-// awaitNews waits until the log has grown beyond a position, or until a time if that is not zero.
-func (s *Service) awaitNews(ctx context.Context, position replica.Pos, until time.Time) {
+// awaitNews waits until the log has grown beyond a view, or the device follows other groups, or until a time if that is not zero.
+func (s *Service) awaitNews(ctx context.Context, seen *ledger.View, until time.Time) {
 	if !until.IsZero() {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, until)
 		defer cancel()
 	}
-	_ = s.host.Follow(ctx, func(next *replica.Snapshot) bool { return next.Position() > position }) // It fails only if the wait ends.
+	isNews := func(next *replica.Snapshot) bool {
+		return next.Position() > seen.Len || !next.View().Following.HasSameGroups(seen.Following)
+	}
+	_ = s.host.Follow(ctx, isNews) // It fails only if the wait ends.
 }
 
 // A roundReport says what a round has found and done.
 type roundReport struct {
-	position          replica.Pos
+	seen              *ledger.View
 	isVoter, isOfPair bool // in any group
 	hasWorked         bool
 	retryAt           time.Time // the first time at which a failed write is due again, or zero
@@ -187,14 +186,15 @@ func (s *Service) round(ctx context.Context) (r roundReport, _ error) {
 	if err == nil && (s.audit.mayHaveRevoked || mayHaveGranted && len(s.unseated) > 0) {
 		err = s.findUnseated(ctx, latest)
 	}
-	r.position = latest.Position()
+	r.seen = latest.View()
+	s.publishFaults(latest)
 	latest.Release()
 	if err != nil {
 		return r, err
 	}
 	for _, g := range s.audit.groups {
 		r.isVoter, r.isOfPair = r.isVoter || g.isVoter(s.key), r.isOfPair || g.isOfPair(s.key)
-		if !s.hasWork(g) {
+		if !s.hasWork(g, r.seen) {
 			delete(s.failures, g.name)
 		} else if retryAt := s.failures[g.name].retryAt; !retryAt.After(time.Now()) {
 			r.hasWorked = true
@@ -202,23 +202,39 @@ func (s *Service) round(ctx context.Context) (r roundReport, _ error) {
 			r.retryAt = retryAt
 		}
 	}
-	s.publishHalts()
+	s.publishHalts(r.seen)
 	if !r.isVoter {
 		s.audit = audit{} // to free its memory
 	}
 	if r.hasWorked {
-		s.work(ctx)
+		s.work(ctx, r.seen)
 	}
 	return r, nil
 }
 
-func (s *Service) hasWork(g *group) bool {
-	hasJobs := !g.pending.isEmpty() || len(g.cancelled) > 0
-	return len(g.owedStops(s.key)) > 0 || hasJobs && g.mayDecide(s.key) || len(g.unwitnessed) > 0 && g.mayWitness(s.key)
+// isAble reports whether the tables and the schema let a pair work. A device that does not follow a group shows none of the group's rows.
+func (s *Service) isAble(g *group, view *ledger.View) bool {
+	return s.schemaFault() == nil && follows(view, g.name)
+}
+
+func follows(view *ledger.View, group string) bool {
+	return !view.Catalog.Partitioned() || view.Following.Has(group)
+}
+
+func (s *Service) owedStops(g *group) []string {
+	if tags := g.owedStops(s.key); len(tags) > 0 && s.hasVote(g) {
+		return tags
+	}
+	return nil
+}
+
+func (s *Service) hasWork(g *group, view *ledger.View) bool {
+	isDue := !g.docket.isEmpty() && g.mayDecide(s.key) || len(g.unwitnessed) > 0 && g.mayWitness(s.key)
+	return len(s.owedStops(g)) > 0 || isDue && s.isAble(g, view)
 }
 
 // writeAudited is Host.WriteSeries for an f that goes by the audit, which has then read all that its operations will descend from. The caller holds s.mu.
-func (s *Service) writeAudited(ctx context.Context, f func(Stage) error) error {
+func (s *Service) writeAudited(ctx context.Context, f func(*replica.Snapshot, Stage) error) error {
 	return s.host.WriteSeries(ctx, func(latest *replica.Snapshot, stage Stage) error {
 		if err := s.audit.advance(ctx, latest); err != nil {
 			return err
@@ -226,20 +242,22 @@ func (s *Service) writeAudited(ctx context.Context, f func(Stage) error) error {
 		if s.audit.layout == nil {
 			return errNoProcedures
 		}
-		return f(stage)
+		s.publishFaults(latest)
+		return f(latest, stage)
 	})
 }
 
 // work makes a save of what is due in each group. Groups come in a random order, so none starves when the time is short.
-func (s *Service) work(ctx context.Context) {
-	isDue := func(g *group) bool { return s.hasWork(g) && !s.failures[g.name].retryAt.After(time.Now()) }
+func (s *Service) work(ctx context.Context, view *ledger.View) {
+	isDue := func(g *group) bool { return s.hasWork(g, view) && !s.failures[g.name].retryAt.After(time.Now()) }
 	outcomes := map[string]error{}
-	err := s.writeAudited(ctx, func(stage Stage) error {
+	err := s.writeAudited(ctx, func(latest *replica.Snapshot, stage Stage) error {
 		began := time.Now()
 		hasTime := func() bool { return time.Since(began) < seriesTime }
+		view = latest.View()
 		for _, g := range s.audit.groups {
 			if isDue(g) && (len(outcomes) == 0 || hasTime()) {
-				outcomes[g.name] = s.workIn(g, stage, hasTime)
+				outcomes[g.name] = s.workIn(g, latest, stage, hasTime)
 			}
 		}
 		return nil
@@ -254,11 +272,14 @@ func (s *Service) work(ctx context.Context) {
 	}
 }
 
-func (s *Service) workIn(g *group, stage Stage, hasTime func() bool) error {
-	for _, tag := range g.owedStops(s.key) {
+func (s *Service) workIn(g *group, latest *replica.Snapshot, stage Stage, hasTime func() bool) error {
+	for _, tag := range s.owedStops(g) {
 		if err := stage.all(g.name, statement(`REPLACE INTO stops VALUES (?, ?, ?)`, g.name, tag, s.key)); err != nil {
 			return err
 		}
+	}
+	if !s.isAble(g, latest.View()) {
+		return nil
 	}
 	if g.mayWitness(s.key) {
 		if err := witnessSome(g, stage, hasTime); err != nil {
@@ -266,7 +287,7 @@ func (s *Service) workIn(g *group, stage Stage, hasTime func() bool) error {
 		}
 	}
 	if g.mayDecide(s.key) {
-		return decideSome(s.audit.layout, g, stage, s.rowsByName, hasTime)
+		return decideSome(s.audit.reader(latest), g, stage, s.rowsByName, hasTime)
 	}
 	return nil
 }
@@ -306,23 +327,45 @@ func (s *Service) findUnseated(ctx context.Context, latest *replica.Snapshot) er
 	return nil
 }
 
-func (s *Service) publishHalts() {
+func (s *Service) publishHalts(view *ledger.View) {
 	var halts []Halt
 	for _, g := range s.audit.groups {
 		if !g.isVoter(s.key) {
 			continue
 		}
-		reason := cmp.Or(g.halt(), s.unseated[g.name])
-		if failed := s.failures[g.name].err; reason == "" && failed != nil {
-			reason = "this device cannot write there: " + failed.Error()
-		}
-		if reason != "" {
-			halts = append(halts, Halt{g.name, reason})
+		switch reason, failed := cmp.Or(g.halt(), s.unseated[g.name]), s.failures[g.name].err; {
+		case reason != "":
+			halts = append(halts, Halt{g.name, reason, appointCommand})
+		case g.isOfPair(s.key) && !follows(view, g.name):
+			halts = append(halts, Halt{Group: g.name, Reason: "this device does not follow the group; have it accept its grant, or appoint another"})
+		case failed != nil:
+			halts = append(halts, Halt{Group: g.name, Reason: "this device cannot write there: " + failed.Error()})
 		}
 	}
 	slices.SortFunc(halts, func(a, b Halt) int { return cmp.Compare(a.Group, b.Group) })
 	s.halts.Store(&halts)
 	maps.DeleteFunc(s.failures, func(name string, _ failure) bool { return s.audit.groups[name] == nil })
+}
+
+// cachedFaults is what decided.Judge has said of a catalog.
+type cachedFaults struct {
+	catalog *schema.Catalog
+	faults  []decided.Fault
+}
+
+// publishFaults judges a snapshot's schema, unless that has been done.
+func (s *Service) publishFaults(latest *replica.Snapshot) {
+	if catalog, cached := latest.View().Catalog, s.faults.Load(); cached == nil || cached.catalog != catalog {
+		s.faults.Store(&cachedFaults{catalog, decided.Judge(catalog)})
+	}
+}
+
+// schemaFault is the first fault of the schema that was last judged, or nil.
+func (s *Service) schemaFault() error {
+	if cached := s.faults.Load(); cached != nil && len(cached.faults) > 0 {
+		return cached.faults[0]
+	}
+	return nil
 }
 
 // A cachedLayout spares each call the search of the catalog.

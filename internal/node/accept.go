@@ -50,6 +50,9 @@ func (c *catchUp) accept() {
 	if o := c.floor.ToOpening(); o.Cause != coverage.None {
 		c.node.logger.Warn("going on by the owner's word", "though", describe(o))
 	}
+	if err := c.node.replica.NoteOldDisk(time.Now()); err != nil {
+		c.node.logger.Warn("cannot record that an old disk was accepted, so do not appoint deciders with this device's vote", "error", err)
+	}
 	c.floor.Accept()
 	c.acceptance = accepted
 	if c.words != 0 {

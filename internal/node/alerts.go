@@ -78,7 +78,7 @@ func (r *reporter) recent() alert.Report {
 	}
 	further := r.values.alerts()
 	for _, halt := range r.halts() {
-		further = append(further, alert.Halted(r.key, halt.Group, halt.Reason))
+		further = append(further, alert.Halted(r.key, halt.Group, halt.Reason, halt.Command))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

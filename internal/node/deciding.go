@@ -81,12 +81,23 @@ func (d deciding) stageSeries(ctx context.Context, now time.Time, latest *replic
 	})
 }
 
-func (d deciding) warnOfUnseating(ctx context.Context, effect *apitype.Effect) error {
-	warning, err := d.Decisions.WarnOfUnseating(ctx, effect.Grants)
-	if warning != "" {
+func (d deciding) OldDiskAcceptedMs() int64 { return d.replica.OldDiskAcceptedMs() }
+
+// warnOfAnswers adds to a dry run what its act would do to the answers of calls.
+func (d deciding) warnOfAnswers(ctx context.Context, effect *apitype.Effect) error {
+	warning, changesAnswers, err := d.Decisions.Preview(ctx, *effect)
+	if effect.ChangesAnswers = changesAnswers; warning != "" {
 		addWarning(&effect.Warning, warning)
 	}
 	return err
+}
+
+// guardAnswers refuses what stage stages if that could change the answer of a call, unless it is forced.
+func (d deciding) guardAnswers(ctx context.Context, isForced bool, stage stageAct) stageAct {
+	if isForced {
+		return stage
+	}
+	return guarded(d.Node, d.Decisions.Guard(ctx), stage)
 }
 
 func (d deciding) Attend() (done func()) {

@@ -40,7 +40,9 @@ function jobResult<R>(maybeSaved: boolean): Reader<R> {
   };
 }
 
-function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string }, after?: T.Id | T.Id[]): Request {
+const forced = (changeAnswers?: boolean) => changeAnswers ? { change_answers: true as const } : {};
+
+function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string; change_answers?: true }, after?: T.Id | T.Id[]): Request {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   if ("move" in action) return { method: "POST", path: "/v1/moves", body: { ...action.move, ...extra, after } };
   const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
@@ -206,8 +208,8 @@ export class Tidewatch {
     return this.#transport.call({ method: "POST", path: "/v1/decisions/verify", body: { group }, signal }, undefined, jobResult<T.DecisionsReport>(false));
   }
 
-  #act(action: T.Action, { after, ...options }: T.WriteOptions = {}): Promise<T.Written> {
-    return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));
+  #act(action: T.Action, { after, changeAnswers, ...options }: T.ActionOptions = {}): Promise<T.Written> {
+    return this.#write(options, (request_id) => actionRequest(action, { request_id, ...forced(changeAnswers) }, after));
   }
 
   /** Gives roles to devices, as one operation. */
@@ -246,7 +248,7 @@ export class Tidewatch {
   }
 
   /** Ends a device's grants, and cancels what it did beyond the cut. */
-  revoke(revocation: T.Revocation, options?: T.WriteOptions): Promise<T.Written> {
+  revoke(revocation: T.Revocation, options?: T.ActionOptions): Promise<T.Written> {
     return this.#act({ revoke: revocation }, options);
   }
 
@@ -256,12 +258,12 @@ export class Tidewatch {
   }
 
   /** Moves a person's devices to another scope, wholly or not at all. Their work in the old scope stays if it has reached this replica. */
-  move(move: T.Move, options?: T.WriteOptions): Promise<T.Written> {
+  move(move: T.Move, options?: T.ActionOptions): Promise<T.Written> {
     return this.#act({ move }, options);
   }
 
   /** Takes a revocation back. */
-  withdraw(revocation: T.Id, options?: Omit<T.WriteOptions, "after">): Promise<T.Written> {
+  withdraw(revocation: T.Id, options?: Omit<T.ActionOptions, "after">): Promise<T.Written> {
     return this.#act({ withdraw: revocation }, options);
   }
 
@@ -294,8 +296,8 @@ export class Tidewatch {
   }
 
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement: T.Revocation & T.NamedRole & T.TicketOptions, { after, ...options }: T.WriteOptions = {}): Promise<T.Written & T.Ticket> {
-    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
+  replace(replacement: T.Revocation & T.NamedRole & T.TicketOptions, { after, changeAnswers, ...options }: T.ActionOptions = {}): Promise<T.Written & T.Ticket> {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, ...forced(changeAnswers), after, request_id } }));
   }
 
   /**

@@ -316,6 +316,8 @@ export interface components {
             revived: number;
             cancelled_ops: components["schemas"]["Hex"][];
             revived_ops: components["schemas"]["Hex"][];
+            /** `changes_answers` says that the action would unseat a decider or a witness, or cancel or revive a witnessed decision. It is then refused without change_answers. */
+            changes_answers?: boolean;
             /** `cut` is what a revocation would keep. */
             cut?: components["schemas"]["Cut"];
             /** `steps` is what a schema change does, in words. */
@@ -673,6 +675,8 @@ export interface components {
             to: string;
             /** Move only this role. */
             role?: string;
+            /** Go ahead although this unseats a decider or a witness. Without it, that is refused. */
+            change_answers?: boolean;
             /** Say what would happen, and write nothing. */
             dry_run?: boolean;
             /** The call waits up to 10 seconds until these operations are visible here. */
@@ -770,6 +774,8 @@ export interface components {
             revived?: number;
             cancelled_ops?: components["schemas"]["Hex"][];
             revived_ops?: components["schemas"]["Hex"][];
+            /** `changes_answers` says that the action would unseat a decider or a witness, or cancel or revive a witnessed decision. It is then refused without change_answers. */
+            changes_answers?: boolean;
             /** `cut` is what a revocation would keep. */
             cut?: components["schemas"]["Cut"];
             /** `steps` is what a schema change does, in words. */
@@ -971,6 +977,8 @@ export interface components {
             cancel_unordered?: boolean;
             /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
             cancel_bystanders?: boolean;
+            /** Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused. */
+            change_answers?: boolean;
             /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
             abandon_values?: boolean;
             /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */
@@ -1021,6 +1029,8 @@ export interface components {
             cancel_unordered?: boolean;
             /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
             cancel_bystanders?: boolean;
+            /** Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused. */
+            change_answers?: boolean;
             /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
             abandon_values?: boolean;
             /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */
@@ -1064,6 +1074,8 @@ export interface components {
             cancel_unordered?: boolean;
             /** Also cancel the work of other keys that stay members, where the revocation would otherwise be refused. */
             cancel_bystanders?: boolean;
+            /** Go ahead although this unseats a decider or a witness, or cancels or revives a witnessed decision. Without it, that is refused. */
+            change_answers?: boolean;
             /** With `keep_all`, `keep_live` or `keep_cancelled`, leave out the warning that the device may have the last copies of erasable values. */
             abandon_values?: boolean;
             /** Go ahead although this device has left out a group that it manages, where the key may keep a grant, or cannot pay to name all the key's cancelled grants. Without it, that is refused. */

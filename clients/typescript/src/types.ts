@@ -34,6 +34,15 @@ export interface WriteOptions extends CallOptions {
   requestId?: string;
 }
 
+export interface ActionOptions extends WriteOptions {
+  /**
+   * Lets a revocation, a move or a withdrawal go ahead although its dry run has `changes_answers`. Without it, that is refused.
+   * It keeps a stolen decider from putting off its revocation. It is off because a caller who was told one thing may then be told another.
+   * Set it once a dry run has shown what changes. There is no gain to measure. See journal/answers-stand.md.
+   */
+  changeAnswers?: boolean;
+}
+
 export interface ExecuteOptions extends WriteOptions {
   /**
    * Writes even while the replica is catching up, once that is known to be safe.

@@ -462,20 +462,22 @@ async function drawEffect(e) {
 }
 function confirm(title, verb, inputs, steps) {
   const effect = h("div.card.padded.effect", { "aria-live": "polite" }), button = h("button.primary.danger", verb);
-  let latest = 0, requestId;
+  let latest = 0, requestId, changeAnswers;
   async function preview() {
     const turn = ++latest;
     requestId = newRequestId();
     button.disabled = true;
     fill(effect, h("p.muted", "Working out what would happen\u2026"));
-    const { shown, error } = await steps.preview().then((e) => e && (steps.draw ?? drawEffect)(e)).then((shown2) => ({ shown: shown2 }), (error2) => ({ error: error2 }));
+    const draw = async (e) => ({ shown: e && await (steps.draw ?? drawEffect)(e), changesAnswers: e?.changes_answers });
+    const { shown, changesAnswers, error } = await steps.preview().then(draw).catch((error2) => ({ error: error2 }));
     if (turn !== latest) return;
+    changeAnswers = changesAnswers;
     fill(effect, error ? problem(error) : shown);
     effect.hidden = !error && !shown;
     button.disabled = !shown;
   }
   const submit = async () => {
-    const answer = await steps.act({ requestId });
+    const answer = await steps.act({ requestId, changeAnswers });
     close();
     steps.done?.(answer);
   };

@@ -678,6 +678,7 @@ function jobResult(maybeSaved) {
     throw new Error("the answer broke off");
   };
 }
+var forced = (changeAnswers) => changeAnswers ? { change_answers: true } : {};
 function actionRequest(action, extra, after) {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   if ("move" in action) return { method: "POST", path: "/v1/moves", body: { ...action.move, ...extra, after } };
@@ -816,8 +817,8 @@ var Tidewatch = class {
   verifyDecisions(group, { signal } = {}) {
     return this.#transport.call({ method: "POST", path: "/v1/decisions/verify", body: { group }, signal }, void 0, jobResult(false));
   }
-  #act(action, { after, ...options } = {}) {
-    return this.#write(options, (request_id) => actionRequest(action, { request_id }, after));
+  #act(action, { after, changeAnswers, ...options } = {}) {
+    return this.#write(options, (request_id) => actionRequest(action, { request_id, ...forced(changeAnswers) }, after));
   }
   /** Gives roles to devices, as one operation. */
   grant(grants, options) {
@@ -888,8 +889,8 @@ var Tidewatch = class {
     await this.#transport.call({ method: "DELETE", path: `/v1/invites/${segment(id)}`, signal, saves: true });
   }
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
-  replace(replacement, { after, ...options } = {}) {
-    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, after, request_id } }));
+  replace(replacement, { after, changeAnswers, ...options } = {}) {
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, ...forced(changeAnswers), after, request_id } }));
   }
   /**
    * Stores a photo or personal data outside the log, for a row of a group. It resolves with the

@@ -74,6 +74,7 @@ type Param struct {
 type Table struct {
 	groupPlace int               // in the key, or -1 if the database has one decider
 	open       []schema.ColumnID // the columns that another policy lets people update
+	guarded    []schema.ColumnID // the others
 }
 
 // GroupOf names the group whose decider may write a row.
@@ -86,7 +87,7 @@ func (d *Table) GroupOf(key []op.Value) string {
 
 // IsOpen reports whether a change needs no procedure. The change is numbered as in t, which may be the table in another catalog.
 func (d *Table) IsOpen(t *schema.Table, c *op.Change) bool {
-	isDecided := func(s op.Set) bool { return !slices.Contains(d.open, t.Columns[s.Column].ID) }
+	isDecided := func(s op.Set) bool { return slices.Contains(d.guarded, t.Columns[s.Column].ID) }
 	return c.Verb == op.Update && !slices.ContainsFunc(c.Sets, isDecided)
 }
 
@@ -114,7 +115,7 @@ func LayoutOf(c *schema.Catalog) *Layout {
 	l.IsWhole = l.Column == WholeColumn && !c.Partitioned()
 	for _, t := range c.Tables {
 		if t != decisions && decidingPolicy(t) != nil {
-			l.tables[t.ID] = &Table{groupPlace: groupPlace(t, l.Column), open: openColumns(t)}
+			l.tables[t.ID] = tableOf(t, l.Column)
 			l.IsWhole = l.IsWhole && l.tables[t.ID].groupPlace < 0
 		}
 	}
@@ -153,6 +154,16 @@ func decidingPolicy(t *schema.Table) *schema.Policy {
 	return nil
 }
 
+func tableOf(t *schema.Table, groupColumn string) *Table {
+	table := &Table{groupPlace: groupPlace(t, groupColumn), open: openColumns(t)}
+	for _, column := range t.Columns {
+		if !slices.Contains(table.open, column.ID) {
+			table.guarded = append(table.guarded, column.ID)
+		}
+	}
+	return table
+}
+
 func groupPlace(t *schema.Table, column string) int {
 	if partition := t.PartitionColumn(); partition >= 0 {
 		return slices.Index(t.Key, partition)
@@ -182,6 +193,34 @@ func paramsOf(run *schema.Trigger) (params []Param) {
 
 // Table is nil unless a table is DECIDED BY the role. The table may be of another catalog.
 func (l *Layout) Table(t *schema.Table) *Table { return l.tables[t.ID] }
+
+// A Part is a column of a table. With no column, it is which rows the table has.
+type Part struct {
+	Table  schema.TableID
+	Column schema.ColumnID
+}
+
+// Guards reports whether only procedures may write a part.
+func (l *Layout) Guards(p Part) bool {
+	table := l.tables[p.Table]
+	return table != nil && (p.Column == schema.ColumnID{} || slices.Contains(table.guarded, p.Column))
+}
+
+// GuardedParts lists the parts that a change writes, and that only procedures may. The change is numbered as in t, which may be of another catalog.
+func (l *Layout) GuardedParts(t *schema.Table, c *op.Change) (parts []Part) {
+	switch {
+	case l.Table(t) == nil:
+		return nil
+	case c.Verb != op.Update:
+		return []Part{{Table: t.ID}}
+	}
+	for _, set := range c.Sets {
+		if p := (Part{t.ID, t.Columns[set.Column].ID}); l.Guards(p) {
+			parts = append(parts, p)
+		}
+	}
+	return parts
+}
 
 // Procedure finds a procedure by its exact name, or is nil.
 func (l *Layout) Procedure(name string) *Procedure {

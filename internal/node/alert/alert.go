@@ -99,11 +99,13 @@ func Expelled(own op.Key, waiting, refused int) apitype.Alert {
 }
 
 // Halted is the alert for this device while a group gets no answers in which it decides, witnesses or has made the appointment.
-func Halted(own op.Key, group, reason string) apitype.Alert {
-	return apitype.Alert{
-		Kind: HaltedGroup, Key: own, Message: fmt.Sprintf("has a part in deciding %q, whose calls stay pending, since %s. Tell a superior", group, reason),
-		Command: "tidewatch appoint GROUP --decider DEVICE --witness DEVICE",
+// With no group, the schema has halted every group.
+func Halted(own op.Key, group, reason, command string) apitype.Alert {
+	message := fmt.Sprintf("has a part in deciding %q, whose calls stay pending, since %s. Tell a superior", group, reason)
+	if group == "" {
+		message = fmt.Sprintf("has a schema under which all calls stay pending, since %s. Tell a founder", reason)
 	}
+	return apitype.Alert{Kind: HaltedGroup, Key: own, Message: message, Command: command}
 }
 
 // Unsaved is the alert for this device while its last save has failed.

@@ -5,7 +5,7 @@ import { type Child, dialog, fill, form, h, problem } from "./dom.js";
 import { badge, count, plural, tag, time } from "./format.js";
 import { drawGrant, opLink } from "./history.js";
 import { nameOf } from "./names.js";
-import type { Effect, ProposedCut, WriteOptions } from "./tidewatch.js";
+import type { ActionOptions, Effect, ProposedCut } from "./tidewatch.js";
 import { newRequestId } from "./writer.js";
 
 const shownGrants = 8, shownOps = 5;
@@ -51,29 +51,31 @@ interface Steps<Answer> {
   /** Makes the dry run. It gives nothing until there is enough to go on. */
   preview(): Promise<Effect | undefined>;
   draw?(effect: Effect): Child | Promise<Child>;
-  act(options: WriteOptions): Promise<Answer>;
+  act(options: ActionOptions): Promise<Answer>;
   done?(answer: Answer): void;
 }
 
 /** Opens a dialog that shows a preview, anew whenever its inputs change, and acts on confirmation. */
 export function confirm<Answer>(title: string, verb: string, inputs: Child, steps: Steps<Answer>) {
   const effect = h("div.card.padded.effect", { "aria-live": "polite" }), button = h("button.primary.danger", verb);
-  let latest = 0, requestId: string;
+  let latest = 0, requestId: string, changeAnswers: boolean | undefined;
 
   async function preview() {
     const turn = ++latest;
     requestId = newRequestId();
     button.disabled = true;
     fill(effect, h("p.muted", "Working out what would happen…"));
-    const { shown, error }: { shown?: Child; error?: Error } = await steps.preview().then((e) => e && (steps.draw ?? drawEffect)(e)).then((shown) => ({ shown }), (error) => ({ error }));
+    const draw = async (e?: Effect) => ({ shown: e && await (steps.draw ?? drawEffect)(e), changesAnswers: e?.changes_answers });
+    const { shown, changesAnswers, error }: { shown?: Child; changesAnswers?: boolean; error?: Error } = await steps.preview().then(draw).catch((error) => ({ error }));
     if (turn !== latest) return;
+    changeAnswers = changesAnswers; // Whoever confirms has seen the warning.
     fill(effect, error ? problem(error) : shown);
     effect.hidden = !error && !shown;
     button.disabled = !shown;
   }
 
   const submit = async () => {
-    const answer = await steps.act({ requestId });
+    const answer = await steps.act({ requestId, changeAnswers });
     close();
     steps.done?.(answer);
   };

@@ -64,12 +64,15 @@ func TestAnHeirsRetryRunsNothingMore(t *testing.T) {
 		w.want("confirmed", heir, "release", args{"task": "roof"})
 		w.await(heir, "[[60]]", `SELECT free FROM stock`)
 
-		// A tighter cut cancels the call. The heir's retry then enters it again, and still runs nothing.
+		// A tighter cut cancels the call. The heir's retry then enters it again, and it has its effect once.
 		w.revoke(w.carla, w.vera, tidewatch.Revocation{KeepNone: true, Move: true})
 		w.await(heir, "[[100]]", `SELECT free FROM stock`)
-		must(heir.CallWith(t.Context(), take))
-		w.awaitAnswer("undone", heir, tidewatch.Answer{ID: "load"})
-		w.want("confirmed", heir, "take", args{"item": "water", "n": 100})
+		for range 2 {
+			if again := must(heir.CallWith(t.Context(), take)); again.State != tidewatch.Confirmed {
+				t.Errorf("the heir reads %s", again.State)
+			}
+		}
+		w.await(heir, "[[60]]", `SELECT free FROM stock`)
 		w.settle()
 		w.verify()
 	})
@@ -305,7 +308,7 @@ func TestTheAlertEndsWhenTheWitnessHasItsRoleAgain(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := newTown(t)
 		w.settle()
-		w.revoke(w.lead, w.office, tidewatch.Revocation{Role: "decider", KeepAll: true})
+		w.revoke(w.lead, w.office, tidewatch.Revocation{Role: "decider", KeepAll: true, ChangeAnswers: true})
 		w.awaitHalt(w.desk, "its witness")
 		must(w.lead.Grant(t.Context(), tidewatch.Grant{Key: w.office.Key(), Role: "decider", Scope: "north"}))
 		w.claim("confirmed", w.vera, "roof")

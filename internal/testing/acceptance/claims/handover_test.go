@@ -186,7 +186,7 @@ func TestASuperiorThatDiesAfterAnyStepCanFinishTheHandover(t *testing.T) {
 			w.forge(w.lead, `INSERT INTO handovers VALUES ('north', 1, 'first try', author())`)
 			w.await(w.lead, "[[1]]", `SELECT count(*) FROM stops`)
 			if done >= 1 {
-				must(w.lead.Revoke(t.Context(), tidewatch.Revocation{Key: w.desk.Key(), Role: "decider", Scope: "north", KeepCancelled: true}))
+				must(w.lead.Revoke(t.Context(), tidewatch.Revocation{Key: w.desk.Key(), Role: "decider", Scope: "north", KeepCancelled: true, ChangeAnswers: true}))
 			}
 			if done >= 2 {
 				must(w.lead.Grant(t.Context(), tidewatch.Grant{Key: w.carla.Key(), Role: "decider", Scope: "north"}))
