@@ -40,11 +40,11 @@ func TestAPhoneKeepsAPhotoInAnEncryptedFolder(t *testing.T) {
 	}
 	expectCode("bad_request", r.Wipe("not a key", true, true, 60_000))
 	expectCode("constraint", r.Wipe("", true, true, 60_000))
-	heir := must(mobile.DeviceKey(t.TempDir()))
+	own, heir := must(mobile.DeviceKey(dir)), must(mobile.DeviceKey(t.TempDir()))
 	if answer := must(r.AskToHandOver(heir, "", 60_000)); !strings.Contains(answer, `"may_wipe":false`) {
 		t.Errorf("of a stranger, the replica says %s", answer)
 	}
-	must(r.Call("POST", "/v1/founders", `{"add": ["`+heir+`"]}`))
+	must(r.Call("POST", "/v1/founders", `{"add": ["`+heir+`"], "retire": ["`+own+`"]}`))
 	expectCode("constraint", r.Wipe(heir, false, true, 60_000))
 	must(0, r.Wipe("", true, true, 60_000))
 	if _, err := os.Stat(dir); err == nil {

@@ -31,5 +31,5 @@ func (c *contract) tourValues() {
 	c.call(a, 200, "POST /v1/hand-overs", `{"key": %q, "to": [%q]}`, keeper, keeper)
 	c.call(a, 409, "POST /v1/wipe", `{"to": [%q]}`, keeper)
 	c.call(a, 200, "POST /v1/founders", `{"add": [%q]}`, keeper)
-	c.call(a, 200, "POST /v1/wipe", `{"to": [%q], "abandon_values": true, "abandon_writes": true}`, keeper)
+	c.call(a, 200, "POST /v1/wipe", `{"to": [%q], "abandon_values": true, "abandon_writes": true, "abandon_key": true}`, keeper)
 }
