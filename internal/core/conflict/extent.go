@@ -41,6 +41,28 @@ func (r *Row) Counting(source Source) map[bitmap.Pos]Extent {
 	return extents
 }
 
+// DoubledWhileHidden lists, by present column, the additions that a hidden row has twice: from a write, and from its application.
+// An application leaves its counts to its write only in a row that shows, so the row would have each once if it came back.
+func (r *Row) DoubledWhileHidden(source Source) (doubled []op.Set) {
+	hidden := slices.DeleteFunc(slices.Clone(r.Writes), func(w *Write) bool { return !w.IsInHiddenRow })
+	for place, w := range hidden {
+		s := r.countingFor(source, w)
+		applied := slices.IndexFunc(hidden, func(other *Write) bool { return s != nil && other.Pos == s.Marker.Pos })
+		if applied < 0 {
+			continue
+		}
+		for _, set := range r.SetsOf(hidden[applied]) {
+			recounts := func(later *Write) bool {
+				return slices.ContainsFunc(r.SetsOf(later), func(other op.Set) bool { return other.Column == set.Column && !other.Add })
+			}
+			if set.Add && !slices.ContainsFunc(hidden[min(place, applied):], recounts) {
+				doubled = append(doubled, set)
+			}
+		}
+	}
+	return doubled
+}
+
 // countersAppliedBy lists the present counters that a settlement's application writes.
 func (r *Row) countersAppliedBy(s *Settlement) (counters []int) {
 	for _, set := range s.Application.Sets {

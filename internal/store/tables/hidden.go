@@ -21,8 +21,22 @@ import (
 // Conflicts visits each row of some of the state's tables that exists, and breaks a foreign key, fails a filter or has lost
 // a UNIQUE value, until visit returns false. S must come from Flush. It is safe on any goroutine.
 func Conflicts(ctx context.Context, s *State, log *oplog.Reader, listed []*schema.Table, visit func(*schema.Table, merge.Conflict) bool) error {
+	var source *conflictSource
 	return visitSuspects(ctx, s, log, listed, func(f *fold, t *table, key []op.Value, row *merge.Row) bool {
-		return row.Shown && !t.hasNulled(row) || visit(t.Table, f.conflictOf(t, key, row))
+		if row.Shown && !t.hasNulled(row) {
+			return true
+		}
+		c := f.conflictOf(t, key, row)
+		if source == nil {
+			source = newConflictSource(f)
+		}
+		if c.Hidden && source.hasMarkers && len(source.settlersOf(string(t.layout.appendKey(nil, key)))) > 0 {
+			for _, set := range source.Row(t.ID, key).DoubledWhileHidden(source) {
+				c.Values[set.Column] = op.Int(c.Values[set.Column].Int() - set.Value.Int())
+			}
+			source.trim()
+		}
+		return visit(t.Table, c)
 	})
 }
 

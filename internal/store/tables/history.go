@@ -76,14 +76,14 @@ func (f *fold) history(t *table, key []op.Value, most int) RowHistory {
 	// The writes decide this, and not the present rules, so a raise changes no history.
 	isOfLaterLife := func(insert merge.Insert) bool { return insert.Lives != op.MakeLives(op.OldLife) }
 	if f.db.ok(asDamage(err)) && len(inserts) > 1 && slices.ContainsFunc(inserts, isOfLaterLife) && !h.Exists {
-		markLastValues(h.Writes)
+		markLastValues(h.Writes, inserts)
 	}
 	return h
 }
 
 // markLastValues picks the winners of a deleted row by the order of its writes alone, the latest first. Several lives
 // are joined only while one of them exists, so afterwards the row has whichever winners this replica last worked out.
-func markLastValues(writes []Write) {
+func markLastValues(writes []Write, inserts []merge.Insert) {
 	isSet := map[string]bool{}
 	isInserted, isEarlierRow := false, false
 	for _, w := range writes {
@@ -94,6 +94,11 @@ func markLastValues(writes []Write) {
 			set.Won = w.Live && !isEarlierRow && !isSet[set.Column]
 			isSet[set.Column] = isSet[set.Column] || set.Won && !set.Add
 		}
+		// A cascade leaves no delete between two rows, but the insert of the second says that its key was used.
+		usesKeyAgain := func(insert merge.Insert) bool {
+			return insert.Pos == w.Pos && insert.Place == w.Place && insert.Entry == op.Again
+		}
+		isEarlierRow = isEarlierRow || w.Live && slices.ContainsFunc(inserts, usesKeyAgain)
 	}
 }
 

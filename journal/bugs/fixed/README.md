@@ -1231,3 +1231,5 @@ A † marks a fix that has had no independent check yet.
 - [stranger-spoils-every-new-group](stranger-spoils-every-new-group.md): a stranger could spoil every group that a restored hub opened later
 - [synced-while-folding](synced-while-folding.md): a hub said `synced` for 15 s while it worked on a large revocation
 - [synced-while-held-back](synced-while-held-back.md): a replica that held back thousands of writes said `synced`
+- [deleted-row-history-marks-earlier-counts](deleted-row-history-marks-earlier-counts.md): the history of a deleted row marked an earlier row's additions as `won`
+- [hidden-row-doubles-applied-addition](hidden-row-doubles-applied-addition.md): `tidewatch_hidden` showed an applied addition twice

@@ -212,3 +212,18 @@ func TestAWriteThatIsBarredForItsValuesCanBeSettledByAMember(t *testing.T) {
 		})
 	}
 }
+
+func TestAHiddenRowHasAnAppliedAdditionOnce(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, `CREATE TABLE halls (id TEXT PRIMARY KEY);
+		CREATE TABLE t (id TEXT PRIMARY KEY, hall TEXT REFERENCES halls ON DELETE CASCADE, n COUNTER)`, "INSERT INTO halls VALUES ('gym')\nINSERT INTO t VALUES ('water', 'gym', 0)")
+	thief := p.enrol()
+	p.write(p.member, `UPDATE t SET n = n + 16`)
+	p.write(thief, `DELETE FROM t; INSERT INTO t VALUES ('water', 'gym', 0)`)
+	Carry(t, thief, p.founder)
+	Carry(t, p.member, p.founder)
+	must(0, settle(t, p.founder, "stranded", applyTo()))
+	p.write(p.founder, `DELETE FROM halls`)
+	p.revoke(thief)
+	p.want(`[[16]]`, `SELECT row ->> 'n' FROM tidewatch_hidden`)
+}

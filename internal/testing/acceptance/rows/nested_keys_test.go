@@ -68,6 +68,20 @@ func TestALineThatIsSavedBackWithItsOrderKeepsAllAdditions(t *testing.T) {
 	p.want(`[[44]]`, `SELECT n FROM t`)
 }
 
+func TestTheHistoryOfADeletedLineMarksNoCountOfAnEarlierOne(t *testing.T) {
+	p := newPair(t, ordersAndLines, "INSERT INTO orders VALUES (1)\nINSERT INTO t VALUES (1, 40)")
+	p.write(p.founder, `DELETE FROM orders`, `INSERT INTO orders VALUES (1)`, `INSERT INTO t VALUES (1, 5)`, `DELETE FROM t`)
+	var won []tidewatch.Value
+	for _, write := range must(p.founder.History(t.Context(), "t", 1)) {
+		if len(write.Sets) > 0 && write.Sets[0].Won {
+			won = append(won, write.Sets[0].Value)
+		}
+	}
+	if fmt.Sprint(won) != "[5]" {
+		t.Errorf("the amounts %v are marked as won", won)
+	}
+}
+
 func TestAChildThatStayedOutlastsAConcurrentInsertOfItsParent(t *testing.T) {
 	const parcels = `CREATE TABLE parcels (id INTEGER PRIMARY KEY, line INTEGER REFERENCES t DEFERRABLE INITIALLY DEFERRED);`
 	p := newPair(t, ordersAndLines+parcels, `INSERT INTO orders VALUES (2)`)
