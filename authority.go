@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/author"
 	"tidewatch.example/tidewatch/internal/core/schema"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/decide/procedure"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -88,7 +89,9 @@ func (db *DB) Revoke(ctx context.Context, r Revocation) (Result, error) {
 
 // Do carries out any Action, such as withdrawing a revocation or changing the
 // schema.
-func (db *DB) Do(ctx context.Context, a Action) (Result, error) {
+func (db *DB) Do(ctx context.Context, a Action) (_ Result, err error) {
+	ctx, end := receipt.Begin(ctx)
+	defer func() { end(err) }()
 	action, err := db.internalAction(ctx, a)
 	if err != nil {
 		return db.unlessAnswered(ctx, a.RequestID, err)

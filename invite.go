@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/author"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
@@ -122,9 +123,11 @@ type Replacement struct {
 // The roles are chosen as in [DB.Renewals], and the result warns of any that are left out.
 // The device that joins with the ticket inherits the lost device's identity, and so its rows: see [Grant.Replaces].
 // If the role cannot hand that on, the result warns that the rows stay with the lost key.
-func (db *DB) Replace(ctx context.Context, r Replacement) (Result, Ticket, error) {
-	var notReady error
-	if len(r.After) > 0 {
+func (db *DB) Replace(ctx context.Context, r Replacement) (_ Result, _ Ticket, err error) {
+	ctx, end := receipt.Begin(ctx)
+	defer func() { end(err) }()
+	notReady := db.CheckSession(ctx)
+	if ctx = unchecked(ctx); notReady == nil && len(r.After) > 0 {
 		_, notReady = db.Read(ctx, Query{SQL: "SELECT 1", After: r.After})
 	}
 	db.replacingDevice.Lock()
@@ -199,6 +202,6 @@ func (db *DB) Join(ctx context.Context, t Ticket) (Enrolment, error) { return db
 // JoinAs is Join for a device that asks for a name. It gets it unless the ticket
 // was made out to one named device.
 func (db *DB) JoinAs(ctx context.Context, t Ticket, name string) (Enrolment, error) {
-	e, err := db.node.Load().Joiner.Join(ctx, t.internal(), name)
+	e, err := db.node.Load().Joiner.Join(unchecked(ctx), t.internal(), name)
 	return Enrolment(e), db.wrap(err)
 }

@@ -62,7 +62,7 @@ func (s *nameSlots) addGrants(grants []GrantState) {
 
 // fill does its best: an answer without names is better than none.
 func (s *nameSlots) fill(ctx context.Context, db *DB) {
-	names, _ := db.Names(ctx, s.keys...)
+	names, _ := db.Names(unchecked(ctx), s.keys...)
 	for i, set := range s.slots {
 		set(names[s.keys[i]])
 	}

@@ -9,7 +9,7 @@ import (
 // since of zero, which means now, and then with each answer's Since until one is Done.
 // Peers names addresses, which [DB.AddPeer] has been given, that must be among them.
 func (db *DB) CheckSync(ctx context.Context, since uint64, peers ...string) (SyncState, error) {
-	state, err := db.node.Load().CheckSync(ctx, since, peers)
+	state, err := db.node.Load().CheckSync(unchecked(ctx), since, peers)
 	return state, db.wrap(err)
 }
 

@@ -97,6 +97,6 @@ func (db *DB) Import(ctx context.Context, r io.Reader, size int64, progress func
 // Verify checks every signature, hash and rule in the history again, and
 // recomputes the state hash from nothing. Progress may be nil.
 func (db *DB) Verify(ctx context.Context, progress func(Progress)) (VerifyReport, error) {
-	report, err := withProgress(ctx, progress, db.node.Load().Verify)
+	report, err := withProgress(unchecked(ctx), progress, db.node.Load().Verify)
 	return report, db.wrap(err)
 }

@@ -54,8 +54,12 @@ func (db *DB) FollowRows(ctx context.Context, stream RowStream) iter.Seq2[RowEve
 			return nil
 		}
 		n := db.node.Load()
-		var err error
-		if refusal := node.AsStream(n, func() { err = rowstream.Follow(ctx, node.RowSource(n), rowstream.Request(stream), send) }); refusal != nil {
+		err := node.CheckToken(ctx, n)
+		if err != nil {
+			yield(RowEvent{}, db.wrap(err))
+			return
+		}
+		if refusal := node.AsStream(n, func() { err = rowstream.Follow(unchecked(ctx), node.RowSource(n), rowstream.Request(stream), send) }); refusal != nil {
 			err = refusal
 		}
 		if !errors.Is(err, errLoopLeft) {

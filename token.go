@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tidewatch.example/tidewatch/internal/coverage/receipt"
+	"tidewatch.example/tidewatch/internal/node"
 )
 
 // A SessionToken is a client's memory of what it has written and seen. A replica never answers a call that carries the token
@@ -21,3 +22,12 @@ func WithSession(ctx context.Context, token *SessionToken) context.Context {
 
 // SessionOf is the token that a context carries, or nil.
 func SessionOf(ctx context.Context) *SessionToken { return receipt.FromContext(ctx) }
+
+// CheckSession does what each call does first: it waits until the replica has the writes that the context's token names, or says why it will not.
+// It is for a caller who is about to use a method that takes no context, such as [DB.FindOp].
+func (db *DB) CheckSession(ctx context.Context) error {
+	return db.wrap(node.CheckToken(ctx, db.node.Load()))
+}
+
+// unchecked is for the calls that look into or mend the replica itself. A client whose write is missing needs those most.
+func unchecked(ctx context.Context) context.Context { return receipt.WithoutCheck(ctx) }

@@ -150,8 +150,10 @@ paths:
         events have `{"changes": [...], "after": 840, "resume": BOOKMARK}`, with those lines of `/v1/changes` that concern them, and the position to resume from.
         To resume from the bookmark instead, which is safer, open `"fates": {"resume": BOOKMARK}`.
         An `error` event ends one subscription, and a stream's 4,097th gets `too_large`. When the connection ends, all do.
+        A closed subscription's events that are already on their way still arrive, before any of the next with its number. So prefer a new number each time.
 
-        **Heartbeats.** With `Accept: */*; heartbeat=true`, this stream and those of `/v1/subscribe` and `/v1/changes` also carry an empty line every 10 seconds. A longer silence means that the connection is dead.
+        **Heartbeats.** With `Accept: */*; heartbeat=true`, this stream and those of `/v1/subscribe`, `/v1/changes` and `/v1/rows` also carry an empty line every 10 seconds. A longer silence means that the connection is dead.
+        A heartbeat may come before the first line, and a failure is then the stream's last line, and not its status.
       responses:
         "200":
           description: The stream's id, and then its subscriptions' events.
@@ -688,7 +690,7 @@ paths:
       operationId: export
       summary: Get the operations that a replica with these holdings lacks.
       description: |
-        Export answers with [a file of operations](protocol/export.md). With no body the file has all of them. To get only what
+        Export answers with [a file of operations](protocol/export.md). With no body the file has all of them. Over HTTP/1.0, which nginx speaks by default, both exports are refused, since a part would pass for the whole. To get only what
         another replica lacks, send that replica's holdings, `{"heads": [OP], "tips": [{"author", "seq", "op"}], "checkpoints": [OP]}`.
         Each list is optional. The export leaves out the named operations that the exporter has, and their ancestors, and nothing else.
         So it always has all that the other lacks, forked branches included, and may have some that it does not lack.
@@ -771,7 +773,8 @@ paths:
       summary: Insert the rows of a CSV file, if every one passes.
       description: |
         The body is [a CSV file](files.md#csv). Every row is tried against the constraints and the policies, and
-        none is saved unless all pass. With `update`, a row whose key the table has is updated, and with `recount` too, the counters are new counts. It answers as import does.
+        none is saved unless all pass. With `update`, a row whose key the table has is updated, and with `recount` too, the counters are new counts. It answers as import does,
+        but sends `progress` only in a dry run, or with `Accept: */*; heartbeat=true`. A client that asks so must take the session's token from the last line.
 
         `unchanged` counts the rows that the table had just so already, or that its schema ignores. `notes`, in the form of `problems`, says what was passed over or may be a mistake.
 
@@ -1266,6 +1269,7 @@ components:
     DecisionsLine:
       type: object
       properties:
+        session: {type: string, description: "In the last line, the session's token as the job has left it."}
         progress: {$ref: "#/components/schemas/Progress"}
         result: {$ref: "#/components/schemas/DecisionsReport"}
         error: {$ref: "#/components/schemas/Error"}
@@ -1302,18 +1306,21 @@ components:
     CSVLine:
       type: object
       properties:
+        session: {type: string, description: "In the last line, the session's token as the job has left it."}
         progress: {$ref: "#/components/schemas/Progress"}
         error: {$ref: "#/components/schemas/Error"}
         result: {$ref: "#/components/schemas/CSVReport"}
     ImportLine:
       type: object
       properties:
+        session: {type: string, description: "In the last line, the session's token as the job has left it."}
         progress: {$ref: "#/components/schemas/Progress"}
         result: {$ref: "#/components/schemas/ImportReport"}
         error: {$ref: "#/components/schemas/Error"}
     VerifyLine:
       type: object
       properties:
+        session: {type: string, description: "In the last line, the session's token as the job has left it."}
         progress: {$ref: "#/components/schemas/Progress"}
         result: {$ref: "#/components/schemas/VerifyReport"}
         error: {$ref: "#/components/schemas/Error"}

@@ -36,6 +36,21 @@ With the token read from text and written back, it took 65 µs for a client of o
 
 **A bug on the way.** The pulse was noted after a drop had begun the next generation, and before the log got shorter. So every drop passed for a rollback. The tests of drops showed it.
 
+## One door and one exit
+
+Eleven bugs had two causes. Each call had to remember to check the token. And the check changed the token at once, though the call might go on to give another answer.
+
+The rule now: the outermost call checks the token, unless it says that it must not. A receipt of a write leaves only with the error that names it, if the client is given that error, or for a write that descends from it in the log. Receipts of logs give way first, and a generation never goes back.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| Where the door is | In `node.call`, and again in the HTTP API, which looks prefixes up before it calls the node | The API alone would leave out Go's callers. A retry and a stale read show only in the body, so those routes check once they have read it |
+| A libSQL call | Each statement outside a transaction checks, and a refusal stops the rest | A 409 for the whole call, which libSQL's clients do not show as a statement's error |
+| When a write replaces another | Descent in the log | "It was shown before the write" is false of proposals and of retries |
+| A proposal's receipt | The position 0 | A slot of its own is a new format, which the last release would refuse |
+| A long import | No progress unless the client asks | The token in the last line alone leaves every client that reads the header wrong. That was tried first, and the first report's client still lost its rows |
+| More groups than fit | The write warns | A mark in the token could only give `lost_write`, at nearly every call of a client that moves between hubs |
+
 ## Limits
 
 A client that is rolled back with the disk forgets its token. A token orders a client's own writes on other replicas, and not what it has only read. A live query's later answers do not advance it.

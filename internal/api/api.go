@@ -74,10 +74,10 @@ func New(db *tidewatch.DB, c Config) http.Handler {
 	s := &server{Config: c, db: db, mux: http.NewServeMux(), writers: newClientele(db), readers: newClientele(db), readOnlyToken: ReadOnlyToken(c.Token)}
 	s.readOnlyRunToken = ReadOnlyToken(c.Run.Token)
 	for _, r := range s.readRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(s.chargingReaders(r.strict))))
+		s.mux.Handle(r.pattern, s.answering(s.authorized(s.chargingReaders(s.checking(r).strict))))
 	}
 	for _, r := range s.writeRoutes() {
-		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(r.strict))))
+		s.mux.Handle(r.pattern, s.answering(s.authorized(s.writing(s.checking(r).strict))))
 	}
 	if runtime.GOOS != "js" { // Only the TypeScript client calls a replica in a browser.
 		for _, r := range s.openRoutes() {
@@ -136,6 +136,7 @@ func (s *server) readRoutes() []route {
 }
 
 // hranaRoutes are libSQL's, which docs/openapi.yaml leaves to libSQL's own specification.
+// Each statement outside a transaction checks the session's token, since the protocol tells of failures one statement at a time.
 func (s *server) hranaRoutes() []route {
 	withAccess := func(serve func(h *hrana.Server, w http.ResponseWriter, r *http.Request, readOnly bool)) handler {
 		return plain(func(w http.ResponseWriter, r *http.Request) { serve(s.clienteleOf(r).hrana, w, r, !bears(r, s.Token)) })

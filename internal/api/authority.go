@@ -46,7 +46,11 @@ func (actionOptions) answer(r tidewatch.Result) any {
 // gets to the write. A prefix may have become ambiguous, or a device may have been revoked.
 func retrying[In retriable](s *server, f func(*http.Request, In) (any, error)) func(*http.Request, In) (any, error) {
 	return func(r *http.Request, in In) (any, error) {
-		out, refusal := f(r, in)
+		var out any
+		ctx, refusal := s.checkSession(r.Context(), false)
+		if refusal == nil {
+			out, refusal = f(r.WithContext(ctx), in)
+		}
 		if refusal == nil || in.retryID() == "" {
 			return out, refusal
 		}

@@ -74,7 +74,7 @@ func (s *server) verifyDecisions(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &in); err != nil {
 		return err
 	}
-	return runJob(newStream(w, jsonLines), func(progress func(tidewatch.Progress)) (tidewatch.DecisionsReport, error) {
+	return runJob(r, newStream(w, jsonLines), func(progress func(tidewatch.Progress)) (tidewatch.DecisionsReport, error) {
 		return s.db.VerifyDecisions(r.Context(), in.Group, progress)
 	})
 }

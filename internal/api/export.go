@@ -44,14 +44,18 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set(WithheldHeader, strconv.Itoa(withheld))
 		export = s.db.ExportConfidential
 	}
-	return s.sendFile(w, func(out io.Writer) error { return export(r.Context(), out, except) })
+	return s.sendFile(w, r, func(out io.Writer) error { return export(r.Context(), out, except) })
 }
 
 func (s *server) exportSQLite(w http.ResponseWriter, r *http.Request) error {
-	return s.sendFile(w, func(out io.Writer) error { return s.db.ExportSQLite(r.Context(), out) })
+	return s.sendFile(w, r, func(out io.Writer) error { return s.db.ExportSQLite(r.Context(), out) })
 }
 
-func (s *server) sendFile(w http.ResponseWriter, write func(io.Writer) error) error {
+// sendFile sends a file whose length is not known beforehand. Only the last chunk tells the client that the file is whole, and HTTP/1.0 has no chunks.
+func (s *server) sendFile(w http.ResponseWriter, r *http.Request, write func(io.Writer) error) error {
+	if !r.ProtoAtLeast(1, 1) {
+		return badRequest("over HTTP/1.0, a part of an export would pass for the whole; have the client or the proxy speak HTTP/1.1, as with nginx's proxy_http_version 1.1")
+	}
 	out := newStream(w, "application/octet-stream")
 	err := write(out)
 	if err != nil && out.begun.Load() {

@@ -8,13 +8,13 @@ import (
 )
 
 func TestOnlyAClientThatAsksGetsHeartbeats(t *testing.T) {
-	for accept, want := range map[string]string{"*/*": "1\n", "*/*; heartbeat=true": "1\n\n\n"} {
+	for accept, want := range map[string]string{"*/*": "1\n", "*/*; heartbeat=true": "\n1\n\n\n"} {
 		synctest.Test(t, func(t *testing.T) {
 			w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/v1/changes", nil)
 			r.Header.Set("Accept", accept)
 			out := newStream(w, jsonLines)
 			stop := out.beat(r)
-			time.Sleep(heartbeatGap + time.Second) // A beat now would take the place of an error's status.
+			time.Sleep(heartbeatGap + time.Second) // So long may the first line take, as when the tables go back to a mark.
 			out.line(1)
 			time.Sleep(2 * heartbeatGap)
 			stop()

@@ -143,7 +143,11 @@ type Replaced struct {
 
 func (s *server) replace(r *http.Request, in replaceRequest) (any, error) {
 	replacement := tidewatch.Replacement{Role: in.Role, Scope: in.Scope, Life: in.life(), Addrs: in.Addrs, RequestID: in.RequestID}
-	revocation, refusal := s.resolveRevocation(in.revocation)
+	var revocation *tidewatch.Revocation
+	ctx, refusal := s.checkSession(r.Context(), false)
+	if r = r.WithContext(ctx); refusal == nil {
+		revocation, refusal = s.resolveRevocation(in.revocation)
+	}
 	if refusal == nil {
 		replacement.Revocation = *revocation
 		replacement.After, refusal = s.findOps(in.After)

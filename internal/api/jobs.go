@@ -12,11 +12,13 @@ type JobLine[Report any] struct {
 	Progress *tidewatch.Progress `json:"progress,omitempty"`
 	Result   *Report             `json:"result,omitempty"`
 	Error    *tidewatch.Error    `json:"error,omitempty"`
+	// The last line has the session's token as the job has left it, since the header is sent with the first line.
+	Session string `json:"session,omitempty"`
 }
 
-func runJob[Report any](out *stream, job func(func(tidewatch.Progress)) (Report, error)) error {
+func runJob[Report any](r *http.Request, out *stream, job func(func(tidewatch.Progress)) (Report, error)) error {
 	report, err := job(func(p tidewatch.Progress) { out.line(JobLine[Report]{Progress: &p}) })
-	last := JobLine[Report]{Result: &report}
+	last := JobLine[Report]{Result: &report, Session: textOf(tidewatch.SessionOf(r.Context()))}
 	if err == nil {
 		out.line(last)
 		return nil
@@ -44,7 +46,7 @@ func hasSaved(report any) bool {
 func (s *server) importFile(w http.ResponseWriter, r *http.Request) error {
 	out := newStream(w, jsonLines)
 	out.control.EnableFullDuplex() // where it fails, it is on already
-	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.ImportReport, error) {
+	return runJob(r, out, func(progress func(tidewatch.Progress)) (tidewatch.ImportReport, error) {
 		report, err := s.db.Import(r.Context(), r.Body, max(r.ContentLength, 0), progress)
 		// In full duplex, a body that is left unread breaks the connection's next request.
 		// And some clients read no answer until they have sent it all.
@@ -71,14 +73,18 @@ func (s *server) importCSV(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	out := newStream(w, jsonLines)
-	return runJob(out, func(progress func(tidewatch.Progress)) (tidewatch.CSVReport, error) {
-		o := tidewatch.CSVOptions{Table: r.URL.Query().Get("table"), Update: update, Recount: recount, DryRun: dryRun, Progress: progress}
+	return runJob(r, out, func(progress func(tidewatch.Progress)) (tidewatch.CSVReport, error) {
+		o := tidewatch.CSVOptions{Table: r.URL.Query().Get("table"), Update: update, Recount: recount, DryRun: dryRun}
+		// The first line sends the headers, whose token then lacks the rows. So only a client that asks for lines, and reads the token in the last, gets any.
+		if dryRun || wantsHeartbeat(r) {
+			o.Progress = progress
+		}
 		return s.db.ImportCSV(r.Context(), r.Body, o)
 	})
 }
 
 func (s *server) verify(w http.ResponseWriter, r *http.Request) error {
-	return runJob(newStream(w, jsonLines), func(progress func(tidewatch.Progress)) (tidewatch.VerifyReport, error) {
+	return runJob(r, newStream(w, jsonLines), func(progress func(tidewatch.Progress)) (tidewatch.VerifyReport, error) {
 		return s.db.Verify(r.Context(), progress)
 	})
 }

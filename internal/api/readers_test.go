@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -141,5 +142,19 @@ func TestAnExportCountsTheConfidentialValuesThatItWithholds(t *testing.T) {
 		}
 		medic.WantRows(want[1], "SELECT contents(note) FROM t")
 		carry(medic, volunteer, "")
+	}
+}
+
+func TestNoExportIsSentOverAProtocolThatCannotSayWhereItEnds(t *testing.T) {
+	handler := api.New(foundNotes(t).DB, api.Config{Token: apitest.Token})
+	for _, path := range []string{"/v1/export", "/v1/export/sqlite"} {
+		for minor, want := range []int{http.StatusBadRequest, http.StatusOK} {
+			request, answer := httptest.NewRequest("POST", "http://localhost"+path, nil), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer "+apitest.Token)
+			request.ProtoMinor = minor
+			if handler.ServeHTTP(answer, request); answer.Code != want {
+				t.Errorf("%s over HTTP/1.%d gives %d", path, minor, answer.Code)
+			}
+		}
 	}
 }

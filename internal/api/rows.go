@@ -14,7 +14,7 @@ func (s *server) rows(w http.ResponseWriter, r *http.Request) error {
 	defer out.beat(r)()
 	for event, err := range s.db.FollowRows(r.Context(), tidewatch.RowStream{Tables: query["table"], After: query.Get("after")}) {
 		if err != nil {
-			if err = stopping(r, err); out.begun.Load() {
+			if err = stopping(r, err); out.hasBegun() {
 				out.line(failure(err))
 			}
 			return out.fail(err)

@@ -21,8 +21,9 @@ type sharedStream struct {
 	running sync.WaitGroup
 	out     *stream
 
+	// mu comes after out.writing, so an edit never waits for a client that does not read.
 	mu   sync.Mutex
-	open map[int64]context.CancelFunc // by the client's ids; nil once the stream has ended
+	open map[int64]*context.CancelFunc // by the client's ids; nil once the stream has ended
 }
 
 // A sharedLine is one line of a shared stream. The first names the stream, and
@@ -39,12 +40,12 @@ func (s *server) openShared(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &struct{}{}); err != nil {
 		return err
 	}
-	shared := &sharedStream{out: newStream(w, jsonLines), open: map[int64]context.CancelFunc{}}
+	shared := &sharedStream{out: newStream(w, jsonLines), open: map[int64]*context.CancelFunc{}}
 	shared.ctx, shared.end = context.WithCancel(r.Context())
 	id := rand.Text()
 	s.shared.Store(id, shared)
 	defer s.shared.Delete(id)
-	shared.send(sharedLine{Stream: id})
+	shared.send(shared.ctx, sharedLine{Stream: id}, nil)
 	defer shared.out.beat(r)()
 	<-shared.ctx.Done()
 
@@ -55,8 +56,21 @@ func (s *server) openShared(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *sharedStream) send(line sharedLine) error {
-	err := s.out.line(line)
+// send sends a line unless ctx has ended. So a subscription says nothing after the first line of the next one with its number.
+// If it is not nil, first is called just before the line is written.
+func (s *sharedStream) send(ctx context.Context, line sharedLine, first func()) error {
+	text, err := json.Marshal(line)
+	s.out.writing.Lock()
+	defer s.out.writing.Unlock()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if first != nil {
+		first()
+	}
+	if err == nil {
+		_, err = s.out.write(append(text, '\n'))
+	}
 	if err != nil {
 		s.end()
 	}
@@ -70,7 +84,7 @@ var (
 )
 
 // start runs a subscription until it is stopped, or fails with an error event.
-// The subscription carries the token of the call that has opened it, and the error event has that token as the subscription has left it.
+// The subscription has a copy of the token of the call that has opened it, and only the error event has that copy as the subscription has left it.
 func (s *sharedStream) start(id int64, token *tidewatch.SessionToken, follow func(context.Context, emitter) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -82,15 +96,16 @@ func (s *sharedStream) start(id int64, token *tidewatch.SessionToken, follow fun
 	case len(s.open) >= limit.Streams:
 		return errStreamFull
 	}
+	token = token.Clone()
 	ctx, cancel := context.WithCancel(tidewatch.WithSession(s.ctx, token))
-	s.open[id] = cancel
-	emit := func(name string, data any) error { return s.send(sharedLine{ID: &id, Event: name, Data: data}) }
+	s.open[id] = &cancel
+	emit := func(name string, data any) error {
+		return s.send(ctx, sharedLine{ID: &id, Event: name, Data: data}, nil)
+	}
 	s.running.Go(func() {
+		defer cancel()
 		err := follow(ctx, emit)
-		if ctx.Err() == nil {
-			s.stop(id)
-			s.send(sharedLine{ID: &id, Event: "error", Data: failure(err), Session: textOf(token)})
-		}
+		s.send(ctx, sharedLine{ID: &id, Event: "error", Data: failure(err), Session: textOf(token)}, func() { s.free(id, &cancel) })
 	})
 	return nil
 }
@@ -98,8 +113,13 @@ func (s *sharedStream) start(id int64, token *tidewatch.SessionToken, follow fun
 // refuse ends a subscription that has not started. It waits for the client to read, so refusals do not pile up.
 func (s *sharedStream) refuse(id int64, reason error) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open == nil || s.send(sharedLine{ID: &id, Event: "error", Data: failure(reason)}) != nil {
+	isOpen := s.open != nil
+	if isOpen {
+		s.running.Add(1)
+		defer s.running.Done()
+	}
+	s.mu.Unlock()
+	if !isOpen || s.send(s.ctx, sharedLine{ID: &id, Event: "error", Data: failure(reason)}, nil) != nil {
 		return errStreamGone
 	}
 	return nil
@@ -109,7 +129,16 @@ func (s *sharedStream) stop(id int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if cancel := s.open[id]; cancel != nil {
-		cancel()
+		(*cancel)()
+		delete(s.open, id)
+	}
+}
+
+// free gives up the number of a subscription that has failed, unless another has the number by now.
+func (s *sharedStream) free(id int64, owner *context.CancelFunc) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open[id] == owner {
 		delete(s.open, id)
 	}
 }
@@ -169,7 +198,7 @@ func (s *server) followSubscription(ctx context.Context, sub subscription, emit 
 	if err := decodeBytes(*sub.Query, &in); err != nil {
 		return err
 	}
-	q, err := s.resolveQuery(in)
+	ctx, q, err := s.resolveQuery(ctx, in)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"database/sql"
 	"net/http"
 	"slices"
@@ -83,19 +84,23 @@ type queryRequest struct {
 	From opList `json:"from"`
 }
 
-func (s *server) resolveQuery(in queryRequest) (q tidewatch.Query, err error) {
+// resolveQuery also checks the session, and returns the context in which to run the query.
+func (s *server) resolveQuery(ctx context.Context, in queryRequest) (_ context.Context, q tidewatch.Query, err error) {
 	if in.SQL == "" {
-		return q, badRequest(`give "sql": "SELECT ..."`)
+		return nil, q, badRequest(`give "sql": "SELECT ..."`)
+	}
+	if ctx, err = s.checkSession(ctx, in.Stale); err != nil {
+		return nil, q, err
 	}
 	q = tidewatch.Query{SQL: in.SQL, Args: in.Params, Stale: in.Stale}
 	if q.After, err = s.findOps(in.After); err != nil {
-		return q, err
+		return nil, q, err
 	}
 	if q.At, err = s.findOps(in.At); err != nil {
-		return q, err
+		return nil, q, err
 	}
 	q.From, err = s.findOps(in.From)
-	return q, err
+	return ctx, q, err
 }
 
 // query charges for its answer until that is sent, since a client may read it slowly, or never.
@@ -104,11 +109,11 @@ func (s *server) query(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &in); err != nil {
 		return err
 	}
-	q, err := s.resolveQuery(in)
+	ctx, q, err := s.resolveQuery(r.Context(), in)
 	if err != nil {
 		return err
 	}
-	rows, err := s.db.Read(r.Context(), q)
+	rows, err := s.db.Read(ctx, q)
 	share := s.clienteleOf(r).answers.Share()
 	defer share.Release()
 	if !share.Hold(budget.SizeOf(rows.Columns, rows.Rows) + budget.EscapesIn(rows.Rows)) {

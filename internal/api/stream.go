@@ -26,6 +26,7 @@ type stream struct {
 	contentType string
 	begun       atomic.Bool
 	writing     sync.Mutex // keeps each piece whole
+	stopBeating func()     // nil if the stream has no heartbeat
 }
 
 func newStream(w http.ResponseWriter, contentType string) *stream {
@@ -36,6 +37,11 @@ func newStream(w http.ResponseWriter, contentType string) *stream {
 func (s *stream) Write(b []byte) (int, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	return s.write(b)
+}
+
+// write is Write for a caller who holds s.writing.
+func (s *stream) write(b []byte) (int, error) {
 	if !s.begun.Swap(true) {
 		s.w.Header().Set("Content-Type", s.contentType)
 		s.w.Header().Set("Cache-Control", "no-store")
@@ -60,6 +66,14 @@ func (s *stream) event(name string, v any) error {
 	return err
 }
 
+// hasBegun reports whether the status has been sent, for a handler that is about to end. It stops the heartbeat, which could send that at any time.
+func (s *stream) hasBegun() bool {
+	if s.stopBeating != nil {
+		s.stopBeating()
+	}
+	return s.begun.Load()
+}
+
 // A LateFailer is an [http.ResponseWriter] within this process. Unlike a client's connection, it can be told
 // that a call has failed after the call's status was sent.
 type LateFailer interface{ FailLate(*tidewatch.Error) }
@@ -67,7 +81,7 @@ type LateFailer interface{ FailLate(*tidewatch.Error) }
 // fail gives what a handler returns when its stream has failed. If the stream has begun, the
 // handler must first send the failure in the stream's own form, where there is one.
 func (s *stream) fail(err error) error {
-	if !s.begun.Load() {
+	if !s.hasBegun() {
 		return err
 	}
 	if w, ok := s.w.(LateFailer); ok {
@@ -101,14 +115,14 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 	if err := decode(w, r, &in); err != nil {
 		return err
 	}
-	q, err := s.resolveQuery(in)
+	ctx, q, err := s.resolveQuery(r.Context(), in)
 	if err != nil {
 		return err
 	}
 	out := newStream(w, eventStream)
 	defer out.beat(r)()
-	err = stopping(r, s.followQuery(r.Context(), q, out.event))
-	if out.begun.Load() {
+	err = stopping(r, s.followQuery(ctx, q, out.event))
+	if out.hasBegun() {
 		out.event("error", failure(err))
 	}
 	return out.fail(err)

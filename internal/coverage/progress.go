@@ -43,6 +43,15 @@ func (f *Floor) Retire() {
 	f.revision++
 }
 
+// Outdate comes before the owner's word for an old folder. The disk that was lost may have reached any generation, and the word
+// is to cover its receipts. So the generation rises to the time, which no count of restores and no earlier word has reached.
+func (f *Floor) Outdate(nowMs int64) {
+	if f.IsOld() && nowMs > 0 {
+		f.generation = max(f.generation, uint64(nowMs))
+		f.revision++
+	}
+}
+
 // NoteOtherLog takes in that a client has a receipt of this device's, of some generation, which the log does not bear out.
 // It reports whether that has made the folder old. A receipt of an earlier generation says only what the folder has known since.
 func (f *Floor) NoteOtherLog(generation uint64) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/coverage"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 )
 
 // This file has the owner's two words, which alone end a wait for what no peer brings. A start's options give them, and so does a call.
@@ -53,6 +54,7 @@ func (c *catchUp) accept() {
 	if err := c.node.replica.NoteOldDisk(time.Now()); err != nil {
 		c.node.logger.Warn("cannot record that an old disk was accepted, so do not appoint deciders with this device's vote", "error", err)
 	}
+	c.floor.Outdate(time.Now().UnixMilli())
 	c.floor.Accept()
 	c.acceptance = accepted
 	if c.words != 0 {
@@ -61,6 +63,8 @@ func (c *catchUp) accept() {
 }
 
 func (c *catchUp) giveUp() {
+	c.node.receipts.noteGivenUp()
+	c.floor.Outdate(time.Now().UnixMilli())
 	c.floor.GiveUp(c.arrears.delivering...)
 	c.node.replica.Author.WaiveMarks()
 	c.node.replica.GiveUpExpelled()
@@ -76,7 +80,7 @@ func (c *catchUp) whyWordIsStale() string {
 
 // GoOn gives a running replica its owner's words, as Config.AcceptOldDisk and Config.GiveUpLostWork do at a start.
 func GoOn(ctx context.Context, n *Node, words coverage.Words) error {
-	return n.do(ctx, func(context.Context) error {
+	return n.do(receipt.WithoutCheck(ctx), func(context.Context) error {
 		locked(n, func() (struct{}, error) {
 			c := n.catchUp
 			switch {

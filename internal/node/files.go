@@ -13,6 +13,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/core/value"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/opfile"
@@ -100,6 +101,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings,
 // Import saves the operations in an export file, whose size may be 0 if unknown.
 // It works while catching up.
 func (n *Node) Import(ctx context.Context, r io.Reader, size int64, progress func(apitype.Progress)) (apitype.ImportReport, error) {
+	ctx = receipt.WithoutCheck(ctx) // The file may bring what the token names.
 	// A read from r may never return, and so is waited for only after the node's files are let go.
 	ops := transfer.ReadOps(r, opfile.NewReader)
 	defer ops.Close()

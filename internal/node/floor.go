@@ -93,6 +93,9 @@ func (k *floorKeeper) recall(r *repair) {
 	n, journal := k.node, k.node.replica.Log.Journal()
 	saved, owner, err := readFloor(journal, k)
 	isLost := err != nil || journal.IsIncomplete()
+	if saved != nil && !k.wasEmpty {
+		k.savedGeneration.Store(saved.Progress(0).Generation) // On a full disk, no save comes to say so.
+	}
 	switch k.Floor = saved; {
 	case k.wasEmpty && saved != nil && owner == n.key && !saved.IsOpen() && !saved.IsWhole(schema.Root):
 	case k.wasEmpty:

@@ -9,6 +9,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -76,15 +77,25 @@ func (n *Node) absent(notFound error) error {
 
 // Explain explains an operation. An old or damaged folder may have lost what changed the verdict, and so refuses.
 func (n *Node) Explain(ctx context.Context, id op.ID) (apitype.Explanation, error) {
-	if s := n.readiness.get(); s.waitsForWhatItHad() && n.life.Err() == nil {
-		return apitype.Explanation{}, s.explain(s.refusal)
+	if err := CheckHistory(ctx, n); err != nil {
+		return apitype.Explanation{}, err
 	}
 	return ExplainStale(ctx, n, id)
 }
 
+// CheckHistory fails if the log lacks what the session's token names, or may lack what the folder once had.
+func CheckHistory(ctx context.Context, n *Node) error {
+	return n.do(ctx, func(context.Context) error {
+		if s := n.readiness.get(); s.waitsForWhatItHad() {
+			return s.explain(s.refusal)
+		}
+		return nil
+	})
+}
+
 // ExplainStale is Explain by whatever the replica holds.
 func ExplainStale(ctx context.Context, n *Node, id op.ID) (apitype.Explanation, error) {
-	return call(ctx, n, func(ctx context.Context) (e apitype.Explanation, err error) {
+	return call(receipt.WithoutCheck(ctx), n, func(ctx context.Context) (e apitype.Explanation, err error) {
 		var saved replica.Pos
 		var isJoining bool
 		e, err = locked(n, func() (e apitype.Explanation, err error) {

@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/watch"
@@ -60,7 +61,10 @@ func (s *Subscription) holdLast() error {
 // Next returns the first answer, or waits for one that differs from the last in its rows or in what it covers. The caller owns the update.
 func (s *Subscription) Next(ctx context.Context) (apitype.Update, error) {
 	n := s.node
-	return call(ctx, n, func(ctx context.Context) (apitype.Update, error) {
+	if s.outdated != nil {
+		ctx = receipt.WithoutCheck(ctx) // A stream checks the token when it opens.
+	}
+	return call(s.query.contextFor(ctx), n, func(ctx context.Context) (apitype.Update, error) {
 		for {
 			first := s.outdated == nil
 			var err error

@@ -404,6 +404,8 @@ func (n *Node) enter() error {
 
 // call runs f with the files open, and a context that also ends when the node
 // stops. If f finds damage, the node stops.
+//
+// The outermost call of a client first checks the context's session token. One that must not wait for that says so with receipt.WithoutCheck.
 func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error)) (out T, err error) {
 	if err := n.enter(); err != nil {
 		return out, err
@@ -412,9 +414,14 @@ func call[T any](ctx context.Context, n *Node, f func(context.Context) (T, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
-	out, err = f(ctx)
+	ctx, end := receipt.Begin(ctx)
+	defer func() { end(err) }()
+	if err = n.receipts.honour(ctx, receipt.ToCheck(ctx)); err == nil {
+		out, err = f(receipt.WithoutCheck(ctx))
+	}
 	if token := receipt.FromContext(ctx); token != nil && err == nil {
-		n.receipts.give(token, out)
+		result, _ := any(&out).(*replica.Result)
+		n.receipts.give(token, result)
 	}
 	save, isInDoubt := errors.AsType[oplog.FailedSave](err)
 	// Not every error says that damage has caused it, since SQLite passes on only a code.

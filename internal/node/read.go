@@ -5,6 +5,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
@@ -36,10 +37,15 @@ func (q *Query) gate(n *Node) func() error {
 
 // prepare waits for all that the query must see, or says why the node does not take the query.
 func (q *Query) prepare(ctx context.Context, n *Node) error {
-	if q.Stale {
-		ctx = withoutToken(ctx)
-	}
 	return n.prepareIf(ctx, q.After, q.gate(n))
+}
+
+// contextFor lets a stale query take whatever the replica holds.
+func (q *Query) contextFor(ctx context.Context) context.Context {
+	if q.Stale {
+		return receipt.WithoutCheck(ctx)
+	}
+	return ctx
 }
 
 func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
@@ -51,7 +57,7 @@ func newRows(r sandbox.Result, position replica.Pos, c Coverage) apitype.Rows {
 
 // Query runs a SELECT.
 func (n *Node) Query(ctx context.Context, q Query) (apitype.Rows, error) {
-	return call(ctx, n, func(ctx context.Context) (apitype.Rows, error) {
+	return call(q.contextFor(ctx), n, func(ctx context.Context) (apitype.Rows, error) {
 		if err := q.prepare(ctx, n); err != nil {
 			return apitype.Rows{}, err
 		}

@@ -162,7 +162,7 @@ func (n *Node) mayWriteStale() error {
 
 // WaitReady waits until CatchingUp is nil.
 func (n *Node) WaitReady(ctx context.Context) error {
-	return n.do(ctx, func(ctx context.Context) error { return n.waitUntil(ctx, n.CatchingUp) })
+	return n.do(receipt.WithoutCheck(ctx), func(ctx context.Context) error { return n.waitUntil(ctx, n.CatchingUp) })
 }
 
 // waitUntil waits for as long as may says that the replica is catching up.
@@ -194,19 +194,13 @@ func ready[T any](ctx context.Context, n *Node, after []op.ID, f func(context.Co
 // anyway also waits, as long, for that.
 func (n *Node) prepare(ctx context.Context, after []op.ID, stale bool) error {
 	if stale {
-		return n.prepareIf(withoutToken(ctx), after, n.mayReadStale)
+		return n.prepareIf(ctx, after, n.mayReadStale)
 	}
 	return n.prepareIf(ctx, after, n.CatchingUp)
 }
 
-// withoutToken is for a stale read, which takes whatever the replica holds.
-func withoutToken(ctx context.Context) context.Context { return receipt.NewContext(ctx, nil) }
-
 // prepareIf is prepare, with may to say why the replica does not answer.
 func (n *Node) prepareIf(ctx context.Context, after []op.ID, may func() error) error {
-	if err := n.receipts.honour(ctx, may); err != nil {
-		return err
-	}
 	if len(after) == 0 {
 		return may()
 	}

@@ -1,16 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
@@ -25,7 +28,14 @@ type receipts struct {
 	issuer *receipt.Issuer
 	// ofLog is the last receipt of the log's length that was made, or nil. Every call until the next save gets the same.
 	ofLog atomic.Pointer[receipt.Receipt]
+	// givenUp is where the replica was synced when its owner last gave up lost work in this run, or nil. The word covers other devices' writes elsewhere.
+	givenUp atomic.Pointer[syncing]
+
+	ancestryMu sync.Mutex
+	ancestry   oplog.Ancestry
 }
+
+const fullTokenWarning = "the session has written in more groups than its token can name, so another replica may answer it without its earliest writes"
 
 func claimOfLog(log *oplog.Reader, generation uint64, upTo replica.Pos) receipt.Claim {
 	c, digest := receipt.Claim{Generation: generation, Position: uint64(upTo)}, log.Digest(upTo)
@@ -33,18 +43,20 @@ func claimOfLog(log *oplog.Reader, generation uint64, upTo replica.Pos) receipt.
 	return c
 }
 
-// give adds to the token the receipts for a call that has succeeded with some answer.
+// give adds to the token the receipts for a call that has succeeded. The result is nil unless the call was a write.
 // Only a durable generation is named, or a crash would pass for a rollback.
-func (rs *receipts) give(token *receipt.Token, answer any) {
+func (rs *receipts) give(token *receipt.Token, result *replica.Result) {
 	n := rs.node
 	generation, latest := n.floor.savedGeneration.Load(), n.shown.Current()
 	defer latest.Release()
 	log, shown := latest.Log(), latest.Position()
-	if result, isWrite := answer.(replica.Result); isWrite && result.Op != nil {
+	if result != nil && result.Op != nil {
+		hasAll := true
 		for _, id := range slices.Compact(append(slices.Clip(result.Ops), *result.Op)) {
-			if claim, isFound := rs.claimOfWrite(log, generation, id); isFound {
-				rs.issuer.Give(token, rs.issuer.Seal(log.DB(), claim))
-			}
+			hasAll = rs.giveWrite(token, log, generation, id) && hasAll
+		}
+		if !hasAll {
+			addWarning(&result.Warning, fullTokenWarning)
 		}
 	}
 	r := rs.ofLog.Load()
@@ -55,21 +67,48 @@ func (rs *receipts) give(token *receipt.Token, answer any) {
 		}
 		rs.ofLog.Store(r)
 	}
-	rs.issuer.Give(token, *r)
+	rs.issuer.GiveLog(token, *r, func(earlier receipt.Receipt) bool {
+		_, isHeld := rs.locate(log, earlier)
+		return isHeld
+	})
 }
 
-// claimOfWrite finds nothing if the answer was a retry's, and the operation has since been dropped.
-func (rs *receipts) claimOfWrite(log *oplog.Reader, generation uint64, id op.ID) (c receipt.Claim, isFound bool) {
+// giveWrite is Issuer.GiveWrite. It gives nothing if the answer was a retry's, and the operation has since been dropped.
+func (rs *receipts) giveWrite(token *receipt.Token, log *oplog.Reader, generation uint64, id op.ID) (hasAll bool) {
 	p := log.Find(id)
 	if p == 0 { // A write that is saved while the node stops does not show.
 		log = rs.savedLog()
 		p = log.Find(id)
 	}
 	if p == 0 {
-		return c, false
+		return true
 	}
-	c = receipt.Claim{Generation: generation, Position: uint64(p), IsWrite: true, ID: id, Partition: log.PartitionOf(log.Entry(p).Author)}
-	return c, log.Err() == nil
+	chain := log.Entry(p).Author
+	c := receipt.Claim{Generation: generation, IsWrite: true, ID: id, Partition: log.PartitionOf(chain)}
+	if log.KeyOf(chain) == rs.node.key {
+		c.Position = uint64(p)
+	}
+	if log.Err() != nil {
+		return true
+	}
+	return rs.issuer.GiveWrite(token, rs.issuer.Seal(log.DB(), c), func(later, earlier receipt.Receipt) bool {
+		return rs.node.replica.WasExpelled(earlier.ID) || rs.descends(log, later, earlier)
+	})
+}
+
+// descends reports whether a log has two writes, and the first descends from the second.
+func (rs *receipts) descends(log *oplog.Reader, later, earlier receipt.Receipt) bool {
+	p, hasLater := rs.locate(log, later)
+	ancestor, hasEarlier := rs.locate(log, earlier)
+	if !hasLater || !hasEarlier || p < ancestor {
+		return false
+	}
+	if log.Ancestor(p, log.Entry(ancestor).Seq) == ancestor { // So it is for a client of one replica, whose writes take no lock here.
+		return log.Err() == nil
+	}
+	rs.ancestryMu.Lock()
+	defer rs.ancestryMu.Unlock()
+	return rs.ancestry.HasSeen(log, p, ancestor) && log.Err() == nil
 }
 
 func (rs *receipts) savedLog() *oplog.Reader {
@@ -78,11 +117,18 @@ func (rs *receipts) savedLog() *oplog.Reader {
 	return rs.node.replica.Log.Snapshot()
 }
 
-// honour returns once the tables show all that the context's token names, in the partitions that the replica follows.
-// It otherwise says why the call must not go on. May says why the replica does not answer at all.
-func (rs *receipts) honour(ctx context.Context, may func() error) error {
-	token := receipt.FromContext(ctx)
-	if token == nil {
+// CheckToken is what every call does first, for a caller whose own call is made of several. See receipt.Begin.
+func CheckToken(ctx context.Context, n *Node) error {
+	if receipt.ToCheck(ctx) == nil {
+		return nil
+	}
+	return n.do(ctx, func(context.Context) error { return nil })
+}
+
+// honour returns once the tables show all that a token names, in the partitions that the replica follows.
+// It otherwise says why the call must not go on. The token may be nil.
+func (rs *receipts) honour(ctx context.Context, token *receipt.Token) error {
+	if token == nil || token.IsEmpty() {
 		return nil
 	}
 	unshown, err := rs.unshown(token)
@@ -96,16 +142,15 @@ func (rs *receipts) honour(ctx context.Context, may func() error) error {
 	for _, r := range found.settled {
 		rs.issuer.NoteHeld(token, r)
 	}
-	if err := may(); err != nil {
-		return err
-	}
-	switch {
+	switch refusal := rs.node.mayRunSQL(); {
+	case refusal != nil && (found.isNews || len(found.lost)+len(found.owed)+len(found.awaited) > 0):
+		return refusal
 	case len(found.lost) > 0:
-		return rs.forget(token, found.lost, "this device has lost it with its disk, and goes on without it by its owner's word")
+		return errLost(found.lost, "this device has lost it with its disk, and goes on without it by its owner's word")
 	case len(found.owed) > 0:
 		return fmt.Errorf("%w; if it is gone for good, give --accept-old-disk once", errAwaited(found.owed[0]))
 	}
-	return rs.await(ctx, token, found)
+	return rs.await(ctx, found)
 }
 
 // unshown lists the receipts that the latest snapshot does not bear out. It takes no lock of the step's.
@@ -127,7 +172,7 @@ func (rs *receipts) unshown(token *receipt.Token) ([]receipt.Receipt, error) {
 		}
 		return isShown
 	})
-	return unshown, errors.Join(err, log.Err())
+	return unshown, cmp.Or(log.Err(), err)
 }
 
 // locate reports whether a log bears out a receipt, and from which position. Another replica's log asks nothing of this one.
@@ -154,12 +199,14 @@ type findings struct {
 	// The others are of writes that the log lacks. The floor waits for the owed ones, and no longer for the lost ones.
 	// The awaited ones are of other devices' writes.
 	owed, lost, awaited []receipt.Receipt
+	// isNews is set if the floor has learnt something from the receipts.
+	isNews bool
 }
 
 // weigh gives the floor the receipts of this device's that the saved log does not bear out.
 func (rs *receipts) weigh(unshown []receipt.Receipt) (found findings, err error) {
 	n, k := rs.node, rs.node.floor
-	isNews, err := locked(n, func() (bool, error) {
+	found.isNews, err = locked(n, func() (bool, error) {
 		log, before, wasOld := n.replica.Log.Snapshot(), k.Revision(), k.IsOld()
 		for _, r := range unshown {
 			p, isHeld := rs.locate(log, r)
@@ -194,7 +241,7 @@ func (rs *receipts) weigh(unshown []receipt.Receipt) (found findings, err error)
 		n.inbox.Wake()
 		return true, nil
 	})
-	if isNews {
+	if found.isNews {
 		_ = k.save() // If this fails, keepSaved tries again.
 	}
 	return found, err
@@ -202,7 +249,7 @@ func (rs *receipts) weigh(unshown []receipt.Receipt) (found findings, err error)
 
 // await waits for the tables, and for other devices' writes. Such a write may never come: its device may be lost, or the write
 // cancelled. So a replica that is synced without it says so, and the client goes on.
-func (rs *receipts) await(ctx context.Context, token *receipt.Token, found findings) error {
+func (rs *receipts) await(ctx context.Context, found findings) error {
 	n := rs.node
 	brief, cancel := context.WithTimeout(ctx, limit.AfterWait)
 	defer cancel()
@@ -210,32 +257,48 @@ func (rs *receipts) await(ctx context.Context, token *receipt.Token, found findi
 		return fmt.Errorf("%w: the tables do not show yet what this session has seen; try again", ErrCatchingUp)
 	}
 	var lost []receipt.Receipt
+	var stillAwaited error
 	for _, r := range found.awaited {
 		if n.waitVisible(brief, []op.ID{r.ID}) == nil {
 			continue
 		}
 		log := rs.savedLog()
-		if _, isHeld := rs.locate(log, r); isHeld || log.Err() != nil || ctx.Err() != nil || !n.syncing().in(r.Partition) {
-			return errAwaited(r)
+		if _, isHeld := rs.locate(log, r); isHeld || log.Err() != nil || ctx.Err() != nil || rs.mayYetBring(r.Partition) {
+			stillAwaited = cmp.Or(stillAwaited, errAwaited(r))
+		} else {
+			lost = append(lost, r)
 		}
-		lost = append(lost, r)
 	}
 	if len(lost) > 0 {
-		return rs.forget(token, lost, "another device saved it, and it has not reached this one, which is synced without it; it may be delayed, cancelled or lost")
+		return errLost(lost, "another device saved it, and it has not reached this one, which has nothing more to wait for; it may be delayed, cancelled or lost")
 	}
-	return nil
+	return stillAwaited
 }
+
+// mayYetBring reports whether the replica has a reason to wait for a partition's writes: it is not synced there, and its owner has not given those up.
+func (rs *receipts) mayYetBring(partition string) bool {
+	isSynced := func(s syncing) bool {
+		if s.All && !s.has(partition) { // A hub hears of every group that a peer has.
+			return s.in(schema.Root) && !s.mayLackGroups
+		}
+		return s.in(partition)
+	}
+	then := rs.givenUp.Load()
+	return !isSynced(rs.node.syncing()) && (then == nil || isSynced(*then))
+}
+
+// noteGivenUp takes in the owner's word that what the replica lacks is gone for good.
+func (rs *receipts) noteGivenUp() { rs.givenUp.Store(new(rs.node.syncing())) }
 
 func errAwaited(r receipt.Receipt) error {
 	return fmt.Errorf("%w: this session's write %s in %s is not here; try again, or go on without the session's token", ErrCatchingUp, r.ID, ledger.DescribePartition(r.Partition))
 }
 
-// forget takes some lost writes out of a token, and returns the error that tells the client.
-func (rs *receipts) forget(token *receipt.Token, lost []receipt.Receipt, why string) error {
+// errLost tells a client of some lost writes.
+func errLost(lost []receipt.Receipt, why string) error {
 	ids := make([]op.ID, len(lost))
 	for i, r := range lost {
 		ids[i] = r.ID
-		rs.issuer.Forget(token, r)
 	}
-	return fmt.Errorf("%w: %s %s. Earlier writes may be missing with it", ErrLostWrite, why, ids)
+	return receipt.Refuse(fmt.Errorf("%w: %s %s. Earlier writes may be missing with it", ErrLostWrite, why, ids), lost)
 }

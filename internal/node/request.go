@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -55,13 +56,17 @@ func (l *requestLocks) release(id string) {
 // has had, or else that of write, which must stage nothing under an id that has been answered.
 //
 // Prepare waits until the replica may write, or says why it may not. A retry gets its
-// answer even then, since a refusal would say that nothing was saved.
+// answer even then, and whatever its session token says, since a refusal would say that nothing was saved.
 func (n *Node) once(ctx context.Context, requestID string, prepare func(context.Context) error, write func(context.Context) (replica.Result, error)) (replica.Result, error) {
-	return call(ctx, n, func(ctx context.Context) (replica.Result, error) {
+	token := receipt.ToCheck(ctx)
+	return call(receipt.WithoutCheck(ctx), n, func(ctx context.Context) (replica.Result, error) {
 		write := func(ctx context.Context) (replica.Result, error) {
 			return despiteRebuild(ctx, &n.shown, func() (replica.Result, error) { return write(ctx) })
 		}
-		refusal := prepare(ctx)
+		refusal := n.receipts.honour(ctx, token)
+		if refusal == nil {
+			refusal = prepare(ctx)
+		}
 		if requestID == "" && refusal != nil {
 			return replica.Result{}, refusal
 		} else if requestID == "" {
@@ -113,7 +118,7 @@ func (n *Node) lookUp(requestID string) (first replica.Result, at replica.Pos, f
 // waits for a write with that id that is still running.
 func (n *Node) Answered(ctx context.Context, requestID string) (first replica.Result, found bool, err error) {
 	errUnanswered := errors.New("the request has no answer")
-	first, err = n.once(ctx, requestID, func(context.Context) error { return errUnanswered }, nil)
+	first, err = n.once(receipt.WithoutCheck(ctx), requestID, func(context.Context) error { return errUnanswered }, nil)
 	if errors.Is(err, errUnanswered) {
 		return first, false, nil
 	}

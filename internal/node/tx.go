@@ -123,9 +123,9 @@ func (t *Tx) open(ctx context.Context) (err error) {
 	return nil
 }
 
-// within runs one of the transaction's calls.
+// within runs one of the transaction's calls. The token was checked when the transaction took its snapshot.
 func within[T any](ctx context.Context, t *Tx, f func(context.Context) (T, error)) (T, error) {
-	return call(ctx, t.node, func(ctx context.Context) (out T, err error) {
+	return call(receipt.WithoutCheck(ctx), t.node, func(ctx context.Context) (out T, err error) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if err := t.ctx.Err(); err != nil {

@@ -30,9 +30,10 @@ async function* acrossLogs<A, From>(from: From, follow: (from: From | 0) => Asyn
 
 /** Reads the lines of a long job, up to its result. `maybeSaved` goes with a failure that comes after some lines. */
 function jobResult<R>(maybeSaved: boolean): Reader<R> {
-  return async (exchange, response) => {
+  return async (exchange, response, _, hearSession) => {
     for await (const line of exchange.lines(response)) {
-      const { result, error } = decode<{ result?: R; error?: object }>(line);
+      const { result, error, session } = decode<{ result?: R; error?: object; session?: string }>(line);
+      hearSession(session);
       if (error) throw Object.assign(failure({ error }), { maybeSaved });
       if (result) return result;
     }

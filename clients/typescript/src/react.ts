@@ -22,7 +22,7 @@ export interface Live<R> extends Partial<Coverage> {
   /** In the query's order, and empty until the first answer. */
   rows: R[];
   loading: boolean;
-  /** Why `rows` is not current. It then holds the last answer, if there was one. */
+  /** Why `rows` is not current. It then holds the last answer, if there was one. A `lost_write` stays, beside the later answers, since no other call is told of it. */
   error?: TidewatchError;
 }
 
@@ -43,7 +43,7 @@ export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<Q
   const [latest, setLatest] = useState<{ db: Tidewatch; query: string; live: Live<R> }>();
   useEffect(() => {
     const stop = new AbortController(), { signal } = stop;
-    let live: Live<R> = loading;
+    let live: Live<R> = loading, lost: TidewatchError | undefined;
     (async () => {
       for (let failures = 0; !signal.aborted; failures++) {
         const began = performance.now();
@@ -52,11 +52,12 @@ export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<Q
           for await (const { rows, synced, groups, unsynced_groups, error } of db.subscribe<R>(sql, params, { ...options, signal })) {
             failures = 0;
             hasAnswered = true;
-            live = { rows, loading: false, synced, groups, unsynced_groups, error };
+            live = { rows, loading: false, synced, groups, unsynced_groups, error: error ?? lost };
             setLatest({ db, query, live });
           }
         } catch (error) {
           const failure = error as TidewatchError;
+          if (failure.code === "lost_write") lost = failure;
           setLatest({ db, query, live: { rows: live.rows, loading: false, error: failure } });
           // The time since an answer may all have been idle, so then only a timeout shows that the run was long.
           const ranMs = hasAnswered && failure.code !== "timeout" ? 0 : Math.min(performance.now() - began, longestRunMs);

@@ -58,6 +58,8 @@ export interface components {
             message: string;
         };
         DecisionsLine: {
+            /** In the last line, the session's token as the job has left it. */
+            session?: string;
             progress?: components["schemas"]["Progress"];
             result?: components["schemas"]["DecisionsReport"];
             error?: components["schemas"]["Error"];
@@ -82,16 +84,22 @@ export interface components {
             addrs?: string[];
         };
         CSVLine: {
+            /** In the last line, the session's token as the job has left it. */
+            session?: string;
             progress?: components["schemas"]["Progress"];
             error?: components["schemas"]["Error"];
             result?: components["schemas"]["CSVReport"];
         };
         ImportLine: {
+            /** In the last line, the session's token as the job has left it. */
+            session?: string;
             progress?: components["schemas"]["Progress"];
             result?: components["schemas"]["ImportReport"];
             error?: components["schemas"]["Error"];
         };
         VerifyLine: {
+            /** In the last line, the session's token as the job has left it. */
+            session?: string;
             progress?: components["schemas"]["Progress"];
             result?: components["schemas"]["VerifyReport"];
             error?: components["schemas"]["Error"];

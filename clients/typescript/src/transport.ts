@@ -78,8 +78,8 @@ function refusal(body: unknown, status: number): TidewatchError {
   return isOwn ? error : failure(undefined, source);
 }
 
-/** Reads a successful answer to its end. */
-export type Reader<T> = (exchange: Exchange, response: Response, decoding: Decoding) => Promise<T>;
+/** Reads a successful answer to its end. An answer that ends with a later session token than its header has must tell `hearSession`. */
+export type Reader<T> = (exchange: Exchange, response: Response, decoding: Decoding, hearSession: (token?: string) => void) => Promise<T>;
 
 async function asJSON<T>(exchange: Exchange, response: Response, decoding: Decoding): Promise<T> {
   const answer = decode<T & { error?: unknown }>(await exchange.text(response), decoding);
@@ -158,7 +158,8 @@ export class Transport {
     const uploadMs = body instanceof Blob ? body.size / slowestBytesPerMs : 0;
     const exchange = new Exchange(callPatienceMs + uploadMs, request.signal);
     try {
-      return await read(exchange, await this.#send(exchange, request, body), this.decoding);
+      const response = await this.#send(exchange, request, body);
+      return await read(exchange, response, this.decoding, (token) => this.session.hear(response.headers.get(sessionHeader) ?? "", token));
     } finally {
       exchange.end();
     }

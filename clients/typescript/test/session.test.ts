@@ -19,6 +19,26 @@ test("answers that come in any order leave the latest receipt of each slot", asy
   }
 });
 
+test("no receipt gives way to one that may not descend from it", async () => {
+  for (const other of ["north.1.5.retry", "north.0.0.proposal"]) {
+    for (const answers of [["north.0.9.write", other], [other, "north.0.9.write"], [`north.0.9.write~${other}`]]) {
+      const session = new Session();
+      for (const answer of answers) session.hear("", `s1~${answer}`);
+      assert.deepEqual(session.token.split("~").sort(), ["north.0.9.write", other, "s1"].sort());
+    }
+  }
+});
+
+test("reads at many replicas do not push a write out", async (t) => {
+  const a = await Replica.found(t);
+  await a.db.execute(add, [1, "rope"]);
+  const receipts = a.db.session.split("~").slice(1), session = new Session(a.db.session);
+  const ofLog = receipts.reduce((shorter, other) => other.length < shorter.length ? other : shorter);
+  for (let replica = 0; replica < 60; replica++) session.hear("", `s1~${replica}${ofLog}`);
+  assert.equal(receipts.length, 2);
+  assert.ok(session.token.length <= 3000 && session.token.includes(receipts.find((receipt) => receipt !== ofLog)!));
+});
+
 test("six hundred writes at once leave a token that a replica takes", async () => {
   const session = new Session();
   for (let group = 0; group < 600; group++) session.hear("", `s1~${group}.0.${group}.${"x".repeat(100)}`);

@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/budget"
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
@@ -23,9 +24,10 @@ type call struct {
 	whole *transaction
 }
 
-// setbacks are the failures that come from the replica's state, and not from a statement.
+// setbacks are the failures that come from the replica's state or the session's token, and not from a statement.
 var setbacks = []error{
 	tidewatch.ErrTimeout, tidewatch.ErrOverloaded, tidewatch.ErrCatchingUp, tidewatch.ErrClosed, tidewatch.ErrDiskFull, tidewatch.ErrInternal,
+	tidewatch.ErrLostWrite, receipt.ErrInvalid,
 }
 
 var (

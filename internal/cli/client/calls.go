@@ -55,7 +55,7 @@ func (c *Client) Catalog(ctx context.Context) (tidewatch.Catalog, error) {
 
 // PutValue stores an erasable value, whose size may be 0 if it is unknown.
 func (c *Client) PutValue(ctx context.Context, group, role string, contents io.Reader, size int64) (stored api.StoredValue, err error) {
-	body, err := c.send(ctx, http.MethodPost, "/v1/values?"+url.Values{"group": {group}, "role": {role}}.Encode(), contents, size)
+	body, err := c.send(ctx, http.MethodPost, "/v1/values?"+url.Values{"group": {group}, "role": {role}}.Encode(), "*/*", contents, size)
 	if err != nil {
 		return stored, err
 	}

@@ -119,7 +119,7 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (_ *Answ
 		}
 	}
 	for deadline := time.Now().Add(c.Patience); ; time.Sleep(retryGap) {
-		body, err := c.send(ctx, method, path, bytes.NewReader(text), int64(len(text)))
+		body, err := c.send(ctx, method, path, "*/*", bytes.NewReader(text), int64(len(text)))
 		// Nothing was saved by a call that got this answer, so it can be repeated.
 		if !errors.Is(err, tidewatch.ErrCatchingUp) || !time.Now().Before(deadline) {
 			return body, err
@@ -127,13 +127,14 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (_ *Answ
 	}
 }
 
-func (c *Client) send(ctx context.Context, method, path string, body io.Reader, size int64) (*Answer, error) {
+func (c *Client) send(ctx context.Context, method, path, accept string, body io.Reader, size int64) (*Answer, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.addr+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.ContentLength = size
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Accept", accept)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the replica: %w", err)
@@ -152,7 +153,7 @@ func (c *Client) send(ctx context.Context, method, path string, body io.Reader, 
 // Job runs an import or a verification. The input may be nil, and its size 0 if
 // that is unknown. The report, if there is one, holds even with an error.
 func Job[Report any](ctx context.Context, c *Client, path string, input io.Reader, size int64, progress func(tidewatch.Progress)) (*Report, error) {
-	body, err := c.send(ctx, http.MethodPost, path, input, size)
+	body, err := c.send(ctx, http.MethodPost, path, api.HeartbeatAccept, input, size)
 	if err != nil {
 		return nil, err
 	}

@@ -308,10 +308,16 @@ var version = "s1";
 var separator = "~";
 var mostBytes = 3e3;
 var receiptsOf = (token2) => token2.split(separator).slice(1);
-var slotOf = (receipt) => receipt.slice(0, receipt.indexOf("."));
-function isLater(receipt, other) {
-  const [, generation, position] = receipt.split(".", 3).map(Number), [, otherGeneration, otherPosition] = other.split(".", 3).map(Number);
-  return generation === otherGeneration ? position > otherPosition : generation > otherGeneration;
+var positionOf = (receipt) => Number(receipt.split(".")[2]);
+function covers(receipt, other) {
+  const seriesOf = (receipt2) => receipt2.split(".", 2).join();
+  return receipt === other || seriesOf(receipt) === seriesOf(other) && positionOf(other) > 0 && positionOf(receipt) >= positionOf(other);
+}
+function isOfLog(receipt) {
+  const bytes = atob(receipt.slice(receipt.lastIndexOf(".") + 1).replaceAll("-", "+").replaceAll("_", "/"));
+  let at = 16;
+  for (let varints = 0; varints < 2 && at < bytes.length; at++) varints += Number(bytes.charCodeAt(at) < 128);
+  return bytes.charCodeAt(at + 32) === 0;
 }
 var Session = class {
   /** What the next call sends. It is empty at first. */
@@ -323,16 +329,13 @@ var Session = class {
   hear(sent, answered) {
     if (!answered?.startsWith(version) || answered === sent) return;
     const given = receiptsOf(answered), shown = receiptsOf(sent);
-    const kept = receiptsOf(this.token).filter((receipt) => given.includes(receipt) || !shown.includes(receipt));
-    const bySlot = new Map(kept.map((receipt) => [slotOf(receipt), receipt]));
+    let receipts = receiptsOf(this.token).filter((receipt) => given.includes(receipt) || !shown.includes(receipt));
     for (const receipt of given.filter((receipt2) => !shown.includes(receipt2))) {
-      const slot = slotOf(receipt), held = bySlot.get(slot);
-      if (held !== void 0 && !isLater(receipt, held)) continue;
-      bySlot.delete(slot);
-      bySlot.set(slot, receipt);
+      const isRival = (held) => held === receipt || !given.includes(held);
+      if (receipts.some((held) => isRival(held) && covers(held, receipt))) continue;
+      receipts = [...receipts.filter((held) => !(isRival(held) && covers(receipt, held))), receipt];
     }
-    const receipts = [...bySlot.values()];
-    while ((this.token = [version, ...receipts].join(separator)).length > mostBytes) receipts.shift();
+    while ((this.token = [version, ...receipts].join(separator)).length > mostBytes) receipts.splice(Math.max(receipts.slice(0, -1).findIndex(isOfLog), 0), 1);
   }
 };
 
@@ -426,7 +429,8 @@ var Transport = class {
     const uploadMs = body instanceof Blob ? body.size / slowestBytesPerMs : 0;
     const exchange = new Exchange(callPatienceMs + uploadMs, request.signal);
     try {
-      return await read2(exchange, await this.#send(exchange, request, body), this.decoding);
+      const response = await this.#send(exchange, request, body);
+      return await read2(exchange, response, this.decoding, (token2) => this.session.hear(response.headers.get(sessionHeader) ?? "", token2));
     } finally {
       exchange.end();
     }
@@ -669,9 +673,10 @@ async function* acrossLogs(from, follow) {
   }
 }
 function jobResult(maybeSaved) {
-  return async (exchange, response) => {
+  return async (exchange, response, _, hearSession) => {
     for await (const line of exchange.lines(response)) {
-      const { result, error } = decode(line);
+      const { result, error, session } = decode(line);
+      hearSession(session);
       if (error) throw Object.assign(failure({ error }), { maybeSaved });
       if (result) return result;
     }

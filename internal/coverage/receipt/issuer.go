@@ -43,26 +43,26 @@ func (i *Issuer) Seal(db op.ID, c Claim) Receipt {
 // IsOwn reports whether the issuer's device has made a receipt that Unchecked has returned.
 func (i *Issuer) IsOwn(r Receipt) bool { return r.issuer == i.name }
 
-// Unchecked lists the receipts of a token that the issuer has yet to find true. If any is forged or of another
-// database, it takes those out of the token and fails, so that the client's next call goes through.
+// Unchecked lists the receipts of a token that the issuer has yet to find true. If any is forged or of another database, it fails as Refuse does.
 func (i *Issuer) Unchecked(t *Token, db op.ID) (unchecked []Receipt, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool {
+	var invalid []Receipt
+	for _, e := range t.entries {
 		switch {
 		case e.heldBy == i:
-			return false
 		case e.db != [8]byte(db[:]):
-			err = fmt.Errorf("%w: it is of another database", ErrInvalid)
-			return true
+			invalid, err = append(invalid, e.Receipt), fmt.Errorf("%w: it is of another database", ErrInvalid)
 		case i.IsOwn(e.Receipt) && !i.hasSealed(&e.Receipt):
-			err = fmt.Errorf("%w: it names this device, which has not made it", ErrInvalid)
-			return true
+			invalid, err = append(invalid, e.Receipt), fmt.Errorf("%w: it names this device, which has not made it", ErrInvalid)
+		default:
+			unchecked = append(unchecked, e.Receipt)
 		}
-		unchecked = append(unchecked, e.Receipt)
-		return false
-	})
-	return unchecked, err
+	}
+	if err != nil {
+		return nil, Refuse(err, invalid)
+	}
+	return unchecked, nil
 }
 
 func (i *Issuer) hasSealed(r *Receipt) bool {
@@ -70,7 +70,7 @@ func (i *Issuer) hasSealed(r *Receipt) bool {
 	return hmac.Equal(want[:], r.seal[:])
 }
 
-// NoteHeld takes in that a receipt asks nothing more of the issuer's log, so that a later receipt may replace it.
+// NoteHeld takes in that a receipt asks nothing more of the issuer's log, so that Unchecked passes over it.
 func (i *Issuer) NoteHeld(t *Token, r Receipt) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -79,25 +79,51 @@ func (i *Issuer) NoteHeld(t *Token, r Receipt) {
 	}
 }
 
-// Forget takes a receipt out of a token.
-func (i *Issuer) Forget(t *Token, r Receipt) {
+// GiveWrite puts into a token a receipt of a write that Seal has made. Covers reports whether a replica that has one write needs no receipt of
+// another, since the first descends from it. Nothing else makes a write's receipt needless, so it returns false if one had to give way for want of room.
+func (i *Issuer) GiveWrite(t *Token, r Receipt, covers func(later, earlier Receipt) bool) (hasAll bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return e.Receipt == r })
+	isRival := func(e entry) bool { return e.IsWrite && e.Partition == r.Partition && e.db == r.db }
+	if slices.ContainsFunc(t.entries, func(e entry) bool { return isRival(e) && e.ID != r.ID && covers(e.Receipt, r) }) {
+		return true
+	}
+	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return isRival(e) && (e.ID == r.ID || covers(r, e.Receipt)) })
+	t.entries = append(t.entries, entry{r, string(r.appendText(nil)), i})
+	hasAll = true
+	for t.bytes(isWrite) > MostBytes-logBytes && t.dropOldest(isWrite) {
+		hasAll = false
+	}
+	i.dropLogs(t)
+	return hasAll
 }
 
-// Give puts a receipt that Seal has made into a token. It leaves alone a later receipt of the same slot,
-// and one that has not been checked, which may be the only evidence that the disk has gone back.
-func (i *Issuer) Give(t *Token, r Receipt) {
+// GiveLog puts into a token a receipt of the log that Seal has made, in place of the issuer's earlier ones. It changes nothing if the token has
+// a later one, or one of the same generation that the log does not bear out: that may be the only evidence that the disk has gone back.
+func (i *Issuer) GiveLog(t *Token, r Receipt, isBorneOut func(Receipt) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if at := slices.IndexFunc(t.entries, func(e entry) bool { return r.replaces(&e.Receipt) }); at >= 0 {
-		was := &t.entries[at]
-		if was.heldBy != i || was.Generation == r.Generation && was.Position > r.Position {
-			return
+	isRival := func(e entry) bool { return !e.IsWrite && i.IsOwn(e.Receipt) && e.db == r.db }
+	stays := func(e entry) bool {
+		if e.Generation != r.Generation {
+			return e.Generation > r.Generation
 		}
-		t.entries = slices.Delete(t.entries, at, at+1)
+		return e.Position >= r.Position || e.heldBy != i && !isBorneOut(e.Receipt)
 	}
-	t.entries = append(t.entries, entry{r, i})
-	t.entries = slices.Delete(t.entries, 0, max(len(t.entries)-MostReceipts, 0))
+	if slices.ContainsFunc(t.entries, func(e entry) bool { return isRival(e) && stays(e) }) {
+		return
+	}
+	t.entries = append(slices.DeleteFunc(t.entries, isRival), entry{r, string(r.appendText(nil)), i})
+	i.dropLogs(t)
+}
+
+// dropLogs keeps a token within its bound, at the cost of other replicas' logs first. A token from a client may be so full of writes that even the issuer's own log has no room.
+func (i *Issuer) dropLogs(t *Token) {
+	for _, givesWay := range []func(entry) bool{
+		func(e entry) bool { return !e.IsWrite && !i.IsOwn(e.Receipt) },
+		func(e entry) bool { return !e.IsWrite },
+	} {
+		for t.bytes(anyEntry) > MostBytes && t.dropOldest(givesWay) {
+		}
+	}
 }

@@ -29,6 +29,7 @@ var ErrInvalid = errors.New("the session token is not valid")
 // A Claim is what a receipt says of its issuer's log.
 type Claim struct {
 	// Generation is the folder's, as in coverage.Progress. Within a generation, the log only grows.
+	// Position is zero for a write that is not on the issuer's own chain, such as a proposal. That write need not descend from the issuer's earlier ones.
 	Generation, Position uint64
 	// IsWrite says that ID is the operation at Position, and was written for the client in Partition.
 	// Otherwise ID begins with the digest of the log up to Position.
@@ -55,11 +56,6 @@ func (r *Receipt) appendSealed(b []byte) []byte {
 		return append(b, 0)
 	}
 	return codec.AppendBytes(append(b, 1), r.Partition)
-}
-
-// replaces reports whether two receipts are of one slot, so that a token needs only the later.
-func (r *Receipt) replaces(other *Receipt) bool {
-	return r.issuer == other.issuer && r.IsWrite == other.IsWrite && r.Partition == other.Partition
 }
 
 // appendText appends the slot, the generation, the position and the whole receipt with a checksum, joined by dots.

@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,11 +13,11 @@ const (
 	separator = "~"
 )
 
-// These bound a token, which has to fit in the 4 KB that proxies allow for an answer's headers. The oldest receipts give way.
-const (
-	MostReceipts = 24
-	MostBytes    = 3000
-)
+// MostBytes bounds a token, which has to fit in the 4 KB that proxies allow for an answer's headers.
+const MostBytes = 3000
+
+// logBytes is more than a receipt of a log takes. The receipts of writes leave that much room, so a read never pushes out a write.
+const logBytes = 160
 
 // A Token is one client's receipts. The zero Token has none. It is safe on any goroutine.
 type Token struct {
@@ -28,7 +27,8 @@ type Token struct {
 
 type entry struct {
 	Receipt
-	// heldBy is the last issuer that has made the receipt or found it true. It stays true there, since a log only grows while it is open.
+	text string
+	// heldBy is the last issuer that has made the receipt or found it true. That spares a second look, since a log only grows while it is open.
 	heldBy *Issuer
 }
 
@@ -36,17 +36,49 @@ type entry struct {
 func (t *Token) MarshalText() ([]byte, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var kept []string
-	room := MostBytes - len(version)
-	for _, e := range slices.Backward(t.entries) {
-		text := separator + string(e.appendText(nil))
-		if room -= len(text); room < 0 {
-			break
-		}
-		kept = append(kept, text)
+	text := append(make([]byte, 0, t.bytes(anyEntry)), version...)
+	for _, e := range t.entries {
+		text = append(append(text, separator...), e.text...)
 	}
-	slices.Reverse(kept)
-	return []byte(version + strings.Join(kept, "")), nil
+	return text, nil
+}
+
+func anyEntry(entry) bool { return true }
+
+func isWrite(e entry) bool { return e.IsWrite }
+
+// bytes is the length of a text that has some of the token's receipts.
+func (t *Token) bytes(counts func(entry) bool) int {
+	bytes := len(version)
+	for _, e := range t.entries {
+		if counts(e) {
+			bytes += len(separator) + len(e.text)
+		}
+	}
+	return bytes
+}
+
+// dropOldest takes out the oldest receipt of some kind, and reports whether there was one.
+func (t *Token) dropOldest(isOfKind func(entry) bool) bool {
+	at := slices.IndexFunc(t.entries, isOfKind)
+	if at >= 0 {
+		t.entries = slices.Delete(t.entries, at, at+1)
+	}
+	return at >= 0
+}
+
+// IsEmpty reports whether the token has no receipt.
+func (t *Token) IsEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.entries) == 0
+}
+
+// Clone returns a token that has the same receipts, and changes apart from this one.
+func (t *Token) Clone() *Token {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return &Token{entries: slices.Clone(t.entries)}
 }
 
 // UnmarshalText reads what MarshalText wrote. If it fails, the token is left empty.
@@ -67,21 +99,8 @@ func (t *Token) UnmarshalText(text []byte) error {
 		if !isSound {
 			return fmt.Errorf("%w: it has been cut short or altered", ErrInvalid)
 		}
-		entries = append(entries, entry{Receipt: r})
+		entries = append(entries, entry{Receipt: r, text: field})
 	}
 	t.entries = entries
 	return nil
-}
-
-type contextKey struct{}
-
-// NewContext returns a context whose calls show a token, and add to it.
-func NewContext(ctx context.Context, t *Token) context.Context {
-	return context.WithValue(ctx, contextKey{}, t)
-}
-
-// FromContext returns a context's token, or nil.
-func FromContext(ctx context.Context) *Token {
-	t, _ := ctx.Value(contextKey{}).(*Token)
-	return t
 }

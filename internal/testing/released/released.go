@@ -26,6 +26,8 @@ type Record struct {
 	Backup []Call `json:"backup"`
 	// Values has the bytes of each erasable value, by its handle.
 	Values map[string][]byte `json:"values,omitempty"`
+	// Tokens has session tokens, by their clients' names. The archive that has them has nothing else in its record.
+	Tokens map[string]string `json:"tokens,omitempty"`
 	// Passphrase opens the folders, if they are encrypted.
 	Passphrase string `json:"passphrase,omitempty"`
 }

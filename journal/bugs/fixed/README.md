@@ -1233,3 +1233,17 @@ A † marks a fix that has had no independent check yet.
 - [synced-while-held-back](synced-while-held-back.md): a replica that held back thousands of writes said `synced`
 - [deleted-row-history-marks-earlier-counts](deleted-row-history-marks-earlier-counts.md): the history of a deleted row marked an earlier row's additions as `won`
 - [hidden-row-doubles-applied-addition](hidden-row-doubles-applied-addition.md): `tidewatch_hidden` showed an applied addition twice
+- [closed-subscription-speaks-last](closed-subscription-speaks-last.md): a closed subscription's rows came after those of the next with its number
+- [full-start-voids-token](full-start-voids-token.md): a start on a full disk put a token back to generation 0
+- [libsql-commit-skips-token](libsql-commit-skips-token.md): a libSQL transaction over several calls left its write out of the token
+- [libsql-goes-on-after-lost-write](libsql-goes-on-after-lost-write.md): a libSQL call saved half a transaction after `lost_write`
+- [long-import-leaves-session](long-import-leaves-session.md): a long CSV import was missing from the token
+- [owners-word-misses-older-token](owners-word-misses-older-token.md): a client's token stopped a replica again after the owner's word
+- [proposal-pushes-write-out-of-token](proposal-pushes-write-out-of-token.md): submitting a proposal took an earlier write out of the token
+- [proxied-export-is-cut-short](proxied-export-is-cut-short.md): behind nginx, a part of an export passed for the whole
+- [reads-push-write-out-of-token](reads-push-write-out-of-token.md): reads at many replicas pushed a write out of the token
+- [retry-hides-lost-write](retry-hides-lost-write.md): a retry used up the session's one `lost_write`
+- [retry-pushes-later-write-out-of-token](retry-pushes-later-write-out-of-token.md): a retry in a later generation replaced a later write in the token
+- [session-stuck-on-unknown-group](session-stuck-on-unknown-group.md): a write in a group that a hub had not heard of stopped its client for good
+- [some-calls-ignore-session](some-calls-ignore-session.md): some calls ignored the session's token
+- [ts-rows-never-resume](ts-rows-never-resume.md): a stream of rows never resumed if the replica needed over 30 s to go back

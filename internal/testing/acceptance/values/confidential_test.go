@@ -206,7 +206,7 @@ func TestAFileHasConfidentialValuesOnlyAtItsOwnersWord(t *testing.T) {
 	forVolunteer, forIntern := must(volunteer.Holdings()), must(intern.Holdings())
 	forVolunteer.MissingValues = []string{strings.Split(handle, ".")[2]}
 	forAnyone := forIntern
-	forAnyone.Key = nil
+	forAnyone.Key, forAnyone.ForAnyone = nil, true
 	for name, x := range map[string]struct {
 		except         tidewatch.Holdings
 		isConfidential bool
