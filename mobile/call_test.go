@@ -1,11 +1,13 @@
 package mobile_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/mobile"
 )
@@ -116,4 +118,43 @@ func TestAStreamOfChangesLastsThroughARepair(t *testing.T) {
 	must(0, log.Close())
 	t.Log(phone.Call("POST", "/v1/verify", ""))
 	hearsAWrite()
+}
+
+// A gauge is a listener that passes on whether each answer is synced.
+type gauge chan bool
+
+func (g gauge) OnRows(answer string) { g <- strings.Contains(answer, `"synced":true`) }
+func (g gauge) OnError(_, _ string)  { close(g) }
+
+func TestALiveQueryIsNotSyncedWhileARepairWaits(t *testing.T) {
+	laptop, _ := newPair(t)
+	dir := t.TempDir()
+	must(laptop.Grant(must(mobile.DeviceKey(dir)), "cook", "home"))
+	for range 40 {
+		must(laptop.Execute("INSERT INTO items VALUES ('home', hex(randomblob(100)), 1)", ""))
+	}
+	phone := must(mobile.Open(dir, &mobile.Options{Database: statusOf(laptop).DB, Peers: statusOf(laptop).Addrs[0], NoDiscovery: true}))
+	defer phone.Close()
+	heard := make(gauge, 1000)
+	defer must(phone.Subscribe("SELECT count(*) FROM items", "", heard)).Cancel()
+	await := func(want bool) {
+		for timeout := time.After(time.Minute); ; {
+			select {
+			case isSynced, isOpen := <-heard:
+				if !isOpen {
+					t.Fatal("the subscription has ended")
+				} else if isSynced == want {
+					return
+				}
+			case <-timeout:
+				t.Fatalf("the listener has not heard that synced is %t", want)
+			}
+		}
+	}
+	await(true)
+	log := must(os.OpenFile(dir+"/ops.log", os.O_WRONLY, 0))
+	must(log.WriteAt([]byte("damage"), 5000))
+	must(0, errors.Join(log.Close(), laptop.Pause()))
+	t.Log(phone.Call("POST", "/v1/verify", ""))
+	await(false)
 }

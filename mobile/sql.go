@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -139,8 +140,20 @@ func (r *Replica) Subscribe(statement, params string, listener Listener) (*Subsc
 	return &Subscription{cancel}, nil
 }
 
-// follow returns the error that ends a live query.
+// resubscribeGap is the pause before a live query asks again a replica that is catching up. That may answer for the query's group before it is ready.
+const resubscribeGap = 250 * time.Millisecond
+
+// follow returns the error that ends a live query. While the replica does not answer, the listener has the last rows, marked as not synced.
 func (r *Replica) follow(ctx context.Context, q tidewatch.Query, listener Listener) error {
+	var last tidewatch.Rows
+	tell := func(rows tidewatch.Rows) error {
+		answer, err := json.Marshal(rows)
+		if err = errors.Join(err, ctx.Err()); err == nil {
+			last = rows
+			listener.OnRows(string(answer))
+		}
+		return err
+	}
 	for {
 		for update, err := range r.db.Subscribe(ctx, q) {
 			if errors.Is(err, tidewatch.ErrCatchingUp) {
@@ -148,14 +161,20 @@ func (r *Replica) follow(ctx context.Context, q tidewatch.Query, listener Listen
 			} else if err != nil {
 				return err
 			}
-			answer, err := json.Marshal(update.Answer)
-			if err = errors.Join(err, ctx.Err()); err != nil {
+			if err := tell(update.Answer); err != nil {
 				return err
 			}
-			listener.OnRows(string(answer))
 		}
-		if err := r.db.Ready(ctx); err != nil {
-			return err
+		if outdated := last; last.Synced || !slices.Equal(last.UnsyncedGroups, last.Groups) {
+			outdated.Synced, outdated.UnsyncedGroups = false, last.Groups
+			if err := tell(outdated); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(resubscribeGap):
 		}
 	}
 }

@@ -217,7 +217,7 @@ func (c *catchUp) callRoll(peers []engine.PeerStatus) (unreached int) {
 		return 0
 	}
 	roll.keepers, roll.needed = slices.DeleteFunc(roll.keepers, n.isRevoked), append(c.floor.Unasked(), given...)
-	roll.hasHeardAll = (roll.isOld || len(roll.needed) > 0) && c.hasHeardEveryMember(peers)
+	roll.hasHeardAll = (roll.isOld || len(roll.needed) > 0) && c.hasHeardEveryReader(schema.Root, peers)
 	if !c.floor.IsOld() && c.floor.MayOpen() { // A hub whose log was cut knows what it lacks, and in which groups.
 		roll.needed = nil
 	} else if roll.isOld {
@@ -226,9 +226,9 @@ func (c *catchUp) callRoll(peers []engine.PeerStatus) (unreached int) {
 	return n.unreached()
 }
 
-// hasHeardEveryMember reports whether every other member has been asked, or has brought all that it has.
-func (c *catchUp) hasHeardEveryMember(peers []engine.PeerStatus) bool {
-	for member := range c.floor.Readers(schema.Root) {
+// hasHeardEveryReader reports whether every other member who may read a partition has been asked, or has brought all that it has.
+func (c *catchUp) hasHeardEveryReader(partition string, peers []engine.PeerStatus) bool {
+	for member := range c.floor.Readers(partition) {
 		isHere := func(p engine.PeerStatus) bool { return p.Key == member && hasBroughtAll(p, c.floor.following.Groups) }
 		if !c.floor.HasAsked(member) && !slices.ContainsFunc(peers, isHere) {
 			return false
@@ -239,14 +239,15 @@ func (c *catchUp) hasHeardEveryMember(peers []engine.PeerStatus) bool {
 
 // noteAsked takes in the peers from which the log has saved all that they have. A peer that waits may have lost
 // something that it will get back, so it counts only once nobody within reach misses a peer.
-// A peer that will not let this device read, though a working member does, has none of its grants, and so none of its writes.
+// A stranger that will not let this device read, though a working member does, has none of its writes. A member that refuses
+// may have lost them together with the device's grant, and lets the device read once it has the grant again.
 func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 	k, isVouchedFor := c.floor, slices.ContainsFunc(peers, isCaughtUp)
 	for _, p := range peers {
 		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
 		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || c.roll.hasHeardAll)
-		hasGivenAll = hasGivenAll && c.unexplainedDrop(p) == "" && !p.OffersMore
-		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor
+		hasGivenAll = hasGivenAll && c.unexplainedDrop(p) == "" && !p.OffersMore && !c.expectsBack(p, peers)
+		hasNothing := !p.Member && p.Refusal != "" && !p.Started && isVouchedFor
 		if !hasGivenAll && !hasNothing {
 			continue
 		}
@@ -258,6 +259,20 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 			c.asked[p.Key] = true
 		}
 	}
+}
+
+// expectsBack reports whether a peer that answers has lost operations of a followed group, which an old folder lacks too and an absent member may have.
+// A hub does not wait for such a loss, so its roll call says nothing of that.
+func (c *catchUp) expectsBack(p engine.PeerStatus, peers []engine.PeerStatus) bool {
+	k := c.floor
+	if p.Waits || k.IsOpen() || !k.IsOld() {
+		return false
+	}
+	isLacked := func(id op.ID) bool { return !k.Has(id) && !k.IsGivenUp(id) }
+	return slices.ContainsFunc(p.Statement.Parts, func(part coverage.Part) bool {
+		hasLoss := !part.IsWhole && k.following.Has(part.Partition) && slices.ContainsFunc(part.Lacks, isLacked)
+		return hasLoss && !c.hasHeardEveryReader(part.Partition, peers)
+	})
 }
 
 // review lets the floor give way as far as the peers allow. It returns how ready the replica then is, and when to review again at the latest, or zero.

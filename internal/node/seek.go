@@ -189,8 +189,12 @@ func (s *seeker) ask(owed []op.ID) (isFurther, isAsking bool, err error) {
 	}
 	n.mu.Unlock()
 	live, isFurther := s.sift(told)
-	hasSaved, err := s.fetch(append(owed, live...))
-	return isFurther || hasSaved, isAsking, err
+	hasSaved, err := s.fetch(owed, nil)
+	if err != nil {
+		return isFurther || hasSaved, isAsking, err
+	}
+	hasSavedLive, err := s.fetchTold(live)
+	return isFurther || hasSaved || hasSavedLive, isAsking, err
 }
 
 // sift asks for operations that only others have named, and saves none. It has the floor put the parents of the
@@ -263,13 +267,24 @@ func (s *seeker) judge(id op.ID, found map[op.ID]*op.Op) (isCancelled bool, unkn
 	return !l.Wanted(o), op.ID{}
 }
 
-// fetch imports from the peers some missing operations and their ancestors, and reports whether it saved any.
-func (s *seeker) fetch(missing []op.ID) (saved bool, err error) {
-	for ids := range slices.Chunk(missing, wire.MaxWanted) {
+// fetchTold is fetch for what only others have named. It saves only live work, which its author's allowance bounds.
+// Cancelled ancestors come by a list, under the quota on loans.
+func (s *seeker) fetchTold(ids []op.ID) (saved bool, err error) {
+	return s.fetch(ids, s.node.history.Wanted)
+}
+
+// fetch imports from the peers some missing operations and their ancestors, and reports whether it saved any. IsWanted is as in a replica.Importer.
+func (s *seeker) fetch(missing []op.ID, isWanted func(*op.Op) bool) (saved bool, err error) {
+	newImporter := func() *replica.Importer {
 		im := s.node.replica.NewImporter()
+		im.IsWanted = isWanted
+		return im
+	}
+	for ids := range slices.Chunk(missing, wire.MaxWanted) {
+		im := newImporter()
 		for len(ids) > 0 && err == nil {
 			if im.IsCrowded() { // What waits is fetched again, once the ancestors below it are in.
-				im = s.node.replica.NewImporter()
+				im = newImporter()
 			}
 			ids, err = s.descend(im, ids[:min(len(ids), wire.MaxWanted)])
 		}
@@ -290,6 +305,9 @@ func (s *seeker) descend(im *replica.Importer, ids []op.ID) (below []op.ID, err 
 		}
 		if err := n.importChunk(n.life, im, c); err != nil {
 			return nil, err
+		}
+		if im.IsWanted != nil && im.HasRefused() {
+			return nil, nil
 		}
 		stranded := im.Stranded()
 		isDeeper := stranded.Count != waiting && !slices.Equal(stranded.Missing, ids)

@@ -268,6 +268,7 @@ func (k *Keeper) Verify(ctx context.Context) (checked int, problems []string, er
 		if ctx.Err() != nil {
 			break
 		}
+		k.vault.Uncache(h)
 		if _, err := k.read(h, 0, h.BodyBytes()); err == nil {
 			checked++
 			if _, isNamed := k.naming(h); !isNamed && hasLostGroup(h, e) {

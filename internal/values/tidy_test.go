@@ -95,3 +95,19 @@ func TestAnErasureWaitsForAnAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeeperAndVerifyReadTheDiskAndNotItsCache(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, hub, h := n.share()
+		hub.disk.FlipBelowCache(nameOf(h), 5000, 0)
+		if _, problems, _ := hub.Verify(t.Context()); len(problems) != 1 {
+			t.Errorf("verify finds %q", problems)
+		}
+		hub.expectWithin(time.Minute, h, photo)
+		hub.disk.FlipBelowCache(nameOf(h), 5000, 0)
+		left := author.leaveTo(hub)
+		if hub.vault.Uncache(h); left != 0 || !hub.hasSound(h) {
+			t.Errorf("%d values are left, and the keeper's disk has the photo: %t", left, hub.hasSound(h))
+		}
+	})
+}

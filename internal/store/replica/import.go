@@ -94,6 +94,8 @@ func ReadChecked(ctx context.Context, from *pipeline.Reader) (c Checked, err err
 // It takes every valid operation, whatever the device follows. The file may be the device's own
 // backup or salvage, and a grant that was made in a group comes after that group's history.
 type Importer struct {
+	// IsWanted, unless it is nil, chooses the operations to take. It is asked once an operation's parents are in the log.
+	IsWanted func(*op.Op) bool
 	// Postpone, if set, is asked before an operation is staged. If it
 	// says yes, Stage returns, and the rest of the batch is left for Resume.
 	// It is not asked about that operation again.
@@ -185,6 +187,9 @@ func (im *Importer) MayNeed(c Checked, o *op.Op) bool {
 	return im.waitingBytes > 0 || im.Postponed() || slices.ContainsFunc(c.ops, concerns)
 }
 
+// HasRefused reports whether any operation has been refused.
+func (im *Importer) HasRefused() bool { return len(im.report.Refusals) > 0 }
+
 // Postponed reports whether some of the batch is left.
 func (im *Importer) Postponed() bool { return len(im.ready) > 0 }
 
@@ -225,6 +230,10 @@ func (im *Importer) stage(v op.Verified) ([]op.Verified, error) {
 	parents, missing := l.Resolve(o)
 	if len(missing) > 0 {
 		im.wait(v, missing[0])
+		return nil, l.Log().Err()
+	}
+	if im.IsWanted != nil && !im.IsWanted(o) {
+		im.refuse(o.ID, "it is cancelled, or of a group that is not followed")
 		return nil, l.Log().Err()
 	}
 	valid, err := l.CheckFully(v, parents)

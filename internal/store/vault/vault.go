@@ -285,6 +285,9 @@ func (v *Vault) Relabel(h value.Handle, label Label) error {
 // SyncLabel makes a whole value's label durable.
 func (v *Vault) SyncLabel(h value.Handle) error { return v.withWhole(h, disk.File.Sync) }
 
+// Uncache has the next reads of a whole value show what the disk has, and not the system's copy. A system that cannot do that goes by its copy.
+func (v *Vault) Uncache(h value.Handle) { _ = v.withWhole(h, disk.File.Uncache) }
+
 // withWhole calls use with a whole value's file. If use finds damage, the file becomes a part again.
 func (v *Vault) withWhole(h value.Handle, use func(disk.File) error) error {
 	err := ErrAbsent

@@ -1247,3 +1247,8 @@ A † marks a fix that has had no independent check yet.
 - [session-stuck-on-unknown-group](session-stuck-on-unknown-group.md): a write in a group that a hub had not heard of stopped its client for good
 - [some-calls-ignore-session](some-calls-ignore-session.md): some calls ignored the session's token
 - [ts-rows-never-resume](ts-rows-never-resume.md): a stream of rows never resumed if the replica needed over 30 s to go back
+- [damaged-hub-counts-as-asked](damaged-hub-counts-as-asked.md): a restored phone took a hub for asked that had lost work in the phone's group
+- [empty-keeper-counts-as-asked](empty-keeper-counts-as-asked.md): a restored device took an emptied peer's refusal for proof that the peer had none of its writes
+- [phone-live-query-stays-synced](phone-live-query-stays-synced.md): a phone's live query kept `"synced": true` while the replica was catching up
+- [search-stores-branches-without-quota](search-stores-branches-without-quota.md): a search on a member's word stored cancelled branches with no quota
+- [values-are-verified-in-the-cache](values-are-verified-in-the-cache.md): `verify`, and a keeper that confirmed a value, read the system's cache and not the disk

@@ -352,3 +352,54 @@ func testABackupThatIsOnlyTriedOutDoesNotStopTheOriginal(t *testing.T) {
 	must(0, drill.Close())
 	wantAnswer(t, c.Open(c.Dir, tidewatch.Options{Peers: toDesk}))
 }
+
+// restoreBehindARelay has a phone's later task reach a neighbour through a relay, while the hub is away. It then closes those three.
+// It returns a backup of the phone from before that task, and the folders of the relay and the neighbour.
+func restoreBehindARelay(c *County) (backup, relayDir, neighbourDir string) {
+	t := c.T
+	phone, dir := c.Enrol("clerk", "north")
+	relay, relayDir := c.Enrol("clerk", "*")
+	neighbour, neighbourDir := c.Enrol("clerk", "north")
+	must(0, c.Hub.Pause())
+	Link(phone, relay)
+	Link(neighbour, relay)
+	awaitOp(t, neighbour, *must(phone.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 1, 'earlier')`)).Op)
+	awaitAck(t, phone)
+	must(0, phone.Close())
+	backup = BackUp(t, dir)
+	phone = c.Open(dir, tidewatch.Options{Peers: must(relay.Status()).Addrs})
+	wantAnswer(t, phone)
+	awaitOp(t, neighbour, *must(phone.Exec(t.Context(), `INSERT INTO tasks VALUES ('north', 2, ?)`, decaying)).Op)
+	awaitAck(t, phone)
+	must(0, errors.Join(phone.Close(), relay.Close(), neighbour.Close(), c.Hub.Resume()))
+	return backup, relayDir, neighbourDir
+}
+
+func TestACopyDoesNotGoByAKeeperThatHasLostItsWrite(t *testing.T) {
+	for name, lose := range map[string]func(c *County, dir string) *tidewatch.DB{
+		"with its disk": func(c *County, dir string) *tidewatch.DB { return c.Open(keyOnly(c.T, dir), tidewatch.Options{}) },
+		"by damage in the group": func(c *County, dir string) *tidewatch.DB {
+			decay(dir, decaying)
+			must(0, os.Remove(filepath.Join(dir, "tables.db"))) // so that the start reads the whole log
+			relay := c.Open(dir, tidewatch.Options{Peers: must(c.Hub.Status()).Addrs})
+			wantAnswer(c.T, relay)
+			return relay
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fakeclock.Test(t, func(t *testing.T) {
+				c := newHub(t, clerksTasks)
+				backup, relayDir, neighbourDir := restoreBehindARelay(c)
+				phone := c.Open(backup, tidewatch.Options{Copied: true, Peers: must(c.Hub.Status()).Addrs})
+				wantNoAnswer(t, phone, 2*limit.StartPatience)
+				relay := lose(c, relayDir)
+				Link(relay, phone)
+				wantNoAnswer(t, phone, 4*limit.CatchUpPatience)
+				Link(relay, c.Hub)
+				Link(c.Open(neighbourDir, tidewatch.Options{}), relay)
+				wantAnswer(t, phone)
+				WantRows(t, `[["north" 2]]`, TasksOf(t, phone))
+			})
+		})
+	}
+}
