@@ -2,6 +2,7 @@ package tidewatch
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/coverage"
@@ -26,6 +27,14 @@ func detectCopy(dir string, folder disk.FS, key Key) bool {
 		return false
 	}
 	return true
+}
+
+// syncKeys makes the files that hold a folder's keys durable. The owner may have put one back by hand, which leaves no sign of a
+// restore. A failure does not stop the start, since the files have nearly always been on the disk for long.
+func syncKeys(dir string) {
+	for _, name := range []string{"key", "encryption", "encryption.copy"} {
+		_ = local.SyncGivenFile(filepath.Join(dir, name))
+	}
 }
 
 // A pulse is the node's [node.Pulse] in the folder of that name.

@@ -138,6 +138,7 @@ func claim(dir string) (disk.FS, io.Closer, *op.Signer, error) {
 	if err != nil {
 		return nil, nil, nil, errors.Join(err, lock.Close())
 	}
+	syncKeys(dir)
 	return folder, lock, signer, nil
 }
 
@@ -284,6 +285,11 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	db := &DB{dir: dir, folder: folder, wiped: make(chan struct{})}
 	isDetectedCopy := detectCopy(dir, folder, signer.Key())
+	if o.Copied || isDetectedCopy || !local.IsStamped(dir) {
+		if err := local.SyncGiven(dir, filepath.Join(dir, valuesFolder)); err != nil {
+			return nil, wrap(errors.Join(err, lock.Close()))
+		}
+	}
 	if o.Copied && !isDetectedCopy {
 		local.MarkAsCopy(dir)
 	}

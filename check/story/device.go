@@ -97,9 +97,12 @@ func (d *device) wipe() {
 	must(errors.Join(os.RemoveAll(d.folder.Dir), os.Mkdir(d.folder.Dir, 0o700), os.WriteFile(path, key, 0o600)))
 }
 
-// damage stops the replica, and flips a bit in its log, where that first has some text. After a kill, the journal would mend that.
+// damage stops the replica, and flips a bit in its log, where that first has some text. It spoils the journal's copies too, which would make that good.
 func (d *device) damage(text string) {
 	d.stop()
+	copies, err := os.ReadFile(d.path("journal"))
+	must(err)
+	must(os.WriteFile(d.path("journal"), bytes.ReplaceAll(copies, []byte(text), make([]byte, len(text))), 0o600))
 	d.flipBit(text)
 }
 

@@ -79,6 +79,7 @@ func (s theft) linked() *host {
 func (s theft) repair(write int) *host {
 	h := s.owner
 	h.Close()
+	settleLog(h.fs)
 	h.fs.Flip(logFile, (s.offsets[write]+s.offsets[write+1])/2, 3)
 	h.config.Offline = false
 	h = startHost(h.t, h.fs, h.config)

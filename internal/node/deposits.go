@@ -23,10 +23,10 @@ type deposits[T encodable] struct {
 	// A hub's peers leave theirs again when it has restarted.
 	mostAtHub int
 
-	kept      map[op.Key]deposit[T] // each member's latest
-	count     uint64                // of all that have been left
-	isUnsaved bool
-	isDue     chan struct{} // wakes keepSaved
+	kept       map[op.Key]deposit[T] // each member's latest
+	count      uint64                // of all that have been left
+	savedCount uint64                // what count was at the last save that succeeded; only keepSaved uses it
+	isDue      chan struct{}         // wakes keepSaved
 }
 
 type deposit[T any] struct {
@@ -42,6 +42,7 @@ func openDeposits[T encodable](n *Node, fact string, mostAtHub int, pause func()
 		d.count++
 		d.kept[member] = deposit[T]{read(&r), d.count}
 	}
+	d.savedCount = d.count
 	return d
 }
 
@@ -71,7 +72,7 @@ func (d *deposits[T]) Kept(k op.Key) (left T, found bool) {
 
 func (d *deposits[T]) put(member op.Key, left T) {
 	d.count++
-	d.kept[member], d.isUnsaved = deposit[T]{left, d.count}, true
+	d.kept[member] = deposit[T]{left, d.count}
 	nudge(d.isDue)
 	most := limit.AwaitedPeers
 	if d.node.following.Load().All {
@@ -95,17 +96,28 @@ func (d *deposits[T]) keepSaved() {
 		case <-n.life.Done():
 			isRunning = false
 		}
-		var encoded []byte
-		n.mu.Lock()
-		members := d.members()
-		for _, member := range members[max(len(members)-limit.AwaitedPeers, 0):] {
-			encoded = d.kept[member].left.Append(append(encoded, member[:]...))
-		}
-		isUnsaved := d.isUnsaved
-		d.isUnsaved = false
-		n.mu.Unlock()
-		if isUnsaved {
-			_ = n.replica.Log.Journal().Put(d.fact, encoded) // The next deposit brings another try.
+		for d.save() != nil && isRunning {
+			isRunning = sleep(n.life, limit.FailureGap)
 		}
 	}
+}
+
+// save makes the deposits durable, if any has come since the last save that succeeded.
+func (d *deposits[T]) save() error {
+	n := d.node
+	var encoded []byte
+	n.mu.Lock()
+	count, members := d.count, d.members()
+	for _, member := range members[max(len(members)-limit.AwaitedPeers, 0):] {
+		encoded = d.kept[member].left.Append(append(encoded, member[:]...))
+	}
+	n.mu.Unlock()
+	if count == d.savedCount {
+		return nil
+	}
+	err := n.replica.Log.Journal().Put(d.fact, encoded)
+	if err == nil {
+		d.savedCount = count
+	}
+	return err
 }

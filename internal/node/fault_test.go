@@ -241,7 +241,7 @@ func TestADamagedLogIsFetchedAgain(t *testing.T) {
 	a := foundHost(t)
 	b := a.enrol()
 	start := b.size(logFile)
-	b.wantNotes("a", a.note("a"))
+	b.wantNotes("a", *must(a.noteOnce("", `INSERT INTO notes VALUES ('a', zeroblob(200000))`)).Op) // too large for the journal to copy
 	end := b.size(logFile)
 	b.wantNotes("ab", a.note("b"))
 	must(0, a.Pause())
@@ -283,6 +283,7 @@ func TestADamagedLogWithNoPeerIsServedOnlyOnItsOwnersWord(t *testing.T) {
 	start := a.size(logFile)
 	a.note("b")
 	a.Close()
+	settleLog(a.fs)
 	a.fs.Flip(logFile, start+10, 3)
 	a.Node = must(a.Restart())
 	a.eventually("the salvage file has been tried", func() bool {

@@ -39,7 +39,7 @@ func (h *host) startOffline(fs *disktest.FS) (*host, error) {
 func settleLog(fs disk.FS) {
 	journal, log := must(local.Open(fs, local.Options{})), must(fs.Open(logFile))
 	journal.Guard(log)
-	must(0, errors.Join(journal.Flush(), journal.Close(), log.Close()))
+	must(0, errors.Join(journal.Flush(), journal.Close(), log.Close(), disktest.AgeJournal(fs)))
 }
 
 // decay inverts one bit of the first place in the log that holds some text.

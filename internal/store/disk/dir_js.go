@@ -26,3 +26,6 @@ func RemoveEmptyDir(string) {}
 
 // Lock has nothing to claim.
 func Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// SyncPath has nothing to do, since only the replica writes a browser's folder.
+func SyncPath(string) error { return nil }

@@ -37,3 +37,18 @@ func syncDir(string) error { return nil }
 
 // locksOf is one file, which Windows lets nobody remove while it is open.
 func locksOf(path string) locks { return locks{flock.New(filepath.Join(path, lockFile))} }
+
+// SyncPath makes a file's contents durable, or a folder's names.
+func SyncPath(path string) error {
+	if info, err := os.Stat(path); err != nil || info.IsDir() {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, windows.ERROR_SHARING_VIOLATION) { // Another program's file is none of the replica's.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -66,6 +66,32 @@ func (l *lateLog) sync() error {
 	return nil
 }
 
+// SavedBytes is what one save has added to the log.
+type SavedBytes struct {
+	At    int64
+	Bytes []byte
+}
+
+// LatestSaves reads the log's bytes from every commit that RecentFile still has, the earliest first, even if a checkpoint has
+// retired the commit. Some may be from before a Rewind, so the caller must check what it takes.
+func (j *Journal) LatestSaves() (saves []SavedBytes, _ error) {
+	if j.folder == nil {
+		return nil, nil
+	}
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	file := recent{folder: j.folder, half: j.recent.half}
+	commits, _, err := file.load(0)
+	for _, commit := range commits {
+		entries(commit.payload, func(kind byte, body *codec.Reader, _ []byte, _ int) {
+			if kind == framesEntry {
+				saves = append(saves, SavedBytes{int64(body.Uvarint()), body.Take(body.Len())})
+			}
+		})
+	}
+	return saves, err
+}
+
 // Guard gives the journal the log's file, and returns the file as the log must use it from then on. That
 // has all that the journal has saved, even while the disk lacks some. Only Save may add to it.
 func (j *Journal) Guard(file disk.File) disk.File {

@@ -19,7 +19,25 @@ type specimen struct {
 	frames []int64 // the offset of each position's frame, and then the end
 }
 
+// newSpecimen makes a log whose journal has no copy of any frame.
 func newSpecimen(t *testing.T, seed uint64) *specimen {
+	s := newFreshSpecimen(t, seed)
+	overwriteCopies(t, s.folder)
+	return s
+}
+
+// overwriteCopies has the journal go through a whole lap, as later saves would.
+func overwriteCopies(t *testing.T, folder disk.FS) {
+	j, err := local.Open(folder, tiny.Journal)
+	check(t, err)
+	for range tiny.Journal.LapBytes/64 + 1 {
+		check(t, j.Put("filler", make([]byte, 64)))
+	}
+	check(t, errors.Join(j.Put("filler", nil), j.Close()))
+}
+
+// newFreshSpecimen makes a log that has just been closed.
+func newFreshSpecimen(t *testing.T, seed uint64) *specimen {
 	s := &specimen{history: newHistory(seed, 6), folder: disktest.New(), frames: []int64{0}}
 	l := mustOpen(t, s.folder, tiny)
 	s.grow(t, l, 14)

@@ -209,6 +209,11 @@ func (r *frameReader) survivors(offset int64, held Pos, visit func(frame) error)
 
 // search is survivors for when the records are counted only up to an earlier offset, start.
 func (r *frameReader) search(offset, start int64, held Pos, visit func(frame) error) error {
+	return r.searchPlaced(offset, start, held, func(f placedFrame) error { return visit(f.frame) })
+}
+
+// searchPlaced is search for a visit that needs the offsets too.
+func (r *frameReader) searchPlaced(offset, start int64, held Pos, visit func(placedFrame) error) error {
 	for offset+frameHeader <= r.end {
 		head, err := r.peek(offset, frameHeader)
 		// Keeping the position within what the file has room for spares most
@@ -224,7 +229,7 @@ func (r *frameReader) search(offset, start int64, held Pos, visit func(frame) er
 			offset++
 			continue
 		}
-		if err := visit(f); err != nil {
+		if err := visit(placedFrame{f, offset}); err != nil {
 			return err
 		}
 		offset += f.size()

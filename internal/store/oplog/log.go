@@ -158,6 +158,10 @@ func (l *Log) Close() error {
 		_ = l.cutTail() // or else the next Open may find those operations saved after all
 	}
 	l.finalCheckpoint()
+	if errors.Is(l.Err(), ErrDamaged) {
+		l.journal.Abandon() // The next Open then writes the latest saves again, which may mend the damage.
+		return l.release()
+	}
 	return errors.Join(l.journal.Close(), l.release())
 }
 

@@ -108,7 +108,7 @@ type cachedID struct {
 }
 
 func (r *recovery) salvagerOfTail() *salvager {
-	s := r.newSalvager(func(visit func(frame) error) error { return r.file.survivors(r.end, r.saved, visit) })
+	s := r.newSalvager(r.framesBeyondDamage)
 	s.had = r.damage.Had
 	return s
 }

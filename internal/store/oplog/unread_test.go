@@ -94,6 +94,7 @@ func TestALogOfOneUnreadableSectorOpens(t *testing.T) {
 	h.stage(t, l, 1)
 	check(t, h.sync(l))
 	check(t, l.Close())
+	overwriteCopies(t, folder)
 
 	l = mustOpen(t, &badPart{folder, logFile, 0}, tiny)
 	equal(t, "whether it is damaged", "", l.Damage() != nil, true)

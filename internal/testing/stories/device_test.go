@@ -208,7 +208,7 @@ func (d *device) decay(dice *rand.Rand) {
 	journal, log := must(local.Open(d.disk, local.Options{})), must(d.disk.Open(logFile))
 	journal.Guard(log)
 	end := journal.Extent().End
-	must(0, errors.Join(journal.Flush(), journal.Close(), log.Close()))
+	must(0, errors.Join(journal.Flush(), journal.Close(), log.Close(), disktest.AgeJournal(d.disk)))
 	const header = 64
 	if end > header {
 		d.disk.Flip(logFile, end-1-dice.Int64N(min(end-header, pick[int64](dice, 300, 1000, end))), dice.UintN(8))

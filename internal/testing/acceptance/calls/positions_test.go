@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 )
 
 func wantResumedWith(t *testing.T, db *tidewatch.DB, after int64, unseen tidewatch.Result) {
@@ -27,6 +29,7 @@ func TestABarePositionMissesNothingAfterAMishap(t *testing.T) {
 	for name, mishap := range map[string]func(dir, backup string) string{
 		"a restore": func(_, backup string) string { return backup },
 		"a cut log": func(dir, backup string) string {
+			must(0, disktest.AgeJournal(must(disk.Dir(dir))))
 			must(0, os.Truncate(filepath.Join(dir, "ops.log"), must(os.Stat(filepath.Join(backup, "ops.log"))).Size()))
 			return dir
 		},

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 	"tidewatch.example/tidewatch/internal/testing/ports"
 )
@@ -35,8 +37,12 @@ func addNote(t *testing.T, db *tidewatch.DB, id int, body string) tidewatch.ID {
 	return *must(db.Exec(t.Context(), `INSERT INTO notes VALUES (?, ?)`, id, body)).Op
 }
 
-// decay inverts one bit of the last place in a folder's log that holds some text.
+// decay inverts one bit of the last place in a folder's log that holds some text, and spoils the journal's copies of that text.
 func decay(dir, text string) {
+	journal := filepath.Join(dir, "journal")
+	if copies, err := os.ReadFile(journal); err == nil {
+		must(0, os.WriteFile(journal, bytes.ReplaceAll(copies, []byte(text), make([]byte, len(text))), 0o600))
+	}
 	path := filepath.Join(dir, "ops.log")
 	at := bytes.LastIndex(must(os.ReadFile(path)), []byte(text))
 	log := must(os.OpenFile(path, os.O_RDWR, 0))
@@ -188,6 +194,7 @@ func testARepairKeepsAnUnsentWriteWhoseGrantWasCut(t *testing.T) {
 	key := phone.Key()
 	must(0, phone.Close())
 
+	must(0, disktest.AgeJournal(must(disk.Dir(dir))))
 	path := filepath.Join(dir, "ops.log")
 	log := must(os.ReadFile(path))
 	north := bytes.LastIndex(log, []byte("first"))

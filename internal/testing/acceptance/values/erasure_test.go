@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/disktest"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
@@ -114,6 +116,7 @@ func TestAReplicaThatHasLostRowsErasesNothing(t *testing.T) {
 	c.hub.awaitValue(handle)
 	must(0, d.Close())
 	log := must(os.ReadFile(filepath.Join(d.dir, "ops.log")))
+	must(0, disktest.AgeJournal(must(disk.Dir(d.dir))))
 	must(0, os.Truncate(filepath.Join(d.dir, "ops.log"), int64(bytes.Index(log, []byte(handle)))))
 	d.hurry()
 	time.Sleep(3 * quickly.EraseAfter)
