@@ -23,6 +23,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/sandbox"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/transport"
 )
 
 const (
@@ -76,14 +77,17 @@ func (k *contactKeeper) open(n *Node) {
 
 // noteLink needs the step's lock.
 func (k *contactKeeper) noteLink(now time.Time, id engine.LinkID) {
-	n := k.node
-	c, isKnown := n.engine.Contact(id)
-	link := n.links[id]
-	if !isKnown || link == nil || !c.IsMember && !k.isMember(link.Peer()) {
+	if c, isKnown := k.node.engine.Contact(id); isKnown && k.node.links[id] != nil {
+		k.note(now, k.node.links[id], c)
+	}
+}
+
+func (k *contactKeeper) note(now time.Time, link *transport.Link, c engine.Contact) {
+	if !c.IsMember && !k.isMember(link.Peer()) {
 		return
 	}
 	k.book.Note(now, link.Peer(), contacts.Contact{
-		AtMs: now.Add(-link.Silence()).UnixMilli(), Build: strings.ToValidUTF8(c.Build, "?"), Behind: int32(c.Lacks), Unsent: int32(c.Offers),
+		AtMs: link.LastHeard(now).UnixMilli(), Build: strings.ToValidUTF8(c.Build, "?"), Behind: int32(c.Lacks), Unsent: int32(c.Offers),
 	})
 }
 
@@ -154,6 +158,7 @@ func (k *contactKeeper) gather(ctx context.Context) ([]apitype.AskedHub, error) 
 		return []apitype.AskedHub{}, nil
 	}
 	k.forgetFormerHubs()
+	k.book.Reconsider(k.isMember)
 	hubs := mesh.CallableHubs()
 	asked := make([]apitype.AskedHub, len(hubs))
 	var asking errgroup.Group
@@ -166,7 +171,7 @@ func (k *contactKeeper) gather(ctx context.Context) ([]apitype.AskedHub, error) 
 				err = k.book.Hear(now, hub.Key, report, k.isMember)
 			}
 			if asked[i].Key = hub.Key; err != nil {
-				asked[i].Failure = err.Error()
+				asked[i].Failure = strings.ReplaceAll(err.Error(), "\n", "; ") // Each address that was tried has a line.
 			}
 			return nil
 		})
@@ -222,6 +227,9 @@ func (v *contactView) Keys() []op.Key {
 func (v *contactView) Find(key op.Key) (c sandbox.Contact, isListed bool) {
 	s, wasSeen := v.sightings[key]
 	c = sandbox.Contact{WasSeen: wasSeen, AtMs: s.AtMs, By: s.By, Build: s.Build, Behind: int(s.Behind), Unsent: int(s.Unsent)}
+	if wasSeen && s.Behind == contacts.Unknown && s.Unsent == 0 { // A device that was not syncing has not said what it has.
+		c.Unsent = contacts.Unknown
+	}
 	return c, wasSeen || v.lastWrites[key] != 0
 }
 

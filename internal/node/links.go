@@ -117,6 +117,9 @@ func (n *Node) send(now time.Time) {
 		if errors.Is(out.Drop, engine.ErrMisbehaved) && n.mesh != nil {
 			n.mesh.Ban(link.Peer(), limit.BanTime)
 		}
+		if out.Contact != nil {
+			n.contacts.note(now, link, *out.Contact)
+		}
 		n.forget(now, out.Link)
 	}
 	o.frames = frames

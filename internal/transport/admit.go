@@ -68,6 +68,7 @@ func (m *Mesh) supersedes(fresh, old *Link) bool {
 // open makes a link of p and starts it. If that fails, p is the caller's to close.
 func (m *Mesh) open(p *pipe, from origin) (*Link, error) {
 	l := &Link{mesh: m, pipe: p, origin: from, opened: time.Now(), done: make(chan struct{})}
+	l.hearing.begin(l.opened)
 	l.piped, l.endPiped = context.WithCancel(context.Background())
 	l.stranger.Store(!m.isMember(p.peer))
 	var rule admission

@@ -28,9 +28,6 @@ const (
 	questionBytes = 64
 )
 
-// Silence is about how long the link has heard nothing, and is never more than that.
-func (l *Link) Silence() time.Duration { return time.Duration(max(l.unheard.Load()-1, 0)) * tickTime }
-
 // A CallableHub is another device with a grant for every group, and where it may be called.
 type CallableHub struct {
 	Key   op.Key

@@ -69,6 +69,7 @@ type Link struct {
 	unpacker   unpacker
 	restarts   restarts
 	heartbeat
+	hearing hearing
 	exchangeState
 
 	// Hold and Collect own these.
@@ -352,6 +353,7 @@ func (r linkReader) Read(b []byte) (int, error) {
 
 // tick does what is due every tickTime.
 func (l *Link) tick() {
+	l.hearing.tick(time.Now(), l.in.Load())
 	l.keepBeat()
 	if l.packer.isIdle() {
 		l.send(message{mayPack: true}, false)

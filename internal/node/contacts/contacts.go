@@ -41,9 +41,11 @@ const MostMembers = 1 << 17
 type Book struct {
 	mu        sync.Mutex
 	own, told map[op.Key]Sighting
-	// heard is when each hub was last asked with success. All that the hub knew before then has been set against told.
-	heard     map[op.Key]time.Time
-	isUnsaved bool
+	// heard is when each hub was last asked with success. All that the hub knew before then has been set against told, or is in passedOver.
+	heard map[op.Key]time.Time
+	// passedOver has the keys that hubs have told of since heard was last emptied, and that were no members here then.
+	passedOver map[op.Key]bool
+	isUnsaved  bool
 }
 
 // isLater reports whether a contact replaces an earlier entry. An entry from the future is from a clock that was wrong.
@@ -102,6 +104,19 @@ func (b *Book) ForgetWordsOf(isNoHub func(op.Key) bool) {
 	if len(b.told) < before {
 		b.heard, b.isUnsaved = nil, true
 	}
+}
+
+// Reconsider has every hub asked for everything again, if a key that a hub has told of has become a member since.
+func (b *Book) Reconsider(isMember func(op.Key) bool) {
+	b.mu.Lock()
+	keys := slices.Collect(maps.Keys(b.passedOver))
+	b.mu.Unlock()
+	if len(keys) < MostMembers && !slices.ContainsFunc(keys, isMember) {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.heard, b.passedOver = nil, nil
 }
 
 // trim forgets the oldest contacts of a list that is too long.

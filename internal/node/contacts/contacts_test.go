@@ -1,6 +1,7 @@
 package contacts
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -106,4 +107,21 @@ func FuzzAReportOfAnyBytes(f *testing.F) {
 		}
 		want(t, &restored, b.Latest())
 	})
+}
+
+func TestAKeyThatBecomesAMemberIsAskedAboutAgain(t *testing.T) {
+	var own, other Book
+	now := time.Now()
+	other.Note(yearAfter(now), stranger, ago(yearAfter(now), time.Hour))
+	whole := ask(t, now, &own, hub, &other)
+	if own.Reconsider(isMember); ask(t, now, &own, hub, &other) >= whole {
+		t.Error("the hub is asked for everything again, though nobody has become a member")
+	}
+	everyone := func(op.Key) bool { return true }
+	own.Reconsider(everyone)
+	report, err := other.Answer(yearAfter(now), own.Question(now, hub))
+	if err := errors.Join(err, own.Hear(now, hub, report, everyone)); err != nil {
+		t.Fatal(err)
+	}
+	want(t, &own, map[op.Key]Sighting{stranger: {ago(now, time.Hour), hub}})
 }

@@ -2,7 +2,6 @@ package contacts
 
 import (
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -98,7 +97,15 @@ func (b *Book) Hear(asked time.Time, hub op.Key, report []byte, isMember func(op
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	known := slices.DeleteFunc(entries, func(e entry) bool { return !isMember(e.member) })
+	var known []entry
+	var strangers []op.Key
+	for _, e := range entries {
+		if isMember(e.member) {
+			known = append(known, e)
+		} else {
+			strangers = append(strangers, e.member)
+		}
+	}
 	now := time.Now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -108,7 +115,10 @@ func (b *Book) Hear(asked time.Time, hub op.Key, report []byte, isMember func(op
 		}
 	}
 	if b.heard == nil {
-		b.heard = map[op.Key]time.Time{}
+		b.heard, b.passedOver = map[op.Key]time.Time{}, map[op.Key]bool{}
+	}
+	for _, k := range strangers[:min(len(strangers), MostMembers-len(b.passedOver))] {
+		b.passedOver[k] = true
 	}
 	b.heard[hub], b.isUnsaved = asked, true
 	return nil

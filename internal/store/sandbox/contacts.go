@@ -143,7 +143,7 @@ func (r *contactsCursor) Column(ctx sqlite3.Context, n int) error {
 		v = op.Text(c.Build)
 	case n == contactBehind && c.Behind >= 0:
 		v = op.Int(int64(c.Behind))
-	case n == contactUnsent:
+	case n == contactUnsent && c.Unsent >= 0:
 		v = op.Int(int64(c.Unsent))
 	}
 	sqlvalue.SetResult(ctx, v)

@@ -22,9 +22,13 @@ func (e *Engine) Contact(id LinkID) (c Contact, isKnown bool) {
 	if l == nil {
 		return c, false
 	}
-	c = Contact{IsMember: l.permit.member, Build: l.hello.Build, Lacks: -1, Offers: int(min(l.list.Remaining(), math.MaxInt32))}
+	return l.contact(), true
+}
+
+func (l *link) contact() Contact {
+	c := Contact{IsMember: l.permit.member, Build: l.hello.Build, Lacks: -1, Offers: int(min(l.list.Remaining(), math.MaxInt32))}
 	if !l.greeted() {
-		return c, true
+		return c
 	}
 	switch err := checkBuild(&l.hello); {
 	case errors.Is(err, ErrOlderPeer):
@@ -35,5 +39,5 @@ func (e *Engine) Contact(id LinkID) (c Contact, isKnown bool) {
 	if lacks, isReading := l.feed.Lacking(); isReading {
 		c.Lacks = int(min(lacks, math.MaxInt32))
 	}
-	return c, true
+	return c
 }

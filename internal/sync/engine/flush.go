@@ -20,6 +20,8 @@ type Output struct {
 	Earned int
 	// Drop, if set, is why the link must be closed. The Engine has forgotten it already.
 	Drop error
+	// Contact goes with Drop, and is the last that the Engine knew of the peer. It is nil for a link that was never taken on.
+	Contact *Contact
 }
 
 // tick is how often the Engine looks at what only time can change, while there is any such thing.
@@ -201,7 +203,7 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 		}
 	}
 	if l.closing != nil {
-		return append(outputs, Output{Link: l.id, Drop: l.closing})
+		return append(outputs, Output{Link: l.id, Drop: l.closing, Contact: new(l.contact())})
 	}
 	earned := 2 * l.earned // for the headers, and for the next frame
 	l.earned = 0
