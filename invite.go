@@ -174,7 +174,7 @@ func (db *DB) replace(ctx context.Context, r Replacement) (Result, Ticket, error
 	if err := db.wrap(err); err != nil {
 		// After a failure of the disk, the revocation may yet turn up, and a retry needs the ticket.
 		if mayTurnUp := errors.Is(err, ErrInternal) || errors.Is(err, ErrDiskFull); !mayTurnUp || r.RequestID == "" {
-			n.Inviter.VoidTicket(t.Secret.ID()) // only for the list's sake, as nobody has its secret
+			n.Inviter.AbandonTicket(t.Secret.ID())
 		}
 		return Result{}, Ticket{}, err
 	}

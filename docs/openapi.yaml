@@ -448,7 +448,7 @@ paths:
         | `"keep_live": true` | all that is here now, except the work that a revocation has cancelled and no other work builds on. That work then stays cancelled even if the earlier revocation is withdrawn, so there is a `warning` |
         | `"keep_cancelled": true` | all that is here now. Cancelled work stays cancelled only for as long as the earlier revocation or policy change cancels it |
 
-        Every cut is first turned into tips, and a dry run gives them. So a program that asks its user should sign with `tips`: what is signed is then what was shown.
+        Every cut is first turned into tips, and a dry run gives them. So a program that asks its user should sign with the dry run's `tips` and `bystanders`: what is signed is then what was shown.
 
         A suspended grant's work comes back only if a tip is some of it. `disputed` lists the first 1,000 operations. To learn `linked`, a dry run waits up to 5 s for a linked device if the cut keeps all, and 1 s otherwise.
 
@@ -1471,7 +1471,7 @@ components:
         disputed: {items: {$ref: '#/components/schemas/Entry'}, type: array, description: '`disputed` lists, for a cut by time, the operations that claim to be on one side of that time and were received on the other, earliest first. `tips` goes by receipt, since a thief can claim any time. Let a person choose the last to keep.'}
         last_sync_ms: {type: integer, format: int64, description: '`last_sync_ms` is the time of the key''s latest operation here, in Unix milliseconds, or zero if there is none. Unless `linked` is set, the device may have done more since, and every cut cancels that.'}
         linked: {type: boolean, description: '`linked` says that the device has answered during this dry run, and that all its work is here, with its values. It is never set for a key that has lost a grant, since no link carries cancelled work.'}
-        bystanders: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives `tips` or `cancel_bystanders`.'}
+        bystanders: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives them as `bystanders`, or gives `cancel_bystanders`.'}
       type: object
       required: [tips, disputed, last_sync_ms, linked]
       description: A Cut is what a revocation would keep.
@@ -1977,6 +1977,7 @@ components:
         role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
         scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
         tips: {items: {$ref: '#/components/schemas/Prefix'}, type: array, description: The tips of a dry run's cut. They keep just what that showed.}
+        bystanders: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: 'The bystanders of that dry run. If the cut has come to cancel another member''s work too, it is refused.'}
         keep_through: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'Keep these operations of the key''s, and all that it had written before them.'}
         since: {type: string, format: date-time, description: Keep what this replica had received by then.}
         keep_none: {type: boolean, description: Keep nothing.}
@@ -2003,6 +2004,7 @@ components:
         role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
         scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
         tips: {items: {$ref: '#/components/schemas/Prefix'}, type: array, description: The tips of a dry run's cut. They keep just what that showed.}
+        bystanders: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: 'The bystanders of that dry run. If the cut has come to cancel another member''s work too, it is refused.'}
         keep_through: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'Keep these operations of the key''s, and all that it had written before them.'}
         since: {type: string, format: date-time, description: Keep what this replica had received by then.}
         keep_none: {type: boolean, description: Keep nothing.}
@@ -2033,6 +2035,7 @@ components:
         role: {type: string, description: 'The one role to renew, or whose grants to end. A renewal needs it if the device may have been enrolled in either of two.'}
         scope: {type: string, description: The one scope. A renewal needs it only if the device has the role in several.}
         tips: {items: {$ref: '#/components/schemas/Prefix'}, type: array, description: The tips of a dry run's cut. They keep just what that showed.}
+        bystanders: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: 'The bystanders of that dry run. If the cut has come to cancel another member''s work too, it is refused.'}
         keep_through: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: 'Keep these operations of the key''s, and all that it had written before them.'}
         since: {type: string, format: date-time, description: Keep what this replica had received by then.}
         keep_none: {type: boolean, description: Keep nothing.}

@@ -33,6 +33,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [the-cost-of-parents.md](the-cost-of-parents.md): why there cannot be fewer, and validating by the few that differ
 - [accepted-grants.md](accepted-grants.md): a device uses only the grants that it has accepted
 - [choosing-a-cut.md](choosing-a-cut.md): a cut cancels only what the revoker chose
+- [acts-by-outcome.md](acts-by-outcome.md): recuts, confirmations, identities and tickets are judged by what they come to
 - [people.md](people.md): a second device is an heir, and whose word makes a device a person's
 - [heirs.md](heirs.md): a replacement inherits the lost key's identity, and who may hand that on
 - [decisions.md](decisions.md): giving a bed or a task once, by a decider and a witness, with no change of the rules

@@ -19,7 +19,7 @@ var suspensions = concerning(record.Suspension, []Attack{
 	{"a fifth branch suspends the key, until a revocation says what to keep", func(s *attempt) {
 		branches := s.suspendVolunteer()
 		s.pauseForClients()
-		request := map[string]any{"key": s.volunteer.id.String(), "keep_through": []string{branches[0].ID().String(), branches[2].ID().String()}}
+		request := map[string]any{"key": s.volunteer.id.String(), "keep_through": []string{branches[0].ID().String(), branches[2].ID().String()}, "cancel_unordered": true}
 		s.admin("POST /v1/revocations", request, []*wire.Op{branches[0], branches[2]}, []*wire.Op{branches[1], branches[3]})
 	}},
 	{"a suspended key goes on writing", func(s *attempt) {

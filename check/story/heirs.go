@@ -82,8 +82,8 @@ func posingGranter(s *stage) {
 	}
 	thief.refuses("403 forbidden", "POST /v1/grants", posing("voter", "north"))
 	thief.refuses("403 forbidden", "POST /v1/grants", posing("helper", "south"))
-	thief.call("POST /v1/grants", posing("helper", "north"))
-	thief.grant(puppet, "voter", "north")
+	asItself := object{"key": puppet.key, "role": "voter", "scope": "north"}
+	thief.call("POST /v1/grants", object{"grants": []object{posing("helper", "north"), asItself}})
 	puppet.startWith(thief.export())
 	puppet.write("UPDATE shifts SET hours = hours + 8 WHERE org = 'north'")
 	puppet.rejects("UPDATE shifts SET hours = hours + 8 WHERE org = 'south'")

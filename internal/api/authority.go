@@ -199,6 +199,8 @@ type revocation struct {
 	namedRole
 	// The tips of a dry run's cut. They keep just what that showed.
 	Tips []prefix `json:"tips"`
+	// The bystanders of that dry run. If the cut has come to cancel another member's work too, it is refused.
+	Bystanders []tidewatch.Key `json:"bystanders"`
 	// Keep these operations of the key's, and all that it had written before them.
 	KeepThrough cutList `json:"keep_through"`
 	// Keep what this replica had received by then.
@@ -262,7 +264,7 @@ func (s *server) resolveRevocation(in revocation) (*tidewatch.Revocation, error)
 	}
 	through, err := s.findOps(opList(in.KeepThrough))
 	out := &tidewatch.Revocation{
-		Key: key, Role: in.Role, Scope: in.Scope, KeepThrough: through, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
+		Key: key, Role: in.Role, Scope: in.Scope, KeepThrough: through, Bystanders: in.Bystanders, CancelUnordered: in.CancelUnordered, CancelBystanders: in.CancelBystanders, Partial: in.Partial, Move: in.Move,
 		KeepNone: in.KeepNone, KeepAll: in.KeepAll, KeepLive: in.KeepLive, KeepCancelled: in.KeepCancelled, AbandonValues: in.AbandonValues, ChangeAnswers: in.ChangeAnswers,
 	}
 	if in.Tips != nil && err == nil {

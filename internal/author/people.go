@@ -1,11 +1,13 @@
 package author
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/ledger"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -23,12 +25,22 @@ type Person struct {
 	Doubtful []op.Key
 }
 
-// identityFor is a key's identity, as far as another key can rely on that.
-func (a *Author) identityFor(by, k op.Key) op.Key {
-	if sound := a.soundInheritances(by, k); len(sound) > 0 {
-		return sound[0].As
+// IdentityFor is a key's identity, as far as another key can rely on that. The heir of an heir's own key is the same person.
+func (a *Author) IdentityFor(by, k op.Key) op.Key {
+	line := []op.Key{k}
+	for len(line) <= limit.RivalGrants {
+		sound := a.soundInheritances(by, line[len(line)-1])
+		if len(sound) == 0 {
+			break
+		}
+		if at := slices.Index(line, sound[0].As); at >= 0 { // Keys that inherit from each other are all the person of the first to be granted.
+			return slices.MinFunc(line[at:], func(x, y op.Key) int {
+				return cmp.Compare(a.desk.Authority().MadeGrants(x)[0].ID, a.desk.Authority().MadeGrants(y)[0].ID)
+			})
+		}
+		line = append(line, sound[0].As)
 	}
-	return k
+	return line[len(line)-1]
 }
 
 // PersonOf finds the person whose device a key is or was, as by sees that. It looks at every holder of a grant.
@@ -37,34 +49,48 @@ func (a *Author) PersonOf(by, device op.Key) (Person, error) {
 		return Person{}, ledger.ErrNoDatabase
 	}
 	a.desk.Settle()
-	p := Person{Identity: a.identityFor(by, device)}
+	p := Person{Identity: a.IdentityFor(by, device)}
 	if len(a.desk.Authority().MadeGrants(device)) == 0 && !a.desk.IsFounder(device) {
 		return p, fmt.Errorf("%w: key %s has no grant, live or revoked", ledger.ErrNotFound, device.Short())
 	}
-	bears := func(g authority.Grant) bool { return g.As == p.Identity || g.Key == p.Identity && !hasIdentity(g) }
-	for _, k := range a.bearersOf(p.Identity) {
-		switch {
-		case !a.desk.IsMember(k):
-		case k == p.Identity || a.identityFor(by, k) == p.Identity:
-			p.Devices = append(p.Devices, k)
-		case slices.ContainsFunc(a.desk.LiveGrants(k), bears):
-			p.Doubtful = append(p.Doubtful, k)
+	heirs, isJudged := a.heirs(), map[op.Key]bool{p.Identity: true}
+	for keys := []op.Key{p.Identity}; len(keys) > 0; keys = keys[1:] {
+		if a.desk.IsMember(keys[0]) {
+			p.Devices = append(p.Devices, keys[0])
+		}
+		bears := func(g authority.Grant) bool { return g.As == keys[0] }
+		for _, k := range heirs[keys[0]] {
+			switch {
+			case isJudged[k]:
+			case a.IdentityFor(by, k) == p.Identity:
+				keys, isJudged[k] = append(keys, k), true
+			case slices.ContainsFunc(a.desk.LiveGrants(k), bears):
+				p.Doubtful, isJudged[k] = append(p.Doubtful, k), true
+			}
 		}
 	}
 	return p, a.desk.Err()
 }
 
-// bearersOf lists an identity's own key, and then in order the keys that have a live or revoked grant with that identity.
-func (a *Author) bearersOf(identity op.Key) []op.Key {
-	var heirs []op.Key
-	isInherited := func(g authority.Grant) bool { return g.As == identity }
+// heirs has, for each identity, the keys in order that have a live or revoked grant with that identity.
+func (a *Author) heirs() map[op.Key][]op.Key {
+	heirs, isSeen := map[op.Key][]op.Key{}, map[op.Key]bool{}
 	for k := range a.desk.Authority().Holders() {
-		if k != identity && slices.ContainsFunc(a.desk.Authority().MadeGrants(k), isInherited) {
-			heirs = append(heirs, k)
+		if isSeen[k] {
+			continue
+		}
+		isSeen[k] = true
+		for _, g := range a.desk.Authority().MadeGrants(k) {
+			if hasIdentity(g) {
+				heirs[g.As] = append(heirs[g.As], k)
+			}
 		}
 	}
-	slices.SortFunc(heirs, op.Key.Compare)
-	return append([]op.Key{identity}, slices.Compact(heirs)...)
+	for identity, keys := range heirs {
+		slices.SortFunc(keys, op.Key.Compare)
+		heirs[identity] = slices.Compact(keys)
+	}
+	return heirs
 }
 
 // A Moving is what one device takes along to another scope.
@@ -142,7 +168,7 @@ func (a *Author) mayBring(by, heir, identity op.Key, scope string) bool {
 			return true
 		}
 	}
-	return !slices.ContainsFunc(a.bearersOf(identity), func(k op.Key) bool {
+	return !slices.ContainsFunc(append(a.heirs()[identity], identity), func(k op.Key) bool {
 		return slices.ContainsFunc(grants.MadeGrants(k), func(g authority.Grant) bool {
 			return c.Covers(g.Scope, scope) && (k == identity || g.As == identity)
 		})

@@ -14,7 +14,7 @@ import (
 
 // A top-up or a replacement grants a key's roles anew, under the renewer's own grant. A role that
 // a thief gave would so outlast the thief, and nobody can tell a thief from an honest granter.
-// So a role is renewed only if it came with the key's enrolment, from the renewer, or from the founders.
+// So a role is renewed only if it came with the key's enrolment or a move of that, from the renewer, or from the founders.
 // If either of two grants could be the enrolment, the renewer must name the role.
 
 // A Renewal is the roles that one key may grant again, of those that another holds.
@@ -41,6 +41,7 @@ type renewer struct {
 	key    op.Key
 	mine   []authority.Grant
 	theirs []authority.Grant // live and not overruled, or else revoked; in order of arrival
+	moved  []authority.Grant // the live ones that moves have made
 }
 
 // WasRevoked reports whether a key is out by a revocation or a succession, so that no ticket may enrol it again.
@@ -55,7 +56,8 @@ func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 		return Renewal{}, ledger.ErrNoDatabase
 	}
 	a.desk.Settle()
-	r := renewer{request, a, by, a.acceptedGrants(by), slices.DeleteFunc(a.desk.LiveGrants(request.Target), a.readers.IsOverruled)}
+	r := renewer{request, a, by, a.acceptedGrants(by), slices.DeleteFunc(a.desk.LiveGrants(request.Target), a.readers.IsOverruled), nil}
+	r.moved = slices.DeleteFunc(a.movedGrants(by, r.Target), func(g authority.Grant) bool { return a.desk.IsRevoked(g.ID) })
 	choose := r.sound
 	if len(r.theirs) == 0 && r.Replacing {
 		r.theirs, choose = a.desk.Authority().MadeGrants(r.Target), r.onlyRole
@@ -78,7 +80,7 @@ func (a *Author) PlanRenewal(by op.Key, request RenewalRequest) (Renewal, error)
 		return Renewal{}, err
 	}
 	if len(renewed) == 0 && len(others) > 0 {
-		return Renewal{}, fmt.Errorf("%w: there is nothing to renew: %s", schema.ErrForbidden, renewal.Warning)
+		return Renewal{}, fmt.Errorf("%w: nothing was changed, since there is nothing to renew: %s, or name it (--role)", schema.ErrForbidden, renewal.Warning)
 	}
 	return renewal, nil
 }
@@ -160,7 +162,7 @@ func (r *renewer) sound() ([]authority.Grant, error) {
 func (r *renewer) given(enrolment []authority.Grant) (renewed []authority.Grant) {
 	c := r.a.desk.Catalog()
 	for _, g := range r.theirs {
-		isSound := includes(c, enrolment, g) || r.a.isWordOf(r.key, g.ID.Pos())
+		isSound := includes(c, enrolment, g) || includes(c, r.moved, g) || r.a.isWordOf(r.key, g.ID.Pos())
 		if isSound && r.mayGrant(g) {
 			renewed = append(renewed, g)
 		}

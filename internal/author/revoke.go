@@ -202,6 +202,7 @@ func (p *planner) plan(tips []Pos) (err error) {
 	p.end(theirs)
 	p.checkUnseenGrants(theirs, unwritable)
 	p.warnOfGrantsLeft()
+	p.checkBranchesLeft()
 	if p.moves {
 		if err := p.withdrawStanding(theirs); err != nil {
 			return err
@@ -448,8 +449,13 @@ func (p *planner) pack(grants []authority.Grant, b *batch) {
 				p.remaining++
 			}
 		}
-		r.Marks = slices.DeleteFunc(slices.Clone(r.Marks), func(m op.Mark) bool { return !scopes[m.Partition] && !scopes[schema.EveryScope] })
+		r.Marks = marksWithin(scopes, r.Marks)
 		p.revocations = append(p.revocations, r)
 		grants = grants[count:]
 	}
+}
+
+// marksWithin keeps the marks that a revocation of grants with those scopes may have.
+func marksWithin(scopes map[string]bool, marks []op.Mark) []op.Mark {
+	return slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return !scopes[m.Partition] && !scopes[schema.EveryScope] })
 }

@@ -87,6 +87,7 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 				return fmt.Errorf("%w: revocation %s also ends key %s's grants, and to move its cut would let that key back in; revoke that key again, and withdraw it",
 					schema.ErrConstraint, act.ID.Short(), ended.Key.Short())
 			}
+			p.endTheRestAgain(ended, act.Marks)
 		}
 		p.withdrawals = append(p.withdrawals, op.Withdrawal{Revocation: act.ID})
 	}
@@ -94,6 +95,26 @@ func (p *planner) withdrawStanding(theirs []authority.Grant) error {
 		p.warn("key %s also holds a live grant, which moving the cut leaves alone, with all its work; to end that grant, revoke the key", p.target.Short())
 	}
 	return nil
+}
+
+// endTheRestAgain repeats a revocation that is to be withdrawn, with its own cut, for those of its grants that the plan is not about.
+func (p *planner) endTheRestAgain(ended authority.Target, marks []op.Mark) {
+	a := p.a
+	var again op.Revocation
+	scopes := map[string]bool{}
+	for _, id := range ended.Grants {
+		if g, found := a.desk.Grant(id); found && p.isUnchosen(g) {
+			again.Grants, scopes[g.Scope] = append(again.Grants, a.desk.Ref(id)), true
+		}
+	}
+	if len(again.Grants) == 0 {
+		return
+	}
+	for _, tip := range ended.Cut {
+		again.Cut = append(again.Cut, a.log.ID(tip))
+	}
+	again.Marks = marksWithin(scopes, marks)
+	p.revocations = append(p.revocations, again)
 }
 
 // isLooserThan reports whether the plan keeps work that a revocation cancels.

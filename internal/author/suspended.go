@@ -1,9 +1,13 @@
 package author
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"tidewatch.example/tidewatch/internal/core/authority"
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 )
 
@@ -35,6 +39,53 @@ func (r *revoker) suspensionsOn(chain oplog.Author) (all []suspension) {
 		}
 	}
 	return all
+}
+
+// checkBranchesLeft is for a cut that brings back one of a suspended key's branches, and leaves others cancelled. A dry run shows only what
+// changes, and the alert ends with the revocation, so nothing else would name those. If the revoker has named the operations to keep,
+// and could have kept a further branch, the plan is refused unless the revoker has accepted that. Any other plan warns.
+func (p *planner) checkBranchesLeft() {
+	left, hasRoom := p.branchesLeft()
+	if len(left) == 0 {
+		return
+	}
+	var named []string
+	for _, tip := range left[:min(len(left), limit.KeyBranches)] {
+		named = append(named, p.a.log.ID(tip).Short())
+	}
+	if len(left) > len(named) {
+		named = append(named, "more")
+	}
+	reason := fmt.Sprintf("the cut leaves cancelled key %s's branches that end at %s", p.target.Short(), strings.Join(named, ", "))
+	if len(p.keep.Through) == 0 || p.keep.CancelUnordered || !hasRoom {
+		p.warn("%s, and a recut can keep up to %d branches", reason, limit.KeyBranches)
+	} else if p.refusal == nil {
+		p.refusal = fmt.Errorf("%w: nothing was revoked, since %s. Name the last operation of each honest branch, as after a restore, with --keep-through. "+
+			"To leave the rest cancelled, add cancel_unordered (--cancel-unordered)", schema.ErrConstraint, reason)
+	}
+}
+
+// branchesLeft lists, ascending, the suspended tips that neither are nor follow a kept operation, on the chains where the cut brings work back.
+func (p *planner) branchesLeft() (left []Pos, hasRoom bool) {
+	a := p.a
+	for _, chain := range a.desk.ChainsOf(p.target) {
+		kept := p.tips[a.log.PartitionOf(chain)]
+		if len(kept) == 0 || !a.log.Forked(chain) {
+			continue
+		}
+		for _, s := range p.suspensionsOn(chain) {
+			if !slices.ContainsFunc(kept, s.cancels) {
+				continue
+			}
+			for _, tip := range a.log.Tips(chain) {
+				leadsToTip := func(at Pos) bool { return a.log.Ancestor(tip, a.seq(at)) == at }
+				if s.cancels(tip) && !slices.ContainsFunc(kept, leadsToTip) {
+					left, hasRoom = append(left, tip), hasRoom || len(kept) < limit.KeyBranches
+				}
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(left))), hasRoom
 }
 
 func (s suspension) spares(at Pos) bool {

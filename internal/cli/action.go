@@ -177,11 +177,10 @@ func (g *globals) confirm(ctx context.Context, c *client.Client, r *request, lev
 		return true, warned, nil
 	}
 	effect, err := r.dryRun(ctx, c)
-	if err == nil && effect.Cut != nil && len(effect.Cut.Bystanders) > 0 && !asking {
-		if !yes {
-			return true, warned, nil // The replica refuses it, and says why.
-		}
+	if err == nil && effect.Cut != nil && yes {
 		r.body["cancel_bystanders"] = true
+	} else if err == nil && effect.Cut != nil && len(effect.Cut.Bystanders) > 0 && !asking {
+		return true, warned, nil // The replica refuses it, and says why.
 	}
 	if unattended {
 		return true, warned, err

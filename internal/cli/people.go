@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,11 +45,19 @@ func (g *globals) eachDeviceOf(ctx context.Context, c *client.Client, device str
 	if err != nil {
 		return err
 	}
-	if len(person.Devices)+len(person.Doubtful) == 0 {
-		return &tidewatch.Error{Code: tidewatch.ErrNotFound, Message: "none of that person's devices holds a live grant"}
-	}
 	names := rosterOf(ctx, c, slices.Concat(person.Devices, person.Doubtful)...)
 	var failures, doNotWipe []error
+	note := func(who string, err error) {
+		if errors.Is(err, errDoNotWipe) {
+			doNotWipe = append(doNotWipe, fmt.Errorf("%s: %w", who, err))
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", who, err))
+		}
+	}
+	if len(person.Devices) == 0 {
+		fmt.Fprintln(g.notes, "None of that person's devices holds a live grant. The one that you named is revoked again, which voids any ticket for a replacement.")
+		note(device, act(device))
+	}
 	for i, key := range person.Devices {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -56,11 +65,7 @@ func (g *globals) eachDeviceOf(ctx context.Context, c *client.Client, device str
 		if !g.json {
 			g.printf("Device %d of %d: %s\n", i+1, len(person.Devices), names.who(key))
 		}
-		if err := act(key.String()); errors.Is(err, errDoNotWipe) {
-			doNotWipe = append(doNotWipe, fmt.Errorf("%s: %w", names.who(key), err))
-		} else if err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", names.who(key), err))
-		}
+		note(names.who(key), act(key.String()))
 	}
 	for _, key := range person.Doubtful {
 		failures = append(failures, fmt.Errorf("%s is left alone. It can act as this person, but by a grant that a thief may have planted on another's device; "+
@@ -69,8 +74,14 @@ func (g *globals) eachDeviceOf(ctx context.Context, c *client.Client, device str
 	if len(failures) == 0 {
 		return errors.Join(doNotWipe...)
 	}
-	for _, note := range doNotWipe { // Its exit status would say that every device is revoked.
-		fmt.Fprintln(g.notes, "tidewatch:", note)
+	for _, reason := range doNotWipe { // Its exit status would say that every device is revoked.
+		fmt.Fprintln(g.notes, "tidewatch:", reason)
 	}
 	return errors.Join(failures...)
+}
+
+// isStillMember reports whether a device is known to hold a live grant. The key may be a prefix.
+func isStillMember(ctx context.Context, c *client.Client, key string) bool {
+	person, err := client.Get[tidewatch.Person](ctx, c, "/v1/people/"+url.PathEscape(key))
+	return err == nil && slices.ContainsFunc(person.Devices, func(k tidewatch.Key) bool { return strings.HasPrefix(k.String(), strings.ToLower(key)) })
 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -215,6 +213,9 @@ func (g *globals) settleCut(ctx context.Context, c *client.Client, r request, pr
 		}
 	}
 	setCut(r.body, "tips", proposed.Cut.Tips)
+	if asking && len(proposed.Cut.Bystanders) > 0 {
+		r.body["bystanders"] = proposed.Cut.Bystanders
+	}
 	return proposed, nil
 }
 
@@ -225,8 +226,9 @@ func choosesCut(body client.Object) bool {
 
 // setCut replaces a revocation's way of choosing its cut.
 func setCut(body client.Object, way string, value any) {
-	kept := []string{"key", "role", "scope", "partial", "move"}
-	maps.DeleteFunc(body, func(field string, _ any) bool { return !slices.Contains(kept, field) })
+	for _, field := range []string{"tips", "keep_through", "cancel_unordered", "since", "keep_none", "keep_all", "keep_live"} {
+		delete(body, field)
+	}
 	body[way] = value
 }
 

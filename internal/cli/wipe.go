@@ -165,7 +165,7 @@ func (g *globals) warnOfKept(r tidewatch.Released) {
 
 // awaitHandOver is the last step in revoking a device. If the device is leaving, it fails with errDoNotWipe unless the device has handed over its values.
 func (f *cutFlags) awaitHandOver(ctx context.Context, g *globals, c *client.Client, key string) error {
-	if !f.all && !f.live || f.moves || f.role != "" || f.scope != "" || f.handOver.abandons {
+	if !f.all && !f.live || f.moves || f.handOver.abandons || (f.role != "" || f.scope != "") && isStillMember(ctx, c, key) {
 		return nil
 	}
 	var answer tidewatch.HandedOver

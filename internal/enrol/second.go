@@ -7,7 +7,6 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
-	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/enrol/invite"
@@ -34,23 +33,13 @@ func (in *Inviter) RightsBeside(ctx context.Context, first author.RenewalRequest
 			if i := slices.IndexFunc(grants, func(g apitype.Grant) bool { return !r.MayHandOn(g.Role) }); i >= 0 {
 				err = fmt.Errorf("%w: the role %s is not REPLACEABLE, so only the founders can let two devices share it; have them invite, or run ALTER ROLE %[2]s REPLACEABLE",
 					schema.ErrForbidden, grants[i].Role)
+			} else if doubt := r.DoubtIdentity(first.Target, grants); doubt != "" {
+				err = fmt.Errorf("%w: no ticket was made, since %s. If the person is that one, invite as that key, or grant the new device its role with --replaces", schema.ErrConstraint, doubt)
 			}
 		})
 		return err
 	})
 	return rights, err
-}
-
-// outlastsFirst reports whether an offer is for a further device, and the first has lost one of its rights since. The ticket may be with whoever has stolen that.
-func outlastsFirst(r *replica.Replica, o invite.Offer) bool {
-	if o.Beside == (op.Key{}) {
-		return false
-	}
-	held := r.Ledger.Roster().LiveGrants(o.Beside)
-	return slices.ContainsFunc(o.Rights, func(right invite.Right) bool {
-		role, _ := r.Ledger.Catalog().Role(right.Role)
-		return !slices.ContainsFunc(held, func(g authority.Grant) bool { return g.Role == role && g.Scope == right.Scope })
-	})
 }
 
 // PersonOf finds the person whose device a key is or was.

@@ -71,7 +71,22 @@ func TestACutThatCancelsAnotherMembersWorkMustBeConfirmed(t *testing.T) {
 	if !slices.Equal(cut.Bystanders, []op.Key{clerk.key}) {
 		t.Errorf("the bystanders are %v", cut.Bystanders)
 	}
-	must(a.Do(a.ctx(), replica.Action{Revoke: &apitype.Revocation{Key: lead.key, Tips: cut.Tips}}))
+	confirmed := replica.Action{Revoke: &apitype.Revocation{Key: lead.key, Tips: cut.Tips, Bystanders: cut.Bystanders}}
+
+	// Another member's work arrives while the question waits.
+	late := a.enrolByFile("clerk", "a")
+	must(0, carryAll(late, lead))
+	must(lead.Do(a.ctx(), replica.Action{Grants: []apitype.Grant{{Key: late.key, Role: "clerk", Scope: "c"}}}))
+	must(0, carryAll(lead, late))
+	must(0, late.Accept(a.ctx(), must(lead.Status()).Heads[0]))
+	late.note("c")
+	must(0, carryAll(late, a))
+	if _, err := a.Do(a.ctx(), confirmed); !errors.Is(err, schema.ErrConstraint) {
+		t.Fatalf("the stale confirmation gave %v", err)
+	}
+	a.wantNotes("bc")
+	confirmed.Revoke.Bystanders = must(a.DryRun(a.ctx(), confirmed)).Cut.Bystanders
+	must(a.Do(a.ctx(), confirmed))
 	a.wantNotes("")
 }
 

@@ -116,9 +116,10 @@ func (v *valueHost) previewRevocation(ctx context.Context, r *apitype.Revocation
 }
 
 // warnAgainstWiping is for an action that lets a device leave. Nothing checks that its values are kept elsewhere, since a revocation deletes none.
+// The caller holds the step's lock.
 func (v *valueHost) warnAgainstWiping(a replica.Action, warning *string) {
 	r := a.Revoke
-	isLeaving := r != nil && (r.KeepAll || r.KeepLive || r.KeepCancelled) && !r.Move && !r.AbandonValues && r.Role == "" && r.Scope == ""
+	isLeaving := r != nil && (r.KeepAll || r.KeepLive || r.KeepCancelled) && !r.Move && !r.AbandonValues && v.node.replica.NamesEveryGrant(r)
 	isRetiring := a.Founders != nil && len(a.Founders.Retire) > 0
 	if catalog := v.node.shown.Last().View().Catalog; (isLeaving || isRetiring) && catalog != nil && catalog.HasHadErasable() {
 		addWarning(warning, "the device may have the last copies of photos or other values, so its folder must stay until it has handed them over, as wipe does")

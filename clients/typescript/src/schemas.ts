@@ -288,7 +288,7 @@ export interface components {
             last_sync_ms: number;
             /** `linked` says that the device has answered during this dry run, and that all its work is here, with its values. It is never set for a key that has lost a grant, since no link carries cancelled work. */
             linked: boolean;
-            /** `bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives `tips` or `cancel_bystanders`. */
+            /** `bystanders` lists the other members, present or former, that lose work since they have used a further grant from beyond the cut. If there are any, the revocation is refused unless it gives them as `bystanders`, or gives `cancel_bystanders`. */
             bystanders?: components["schemas"]["Hex"][];
         };
         DecidedGroup: {
@@ -966,6 +966,8 @@ export interface components {
             scope?: string;
             /** The tips of a dry run's cut. They keep just what that showed. */
             tips?: components["schemas"]["Prefix"][];
+            /** The bystanders of that dry run. If the cut has come to cancel another member's work too, it is refused. */
+            bystanders?: components["schemas"]["Hex"][];
             /** Keep these operations of the key's, and all that it had written before them. */
             keep_through?: components["schemas"]["Prefixes"];
             /**
@@ -1018,6 +1020,8 @@ export interface components {
             scope?: string;
             /** The tips of a dry run's cut. They keep just what that showed. */
             tips?: components["schemas"]["Prefix"][];
+            /** The bystanders of that dry run. If the cut has come to cancel another member's work too, it is refused. */
+            bystanders?: components["schemas"]["Hex"][];
             /** Keep these operations of the key's, and all that it had written before them. */
             keep_through?: components["schemas"]["Prefixes"];
             /**
@@ -1063,6 +1067,8 @@ export interface components {
             scope?: string;
             /** The tips of a dry run's cut. They keep just what that showed. */
             tips?: components["schemas"]["Prefix"][];
+            /** The bystanders of that dry run. If the cut has come to cancel another member's work too, it is refused. */
+            bystanders?: components["schemas"]["Hex"][];
             /** Keep these operations of the key's, and all that it had written before them. */
             keep_through?: components["schemas"]["Prefixes"];
             /**

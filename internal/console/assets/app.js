@@ -717,6 +717,7 @@ function revoke(key, { move, sinceMs } = {}) {
     if (mine !== shown) return;
     if (proposed.disputed.length > 0) return void askAbout(proposed, cut.since);
     shown.tips = proposed.tips;
+    shown.bystanders = proposed.bystanders;
     return effect;
   }
   async function sign(options) {
@@ -724,7 +725,11 @@ function revoke(key, { move, sinceMs } = {}) {
       leaving.dispatchEvent(new Event("input", { bubbles: true }));
       throw new Error("More of the device's work has just arrived, so nothing was changed. Look again, and confirm.");
     }
-    const revocation = revocationBy({ tips: shown.tips });
+    const revocation = { ...revocationBy({ tips: shown.tips }), bystanders: shown.bystanders };
+    if (String((await dryRun({ tips: shown.tips })).cut.bystanders) !== String(shown.bystanders)) {
+      leaving.dispatchEvent(new Event("input", { bubbles: true }));
+      throw new Error("The cut has just come to cancel other members' work, so nothing was changed. Look again, and confirm.");
+    }
     return replace.checked ? db.replace({ ...revocation, qr: true }, options) : db.revoke(revocation, options);
   }
   function done(answer) {

@@ -89,6 +89,31 @@ func (n *node) testsAuthor() bool {
 	return n.op == opIsAuthor || slices.ContainsFunc(n.args, (*node).testsAuthor)
 }
 
+// TestsAuthorOf reports whether a policy that a grant of the role may pass goes by the writer's identity.
+func (c *Catalog) TestsAuthorOf(role RoleID) bool {
+	for _, t := range c.Tables {
+		for _, p := range t.Policies {
+			if slices.ContainsFunc(p.definitions, func(d definition) bool { return d.testsAuthor && !d.conditions().excludes(role) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// excludes reports whether the condition never holds for a grant of the role alone.
+func (n *node) excludes(role RoleID) bool {
+	switch n.op {
+	case opHasRole:
+		return !slices.Contains(n.roles, role)
+	case opAnd:
+		return slices.ContainsFunc(n.args, func(arg *node) bool { return arg.excludes(role) })
+	case opOr:
+		return !slices.ContainsFunc(n.args, func(arg *node) bool { return !arg.excludes(role) })
+	}
+	return false
+}
+
 // heirWarnings finds the policies under which the granter of a REPLACEABLE role can pose as a member of another scope.
 func (c *Catalog) heirWarnings() (warnings []string) {
 	for _, role := range c.Roles {
@@ -97,7 +122,7 @@ func (c *Catalog) heirWarnings() (warnings []string) {
 		}
 		for _, t := range c.Tables {
 			for _, p := range t.Policies {
-				if p.definitions[0].letsPose(role.ID) {
+				if p.definitions[0].conditions().letsPose(role.ID) {
 					warnings = append(warnings, fmt.Sprintf("%s is REPLACEABLE, and the policy %s on %s tests author() without a has_role that has a scope, "+
 						"so whoever may grant %[1]s in any scope can write any device's rows there", role.Name, p.Name, t.Name))
 				}
@@ -107,17 +132,18 @@ func (c *Catalog) heirWarnings() (warnings []string) {
 	return warnings
 }
 
-// letsPose reports whether a grant of the role, whatever its scope, can pass the definition's test of author().
-func (d *definition) letsPose(role RoleID) bool {
+// conditions is the definition's USING and WITH CHECK together.
+func (d *definition) conditions() *node {
 	both := &node{op: opAnd}
 	for _, r := range []rule{d.using, d.check} {
 		if r.expr != nil {
 			both.args = append(both.args, r.root)
 		}
 	}
-	return both.letsPose(role)
+	return both
 }
 
+// letsPose reports whether a grant of the role, whatever its scope, can pass the condition's test of author().
 func (n *node) letsPose(role RoleID) bool {
 	if n.op != opAnd && n.op != opOr {
 		return n.testsAuthor()

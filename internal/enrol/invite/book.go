@@ -68,11 +68,16 @@ type Offer struct {
 	Replaces op.Key `json:"replaces,omitzero"`
 	// Beside is a member, whose identity the new device shares.
 	Beside op.Key `json:"beside,omitzero"`
+	// Revocations goes with Replaces or Beside, and lists those of that person's devices which the inviter knew of. It is nil in an earlier build's offer.
+	Revocations []op.ID `json:"revocations,omitzero"`
 	// Request stands for the id of the request that made the ticket, if it had one. The
 	// secret then follows from Salt and the inviter's private key, so a retry can be given it again.
 	Request op.ID  `json:"request,omitzero"`
 	Salt    string `json:"salt,omitempty"`
 }
+
+// Predecessor is the device whose identity the offer hands on, or zero.
+func (o Offer) Predecessor() op.Key { return cmp.Or(o.Replaces, o.Beside) }
 
 // ForRequest makes the offer one whose ticket a retry of a request can find.
 func (o *Offer) ForRequest(id string) { o.Request, o.Salt = sha256.Sum256([]byte(id)), rand.Text() }
@@ -105,6 +110,8 @@ type entry struct {
 	FirstDate int64   `json:"first_date"`
 	Places    []place `json:"places"` // those that have been claimed
 	Void      bool    `json:"void,omitempty"`
+	// Abandoned goes with Void, and means that the revocation which was to go with the ticket has failed.
+	Abandoned bool `json:"abandoned,omitempty"`
 	// Restored means that the entry has come back from a backup, so any of its places may have been used since.
 	Restored bool `json:"restored,omitempty"`
 
@@ -248,10 +255,11 @@ func (b *Book) prune(now time.Time) {
 type Listing struct {
 	ID op.ID
 	Offer
-	Issued    time.Time
-	FirstDate int64 // the date of its first place, in milliseconds
-	Joined    []op.Key
-	Status    string // open, used, expired or void
+	Issued      time.Time
+	FirstDate   int64 // the date of its first place, in milliseconds
+	Joined      []op.Key
+	Status      string // open, used, expired or void
+	IsAbandoned bool   // see Book.Abandon
 }
 
 // HasReplaced reports whether a device has joined with the ticket in a key's place.
@@ -276,7 +284,7 @@ func (b *Book) List(now time.Time, granted ...Granted) ([]Listing, error) {
 	}
 	var all []Listing
 	for id, e := range b.entries {
-		l := Listing{id, e.Offer, time.UnixMilli(e.FirstDate + int64(e.Uses)), e.FirstDate, e.joined(), "open"}
+		l := Listing{id, e.Offer, time.UnixMilli(e.FirstDate + int64(e.Uses)), e.FirstDate, e.joined(), "open", e.Abandoned}
 		for place := range int64(e.Uses) {
 			for _, key := range byDate[e.FirstDate+place] {
 				if !slices.Contains(l.Joined, key) {
@@ -301,7 +309,12 @@ func (b *Book) List(now time.Time, granted ...Granted) ([]Listing, error) {
 }
 
 // Void stops a ticket from letting in any more devices.
-func (b *Book) Void(id op.ID) error {
+func (b *Book) Void(id op.ID) error { return b.void(id, false) }
+
+// Abandon is Void for a replacement's ticket whose revocation has failed.
+func (b *Book) Abandon(id op.ID) error { return b.void(id, true) }
+
+func (b *Book) void(id op.ID, isAbandoned bool) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	b.mu.Lock()
@@ -314,7 +327,7 @@ func (b *Book) Void(id op.ID) error {
 		return ErrWrong
 	}
 	wasVoid := e.Void
-	e.Void = true
+	e.Void, e.Abandoned = true, e.Abandoned || isAbandoned
 	err := b.save()
 	if err != nil { // The next run would honour the ticket, so it must not be listed as void.
 		e.Void = wasVoid
@@ -401,7 +414,7 @@ func (b *Book) AwaitsSuccessor(now time.Time, s Secret) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := b.entries[s.ID()]
-	return e != nil && cmp.Or(e.Replaces, e.Beside) != op.Key{} && len(e.Places) == 0 && e.lapse(now) == nil
+	return e != nil && e.Predecessor() != op.Key{} && len(e.Places) == 0 && e.lapse(now) == nil
 }
 
 // claim binds a place to a key, and returns its number with a copy of the entry. The caller must flush.

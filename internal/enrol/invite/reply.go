@@ -74,7 +74,7 @@ func (t Ticket) ReadReply(now time.Time, text []byte) (Enrolment, error) {
 	case err == ErrWrong:
 		return Enrolment{}, fmt.Errorf("%w: the inviter knows no such ticket; ask for a new one", err)
 	case err == ErrVoid:
-		return Enrolment{}, fmt.Errorf("%w: the inviter has withdrawn it, or has been restored from a backup since, or the device that it replaces needs no successor now; ask for a new one", err)
+		return Enrolment{}, fmt.Errorf("%w: the inviter has withdrawn it, or has been restored from a backup since, or a device of that person's has been revoked or let back in since; ask for a new one", err)
 	case err == ErrUsed:
 		return Enrolment{}, fmt.Errorf("%w: another device has joined with it; ask for a new one, and have the inviter check who that was", err)
 	case err != nil:

@@ -265,11 +265,12 @@ func (s *survey) checkRules() {
 func (s *survey) checkForks() {
 	for _, f := range s.ledger.View().Forks() {
 		const replace = "Have a superior replace it, and join with that ticket from an empty folder"
+		const eachBranch = "Give --keep-through for each honest branch: here they end at %s"
 		switch {
 		case f.Suspended && f.Key == s.self:
-			s.add(Suspended, f.Key, "tidewatch replace %s --keep-through OP", "has forked too often, and its work is cancelled. "+replace)
+			s.add(Suspended, f.Key, "tidewatch replace %s --keep-through OP", "has forked too often, and its work is cancelled. "+replace+". "+eachBranch, s.describeBranches(f))
 		case f.Suspended:
-			s.add(Suspended, f.Key, "tidewatch revoke %s --keep-through OP", "has forked too often. Its work is cancelled, until a revocation names what to keep")
+			s.add(Suspended, f.Key, "tidewatch revoke %s --keep-through OP", "has forked too often. Its work is cancelled, until a revocation names what to keep. "+eachBranch, s.describeBranches(f))
 		case f.Key == s.self:
 			s.add(Forked, f.Key, "tidewatch replace %s --keep-all",
 				"has %d branches: it was restored, or its key was copied. At %d its work is cancelled. "+replace, f.Branches, limit.KeyBranches+1)
@@ -277,6 +278,21 @@ func (s *survey) checkForks() {
 			s.add(Forked, f.Key, "tidewatch log --author %s", "has %d branches: it was restored, or its key was copied", f.Branches)
 		}
 	}
+}
+
+// describeBranches names the last operations of a fork's first few branches.
+func (s *survey) describeBranches(f ledger.Fork) string {
+	log := s.ledger.Roster().Log()
+	chain, isHere := log.AuthorIn(f.Key, f.Partition)
+	if !isHere {
+		return "no operation"
+	}
+	var named []string
+	tips := slices.Sorted(slices.Values(log.Tips(chain)))
+	for _, tip := range tips[:min(len(tips), limit.KeyBranches+1)] {
+		named = append(named, log.ID(tip).Short())
+	}
+	return strings.Join(named, ", ")
 }
 
 // checkOwnWork tells a device of its latest operations if a revocation has cancelled them, since no peer takes those.

@@ -25,7 +25,7 @@ func (r *Replica) checkHandsOn(role schema.RoleID, by actor) error {
 }
 
 // identityFor is what a new grant hands on, or zero: the identity of the device that its key replaces, or the identity
-// that the key has inherited already. It warns if an heir's grant leaves that out.
+// that the key has inherited already. It refuses a grant that would give an heir a second identity, where a policy could tell.
 func (r *Replica) identityFor(g apitype.Grant, right schema.Held, by actor) (as op.Key, warning string, _ error) {
 	self, refusal := r.Signer.Key(), r.checkHandsOn(right.Role, by)
 	if g.Replaces != (op.Key{}) {
@@ -35,28 +35,55 @@ func (r *Replica) identityFor(g apitype.Grant, right schema.Held, by actor) (as 
 		if as = cmp.Or(r.Author.IdentityToRepeat(self, g.Replaces, right), g.Replaces); as == g.Key {
 			as = op.Key{} // The first key of the line has come back.
 		}
-		return as, "", refusal
+		if doubt := r.DoubtIdentity(g.Replaces, []apitype.Grant{g}); doubt != "" {
+			warning = doubt + ". If the device is that person's, grant the role again with that key after --replaces"
+		}
+		return as, warning, refusal
 	}
-	as = r.Author.IdentityToRepeat(self, g.Key, right)
-	switch {
-	case as != op.Key{} && refusal != nil:
-		return op.Key{}, fmt.Sprintf("the device %s has replaced %s, but %s is not REPLACEABLE, so that role cannot write the rows that name the device by author(), old or new", g.Key.Short(), as.Short(), g.Role), nil
-	case as == op.Key{} && r.Author.IsHeir(g.Key):
-		return as, fmt.Sprintf("the device %s has a grant in another key's place, and this grant is for its own key alone. "+
+	if as = r.Author.IdentityToRepeat(self, g.Key, right); as != (op.Key{}) && refusal == nil {
+		return as, "", nil
+	}
+	held := r.Author.HeldIdentity(self, g.Key)
+	isSecond := held != op.Key{} && r.Ledger.Catalog().TestsAuthorOf(right.Role) && !r.Author.HoldsAsItself(g.Key, right)
+	if !isSecond {
+		return op.Key{}, fmt.Sprintf("the device %s has a grant in another key's place, and this grant is for its own key alone. "+
 			"If it rightly replaces that key here too, grant the role again with --replaces", g.Key.Short()), nil
 	}
-	return as, "", nil
+	remedy := fmt.Sprintf("If the device is surely that person's in %q too, add --replaces %s, and otherwise invite its owner with a new key", g.Scope, held.Short())
+	if refusal != nil {
+		remedy = fmt.Sprintf("Have the founders make the grant, or run ALTER ROLE %s REPLACEABLE", g.Role)
+	}
+	return op.Key{}, "", fmt.Errorf("%w: nothing was granted, since the device %s acts as %s, and would hold %s under its own key, so that a policy would take it for two people. %s",
+		schema.ErrForbidden, g.Key.Short(), held.Short(), g.Role, remedy)
 }
 
-// WarnOfRowsLeft says that a lost device's rows stay with its key, if this device cannot hand on its identity with one of some roles.
-func (r *Replica) WarnOfRowsLeft(lost op.Key, roles []string) string {
-	i := slices.IndexFunc(roles, func(role string) bool { return !r.MayHandOn(role) })
+// DoubtIdentity says so if a device may be an heir, and some grants in its place could not repeat its identity.
+func (r *Replica) DoubtIdentity(device op.Key, grants []apitype.Grant) string {
+	claimed := r.Author.ClaimedIdentity(device)
+	for _, g := range grants {
+		role, _ := r.Ledger.Catalog().Role(g.Role)
+		if claimed != (op.Key{}) && r.Author.IdentityToRepeat(r.Signer.Key(), device, schema.Held{Role: role, Scope: g.Scope}) == (op.Key{}) {
+			return fmt.Sprintf("key %s has acted as %s, but by no grant that this device can rely on for %s in %q, so a device in its place does not own that person's rows",
+				device.Short(), claimed.Short(), g.Role, g.Scope)
+		}
+	}
+	return ""
+}
+
+// WarnOfRowsLeft says that a lost device's rows do not pass to its successor, if this device cannot hand on its identity with one of some grants.
+func (r *Replica) WarnOfRowsLeft(lost op.Key, grants []apitype.Grant) string {
 	hasOwners := func(t *schema.Table) bool { return len(t.OwnerColumns()) > 0 }
-	if i < 0 || !slices.ContainsFunc(r.Ledger.Catalog().Tables, hasOwners) {
+	if !slices.ContainsFunc(r.Ledger.Catalog().Tables, hasOwners) {
 		return ""
 	}
-	return fmt.Sprintf("the role %s is not REPLACEABLE, so the rows of %s stay with that key. For the new device to own them, have the founders run "+
-		"ALTER ROLE %[1]s REPLACEABLE before it joins, or afterwards grant it the role with --replaces", roles[i], lost.Short())
+	if i := slices.IndexFunc(grants, func(g apitype.Grant) bool { return !r.MayHandOn(g.Role) }); i >= 0 {
+		return fmt.Sprintf("the role %s is not REPLACEABLE, so the rows of %s stay with that key. For the new device to own them, have the founders run "+
+			"ALTER ROLE %[1]s REPLACEABLE before it joins, or afterwards grant it the role with --replaces", grants[i].Role, lost.Short())
+	}
+	if doubt := r.DoubtIdentity(lost, grants); doubt != "" {
+		return doubt + ". If the new device is that person's, afterwards grant it the role with that key after --replaces"
+	}
+	return ""
 }
 
 // noteIdentity works out what author() gives on this device.

@@ -8,6 +8,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/author"
+	"tidewatch.example/tidewatch/internal/core/authority"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
@@ -78,13 +79,12 @@ func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, only []o
 	}
 	p := plan{bodies: slices.Concat(bodiesOf(planned.Revocations), bodiesOf(planned.Withdrawals)), cut: &planned.Cut, warning: planned.Warning}
 	if p.bystanders = planned.Bystanders; len(p.bystanders) > 0 {
-		loss := fmt.Sprintf("the cut also cancels work by %d other members, such as key %s, who have used a grant from beyond it",
-			len(p.bystanders), p.bystanders[0].Short())
-		p.warning = strings.Trim(p.warning+"; "+loss, "; ")
-		if rev.Tips == nil && !rev.CancelBystanders {
-			p.unconfirmed = fmt.Errorf("%w: nothing was revoked, since %s. To keep that work, choose a cut that keeps the grant. "+
-				"To cancel it, add cancel_bystanders (--yes)", schema.ErrConstraint, loss)
-		}
+		p.warning = strings.Trim(p.warning+"; "+describeLoss(p.bystanders), "; ")
+	}
+	unseen := slices.DeleteFunc(slices.Clone(p.bystanders), func(k op.Key) bool { return slices.Contains(rev.Bystanders, k) })
+	if len(unseen) > 0 && !rev.CancelBystanders {
+		p.unconfirmed = fmt.Errorf("%w: nothing was revoked, since %s. To keep that work, choose a cut that keeps the grant. "+
+			"To cancel it, confirm a new dry run with its bystanders, or add cancel_bystanders (--yes)", schema.ErrConstraint, describeLoss(unseen))
 	}
 	if planned.Remaining > 0 {
 		p.unfinished = fmt.Sprintf("the key has more grants than one proposal can end, and this leaves %d, live or cancelled; "+
@@ -93,6 +93,40 @@ func (r *Replica) planRevocation(now time.Time, rev apitype.Revocation, only []o
 		p.unfinished = "the key has more grants than one proposal can name; those that this leaves out are revoked already, and keep their cuts"
 	}
 	return p, err
+}
+
+func describeLoss(bystanders []op.Key) string {
+	return fmt.Sprintf("the cut also cancels work by %d other members, such as key %s, who have used a grant from beyond it", len(bystanders), bystanders[0].Short())
+}
+
+// watchReadmission returns a check, for once an action is staged, that moving a key's cut has given the key no live grant.
+func (r *Replica) watchReadmission(rev *apitype.Revocation) func() error {
+	if rev == nil || !rev.Move {
+		return func() error { return nil }
+	}
+	desk := r.Ledger.Desk()
+	wasLive := map[authority.GrantID]bool{}
+	for _, g := range desk.LiveGrants(rev.Key) {
+		wasLive[g.ID] = true
+	}
+	return func() error {
+		desk.Settle()
+		for _, g := range desk.LiveGrants(rev.Key) {
+			if !wasLive[g.ID] {
+				return fmt.Errorf("%w: nothing was changed, since that cut would make key %s %s in %q again. Move the cut of all its grants, with no role or scope, on a device that is above them all",
+					schema.ErrConstraint, rev.Key.Short(), desk.Catalog().RoleName(g.Role), g.Scope)
+			}
+		}
+		return desk.Err()
+	}
+}
+
+// NamesEveryGrant reports whether a revocation's role and scope, if it has any, leave out none of its key's live grants.
+func (r *Replica) NamesEveryGrant(rev *apitype.Revocation) bool {
+	role, _ := r.Ledger.Catalog().Role(rev.Role)
+	return !slices.ContainsFunc(r.Ledger.Roster().LiveGrants(rev.Key), func(g authority.Grant) bool {
+		return rev.Role != "" && g.Role != role || rev.Scope != "" && g.Scope != rev.Scope
+	})
 }
 
 func bodiesOf[B op.Body](bodies []B) []op.Body {

@@ -1252,3 +1252,20 @@ A † marks a fix that has had no independent check yet.
 - [phone-live-query-stays-synced](phone-live-query-stays-synced.md): a phone's live query kept `"synced": true` while the replica was catching up
 - [search-stores-branches-without-quota](search-stores-branches-without-quota.md): a search on a member's word stored cancelled branches with no quota
 - [values-are-verified-in-the-cache](values-are-verified-in-the-cache.md): `verify`, and a keeper that confirmed a value, read the system's cache and not the disk
+- [contacts-say-never-of-old-build](contacts-say-never-of-old-build.md): a member on an older build was listed as never in touch
+- [early-gather-hides-contact](early-gather-hides-contact.md): a hub that asked for contacts while catching up never heard of new members
+- [full-hub-forgets-past-peers](full-hub-forgets-past-peers.md): a hub whose disk had been full never saved a phone's list of peers
+- [moved-member-cannot-be-topped-up](moved-member-cannot-be-topped-up.md): only the mover could top up or replace a member who had been moved
+- [moved-persons-device-splits-off](moved-persons-device-splits-off.md): the replacement of a moved person's second device became another person
+- [narrow-recut-lets-thief-back-in](narrow-recut-lets-thief-back-in.md): a recut of one scope or role let a revoked key back in
+- [partial-revoke-skips-hand-over](partial-revoke-skips-hand-over.md): a revocation of one scope ended a device's last grant, and asked for none of its photos
+- [person-returns-by-replacement-ticket](person-returns-by-replacement-ticket.md): a person who had been shut out came back with a replacement's ticket
+- [power-cut-empties-restored-key](power-cut-empties-restored-key.md): a restored replica answered writes while its key was not yet on the disk
+- [power-cut-empties-restored-values](power-cut-empties-restored-values.md): a copied folder confirmed photos that were not yet on its disk
+- [promoted-heir-approves-itself](promoted-heir-approves-itself.md): a promoted heir had two identities, and passed a test of `who <> author()` for its own row
+- [repair-discards-journals-good-copy](repair-discards-journals-good-copy.md): a repair threw away the journal's copies of a damaged write
+- [stale-preview-cancels-bystander](stale-preview-cancels-bystander.md): confirming a preview cancelled other members' work that had arrived since
+- [suspended-advice-drops-branches](suspended-advice-drops-branches.md): the advice for a suspended key kept one honest branch, with no word of the others
+- [ticket-outlasts-revoked-person](ticket-outlasts-revoked-person.md): a person whose only device had been replaced could not be shut out
+- [void-second-device-ticket-revives](void-second-device-ticket-revives.md): a ticket that had been listed as void worked again after `unrevoke`
+- [woken-hub-says-just-in-touch](woken-hub-says-just-in-touch.md): a hub that had slept dated every open link's contact by its waking

@@ -119,13 +119,14 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
     );
   }
   async function revoke() {
-    const revocation = { key: person.key, tips: effect!.cut!.tips, partial: effect!.partial, move };
+    const revocation = { key: person.key, tips: effect!.cut!.tips, bystanders: effect!.cut!.bystanders, partial: effect!.partial, move };
     // Work may have arrived since the preview. What was shown is signed, so work that is to be kept must be shown first.
     // A thief's is only counted, or a thief who kept writing could never be revoked.
     const { key, tips, partial } = revocation;
     const now = await db.dryRun({ revoke: { key, ...keepsWork(cut!) ? cut! : { tips }, partial, move } });
     setEffect({ ...now, partial });
     if (keepsWork(cut!) && String(now.cut!.tips) !== String(tips)) return setOutdated(true);
+    if (now.cut!.bystanders?.some((other) => !revocation.bystanders?.includes(other))) return setOutdated(true);
     let whyNoTicket: string | undefined;
     try {
       if (reason !== "leaving" && !move) {
@@ -159,7 +160,7 @@ export function Revoke({ person, move, sinceMs }: { person: Person; move?: true;
       {problem}
       {forbidden && <p className="banner bad" role="alert">This phone cannot do that: {forbidden}.</p>}
       {effect?.warning && <p className="banner warn">Note: {explainWarning(effect.warning)}.</p>}
-      {isOutdated && <p className="banner warn">More of their work has just arrived, and will be kept too. Confirm again.</p>}
+      {isOutdated && <p className="banner warn">More work has just arrived, so this has changed. Look again, and confirm.</p>}
       {effect && !move && !effect.cancelled && <LastSync cut={effect.cut!} />}
       {move && <p className="banner warn">Their phone may hold more work, which a revoked phone cannot send. To keep that, have them save it to a file, and add the file above.</p>}
       {effect && <Dependents effect={effect} />}

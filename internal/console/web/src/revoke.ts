@@ -34,7 +34,7 @@ export function revoke(key: string, { move, sinceMs }: { move?: boolean; sinceMs
   }
   const disputes = h("fieldset", { hidden: true });
   let disputed: { since?: Cut["since"]; cut?: Cut } = {}; // the time that the choices in disputes are for, and the cut that has been picked among them
-  let shown: { tips?: string[] } = {}; // the cut of the latest dry run
+  let shown: { tips?: string[]; bystanders?: string[] } = {}; // the cut of the latest dry run
   const cuts = h("fieldset", { hidden: true }, h("legend", "Which of its work stays?"),
     h("label", until, h("span.line", "What had arrived here by", since)),
     h("label", none, "Nothing"));
@@ -83,6 +83,7 @@ export function revoke(key: string, { move, sinceMs }: { move?: boolean; sinceMs
     if (mine !== shown) return;
     if (proposed.disputed.length > 0) return void askAbout(proposed, cut.since);
     shown.tips = proposed.tips;
+    shown.bystanders = proposed.bystanders;
     return effect;
   }
 
@@ -91,7 +92,11 @@ export function revoke(key: string, { move, sinceMs }: { move?: boolean; sinceMs
       leaving.dispatchEvent(new Event("input", { bubbles: true }));
       throw new Error("More of the device's work has just arrived, so nothing was changed. Look again, and confirm.");
     }
-    const revocation = revocationBy({ tips: shown.tips! });
+    const revocation = { ...revocationBy({ tips: shown.tips! }), bystanders: shown.bystanders };
+    if (String((await dryRun({ tips: shown.tips! })).cut!.bystanders) !== String(shown.bystanders)) {
+      leaving.dispatchEvent(new Event("input", { bubbles: true }));
+      throw new Error("The cut has just come to cancel other members' work, so nothing was changed. Look again, and confirm.");
+    }
     return replace.checked ? db.replace({ ...revocation, qr: true }, options) : db.revoke(revocation, options);
   }
 

@@ -127,12 +127,17 @@ func TestAnIdentityFromAnotherScopeReachesNoRowHere(t *testing.T) {
 	accomplice := o.enrol(thief, o.asLost("south"))
 	WantCode(t, tidewatch.ErrForbidden, o.addToLost(accomplice))
 	Carry(t, thief, o.clerk)
-	granted := o.grant(o.clerk, accomplice, tidewatch.Grant{Role: "member", Scope: "north"})
-	if !strings.Contains(granted.Warning, "--replaces") {
+	WantCode(t, tidewatch.ErrForbidden, second(o.clerk.Grant(t.Context(), tidewatch.Grant{Key: accomplice.Key(), Role: "member", Scope: "north"})))
+
+	// A member of the north can have both grants, and neither lends the other anything.
+	northerner := o.enrol(o.clerk, tidewatch.Grant{Role: "member", Scope: "north"})
+	must(0, northerner.Accept(t.Context(), *o.grant(thief, northerner, o.asLost("south")).Op))
+	WantCode(t, tidewatch.ErrForbidden, o.addToLost(northerner))
+	Carry(t, thief, o.clerk)
+	if granted := o.grant(o.clerk, northerner, tidewatch.Grant{Role: "member", Scope: "north"}); !strings.Contains(granted.Warning, "--replaces") {
 		t.Errorf("the warning is %q", granted.Warning)
 	}
-	must(0, accomplice.Accept(t.Context(), *granted.Op))
-	WantCode(t, tidewatch.ErrForbidden, o.addToLost(accomplice))
+	WantCode(t, tidewatch.ErrForbidden, o.addToLost(northerner))
 }
 
 func TestAnHeirThatIsGivenAnotherKindOfRoleKeepsItsRows(t *testing.T) {
@@ -140,11 +145,10 @@ func TestAnHeirThatIsGivenAnotherKindOfRoleKeepsItsRows(t *testing.T) {
 	chief := o.enrol(o.Hub, tidewatch.Grant{Role: "chief", Scope: "*"})
 	heir, _ := o.replace()
 	Carry(t, o.clerk, chief)
-	promoted := o.grant(chief, heir, tidewatch.Grant{Role: "clerk", Scope: "north"})
-	if !strings.Contains(promoted.Warning, "clerk is not REPLACEABLE") {
-		t.Errorf("the warning is %q", promoted.Warning)
-	}
-	must(0, heir.Accept(t.Context(), *promoted.Op))
+	promotion := tidewatch.Grant{Key: heir.Key(), Role: "clerk", Scope: "north"}
+	WantCode(t, tidewatch.ErrForbidden, second(chief.Grant(t.Context(), promotion)))
+	Carry(t, o.clerk, o.Hub)
+	o.grant(o.Hub, heir, promotion)
 	must(0, o.addToLost(heir))
 	Play(t, heir, ownHours+` => [[5]]`)
 }
