@@ -169,6 +169,10 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		_ = server.listen(f.api) // whoever has the folder may have the port too, so this is tried again
 	}
 
+	marks := spentMarksOf(g.dir)
+	if marks.dropStale(&f.options) {
+		logger.Warn("--accept-old-disk and --give-up-lost-work count only once, and are ignored now; take them out, and give either anew to status if you mean it")
+	}
 	db, err := g.open(ctx, f.options)
 	if f.dbIsPrefix() && errors.Is(err, tidewatch.ErrNotFound) {
 		return errors.New("--db: the folder holds no database, and to fetch one takes its whole id, as status shows it on a member")
@@ -176,6 +180,7 @@ func serve(ctx context.Context, g *globals, f *serveFlags) error {
 		return err
 	}
 	defer db.Close()
+	go marks.spend(ctx, db, f.options)
 	if err := f.checkPrefix(db); err != nil {
 		return err
 	}

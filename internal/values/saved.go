@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +36,8 @@ type saved struct {
 	CountedUpTo uint32 `json:",omitzero"`
 	// JudgedUpTo is the log up to which Countdown has taken in the changes of verdict. It is nil in a file of the builds that ignored those.
 	JudgedUpTo *Prefix `json:",omitempty"`
+	// RenewedAtMs is when each keeper of the device's own values last vouched for one. A keeper that it lacks counts as just heard.
+	RenewedAtMs map[op.Key]int64 `json:",omitempty"`
 }
 
 // sources says where a folder's settings come from. A zero stands for no word on that setting.
@@ -178,6 +181,7 @@ func (k *Keeper) load() error {
 	}
 	k.Settings, k.ranBefore, k.countdown = s.Settings, s.Running, s.Countdown
 	k.sources, k.countedUpTo, k.judgedUpTo = *s.Sources, s.CountedUpTo, *cmp.Or(s.JudgedUpTo, &Prefix{Length: s.CountedUpTo})
+	maps.Copy(k.renewedAtMs, s.RenewedAtMs)
 	if k.EraseAfter == forever {
 		k.logger.Error("the settings for values were damaged, and nothing is erased until they are given again; see --erase-after")
 	}
@@ -191,7 +195,7 @@ func (k *Keeper) load() error {
 
 // state is valid while the caller holds k.mu.
 func (k *Keeper) state() saved {
-	return saved{k.Settings, k.now().Running, k.countdown, true, &k.sources, k.countedUpTo, &k.judgedUpTo}
+	return saved{k.Settings, k.now().Running, k.countdown, true, &k.sources, k.countedUpTo, &k.judgedUpTo, k.renewedAtMs}
 }
 
 // save leaves the save due if it fails.

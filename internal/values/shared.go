@@ -3,6 +3,7 @@ package values
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // This file keeps track of which of the device's own values a peer keeps. Nothing here lets a copy go.
 //
 // A value is shared from when a peer says that it keeps the value, until that keeper says otherwise, is wiped, is revoked or loses the value's role,
-// or until any peer hands the value back.
+// until any peer hands the value back, or until the keeper has not renewed its word for wordLife.
 // While a linked peer awaits a value that no linked peer keeps, the value counts as unshared too, since its keeper may be gone for good.
 
 // isSaid reports whether a linked member has given a word. The caller holds k.mu.
@@ -46,6 +47,9 @@ func (s *session) hear(h value.Handle, w word) {
 		w = declines
 	}
 	delete(s.words, h)
+	if isOwn && w == keeps && (e.Keeper == peer.Key || e.Keeper == op.Key{}) {
+		k.renewedAtMs[peer.Key] = time.Now().UnixMilli()
+	}
 	if isOwn && w != keeps && e.Keeper == peer.Key {
 		k.setKeeper(h, op.Key{})
 	} else if isOwn && w == keeps && e.Keeper == (op.Key{}) {
@@ -150,7 +154,7 @@ func (k *Keeper) checkKeepers() {
 	k.keepersCheckedAt.Store(generation)
 }
 
-// ForgetKeeper takes back the words of a keeper that has said that it is being wiped.
+// ForgetKeeper takes back the words of a keeper, such as one that has said that it is being wiped.
 func (k *Keeper) ForgetKeeper(keeper op.Key) {
 	kept := k.listByKeeper()[keeper]
 	k.mu.Lock()
@@ -159,6 +163,27 @@ func (k *Keeper) ForgetKeeper(keeper op.Key) {
 	}
 	k.mu.Unlock()
 	k.syncLabels(kept)
+}
+
+// wordLife is how long a keeper's word stands by the calendar, if no audit renews it. A keeper that has lost its disk says nothing, as does one that is away.
+const wordLife = 7 * auditGap
+
+// lapseWords takes back the words of the keepers that have long been silent. A wrong clock only has the peers asked again.
+func (k *Keeper) lapseWords() {
+	byKeeper, now := k.listByKeeper(), time.Now()
+	var lapsed []op.Key
+	k.mu.Lock()
+	maps.DeleteFunc(k.renewedAtMs, func(keeper op.Key, _ int64) bool { return byKeeper[keeper] == nil })
+	for keeper := range byKeeper {
+		k.renewedAtMs[keeper] = min(cmp.Or(k.renewedAtMs[keeper], now.UnixMilli()), now.UnixMilli())
+		if now.Sub(time.UnixMilli(k.renewedAtMs[keeper])) > wordLife {
+			lapsed = append(lapsed, keeper)
+		}
+	}
+	k.mu.Unlock()
+	for _, keeper := range lapsed {
+		k.ForgetKeeper(keeper)
+	}
 }
 
 func (k *Keeper) listByKeeper() map[op.Key][]value.Handle {

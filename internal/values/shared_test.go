@@ -9,6 +9,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/value"
 	"tidewatch.example/tidewatch/internal/testing/disktest"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // restart ends a device's links, and starts it on a disk.
@@ -283,4 +284,35 @@ func TestAWordThatAnOfferHasOvertakenDoesNotCount(t *testing.T) {
 			author.expectUnshared(1)
 		})
 	}
+}
+
+// loseKeeper has a shared photo's keeper go for good, and starts the author again after some time.
+func (n *network) loseKeeper(after time.Duration) (author *device) {
+	author, hub, _ := n.share()
+	time.Sleep(2 * sweepGap)
+	hub.stop()
+	author.stop()
+	time.Sleep(after)
+	author = n.start(author.self, author.disk.Kill())
+	time.Sleep(2 * time.Second)
+	return author
+}
+
+func TestAKeepersWordLapsesUnlessItIsRenewed(t *testing.T) {
+	for after, want := range map[time.Duration]int{wordLife - time.Hour: 0, wordLife + time.Hour: 1} {
+		inNetwork(t, func(t *testing.T, n *network) {
+			if s := n.loseKeeper(after).Status(t.Context()); s.Unshared != want {
+				t.Errorf("after %v the author has %+v", after, s)
+			}
+		})
+	}
+}
+
+func TestBugAValueIsUnsharedOnceItsKeeperHasLostItsDisk(t *testing.T) {
+	knownbug.Expect(t, "gone-keeper-counts")
+	inNetwork(t, func(t *testing.T, n *network) {
+		if s := n.loseKeeper(time.Hour).Status(t.Context()); s.Unshared != 1 {
+			t.Errorf("the author has the only copy, and %+v", s)
+		}
+	})
 }

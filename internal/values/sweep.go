@@ -79,6 +79,7 @@ func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
 	k.sweeping.Lock()
 	defer k.sweeping.Unlock()
 	k.tidyFiles()
+	k.lapseWords()
 	consulted := k.consult(ctx)
 	s, err := k.look(ctx)
 	if err != nil {
