@@ -9,7 +9,7 @@ const (
 	Pending   CallState = "pending"   // it is saved, and has no witnessed decision here yet
 	Confirmed CallState = "confirmed" // the procedure has run
 	Refused   CallState = "refused"   // the procedure has failed, and has changed nothing
-	Undone    CallState = "undone"    // a revocation had cancelled the call, so the procedure's UNDO has run
+	Undone    CallState = "undone"    // only in the view answers: the call's UNDO has run, and the call is about to be decided again
 )
 
 // An Answer is what has become of a call.

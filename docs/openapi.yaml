@@ -212,7 +212,7 @@ paths:
       summary: Have a group's decider run a procedure, and wait for the witnessed answer.
       description: |
         Saves [a call](decisions.md), offline too, and waits for its answer. If the wait runs out, the state is `pending`, and the call stays saved.
-        To ask again, repeat the request with the answer's `id`, or watch the view `answers`. A call with an `id` runs once, however often it is sent. The same `id` with other arguments is `bad_request`.
+        To ask again, repeat the request with the answer's `id`, or watch the view `answers`. A call with an `id` runs once, however often it is sent. Give an `id` from the start, since a request that breaks off may have been saved. The same `id` with other arguments is `bad_request`.
 
         Each argument is converted as a column of its parameter's type would convert it. One that is missing, unknown or of no use is `bad_request`, and nothing is saved.
         An unknown procedure is `not_found`. A caller without the procedure's role, or whose call has been cancelled, gets `forbidden`.

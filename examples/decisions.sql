@@ -60,10 +60,11 @@ CREATE PROCEDURE take_share (item TEXT, n INTEGER, device TEXT) FOR volunteer BE
   INSERT INTO shares VALUES (:org, :caller, :call, :item, :n, :device, 0);
 END;
 
--- The holder marks the whole share as used, and calls this in the same transaction.
-CREATE PROCEDURE give_back (share TEXT, n INTEGER) FOR volunteer BEGIN
+-- The share's device marks it all as used, and calls this in the same transaction. No other device knows how much is left.
+CREATE PROCEDURE give_back (share TEXT, n INTEGER, device TEXT) FOR volunteer BEGIN
   SELECT RAISE(ABORT, 'no such share') WHERE NOT EXISTS
     (SELECT 1 FROM shares WHERE org = :org AND holder = :caller AND id = :share AND :n BETWEEN 0 AND size);
+  SELECT RAISE(ABORT, 'not this device''s') FROM shares WHERE org = :org AND holder = :caller AND id = :share AND device <> :device;
   UPDATE stock SET free = free + :n WHERE org = :org
     AND item = (SELECT item FROM shares WHERE org = :org AND holder = :caller AND id = :share);
   DELETE FROM shares WHERE org = :org AND holder = :caller AND id = :share;

@@ -37,6 +37,9 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [people.md](people.md): a second device is an heir, and whose word makes a device a person's
 - [heirs.md](heirs.md): a replacement inherits the lost key's identity, and who may hand that on
 - [decisions.md](decisions.md): giving a bed or a task once, by a decider and a witness, with no change of the rules
+- [one-judge-and-one-gate.md](one-judge-and-one-gate.md): keeping every other feature away from decided rows
+- [answers-stand.md](answers-stand.md): why nothing cancels a witnessed decision unless it is forced
+- [a-call-is-its-insert.md](a-call-is-its-insert.md): deriving the decider's queue from the log
 - [handover.md](handover.md): the earlier rule, by which a replaced device's rows were copied to its successor
 - [membership-in-the-root.md](membership-in-the-root.md): membership in the root
 - [members-in-memory.md](members-in-memory.md): other groups' members in a phone's memory

@@ -2,6 +2,7 @@ package field_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -63,4 +64,40 @@ func TestATaskIsNotYoursUntilItsDecisionIsWitnessed(t *testing.T) {
 	phone.Until("the decision is witnessed", has(w.hq, "witnessed"))
 	phone.receive(w.hq)
 	phone.See("Riverside Gym Yours")
+}
+
+func TestRevokingAThiefWhoHasTakenTasksAgainLeavesTheOwnersAssignments(t *testing.T) {
+	schema := examples.FloodGroups + strings.Replace(examples.Taking, ") DECIDED BY", ") PARTITION BY (org) DECIDED BY", 1)
+	b, w := browser.New(t), foundHamletWith(t, schema)
+	desk, _ := w.enrol(w.hq, "volunteer", "north", "Desk")
+	sam, dir := w.enrol(w.hq, "volunteer", "north", "Sam Okafor")
+	w.exec(w.hq, `INSERT INTO tasks (org, id, title, shelter_org, shelter) VALUES ('north', 'roof', 'Mend the roof', 'north', 'gym'), ('north', 'yard', 'Clear the yard', 'north', 'gym')`)
+	w.exec(w.hq, `INSERT INTO assignments (org, task, volunteer, status) SELECT org, id, '`+sam.Key().String()+`', iif(id = 'roof', 'accepted', 'done') FROM tasks WHERE id IN ('roof', 'yard')`)
+	must(w.hq.Appoint(t.Context(), tidewatch.Appointment{Group: "north", Decider: desk.Key(), Witness: desk.Key()}))
+	w.carry(w.hq, sam)
+	w.carry(w.hq, desk)
+	phone := w.hold(b, sam, dir)
+	shows := func(want, sql string) func() bool {
+		return func() bool { return fmt.Sprint(must(desk.Query(t.Context(), sql)).Rows) == want }
+	}
+	send := func() {
+		must(desk.Import(t.Context(), bytes.NewReader(must(phone.replica.CallBytes("POST", "/v1/export", nil))), 0, nil))
+	}
+
+	// The phone is stolen.
+	phone.pressEach("Tasks", "Not finished: Clear the yard", "Not there yet: Clear the yard", "I can't: Clear the yard", "I can't: Mend the roof", "Take: Mend the roof")
+	phone.See("Mend the roof Riverside Gym Waiting")
+	phone.Press("Take: Clear the yard")
+	phone.See("Clear the yard Riverside Gym Waiting")
+	send()
+	phone.Until("the desk has answered", shows("[[2]]", `SELECT count(*) FROM answers WHERE state = 'confirmed'`))
+	phone.receive(desk)
+	phone.See("Mend the roof Riverside Gym Yours", "Clear the yard Riverside Gym Yours")
+	send()
+
+	w.carry(desk, w.hq)
+	must(w.hq.Revoke(t.Context(), tidewatch.Revocation{Key: sam.Key(), KeepNone: true}))
+	w.carry(w.hq, desk)
+	phone.Until("both calls are undone", shows("[[2]]", `SELECT count(*) FROM decisions WHERE outcome = 'undone'`))
+	phone.Until("the assignments are as they were", shows(`[["accepted"] ["done"]]`, `SELECT status FROM assignments WHERE task IN ('roof', 'yard') ORDER BY task`))
 }

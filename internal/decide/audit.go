@@ -175,7 +175,7 @@ func (a auditPass) addLive(g *group, by reading, rows []row) {
 			late = append(late, slices.DeleteFunc(r.lateParts, func(p decided.Part) bool { return slices.Contains(late, p) })...)
 		case r.inserts(decided.Calls):
 			g.docket.addInsert(r.call(), r.content(), by.pos)
-		case r.table.Name == decided.Decisions:
+		case r.own == decided.Decisions:
 			made = append(made, r)
 		case r.inserts(decided.Witnessed):
 			g.addWitness(r.text("batch"), r.int("turn"))
@@ -184,7 +184,7 @@ func (a auditPass) addLive(g *group, by reading, rows []row) {
 			a.mayHaveRevoked = true
 		case r.inserts(decided.Handovers):
 			g.addRequest(request{by.signed, r.int("term"), r.text("tag")})
-		case r.Verb == op.Delete && r.table.Name == decided.Handovers:
+		case r.Verb == op.Delete && r.own == decided.Handovers:
 			g.dropRequests(func(open request) bool { return open.tag == r.text("tag") })
 		case r.inserts(decided.Stops):
 			g.addStop(r.text("tag"), by.signer)

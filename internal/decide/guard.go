@@ -217,7 +217,7 @@ func (c changedRows) add(group string, r row) {
 	case r.inserts(decided.Decisions), r.inserts(decided.Witnessed):
 		name := batchName{group, r.text("batch")}
 		state := c.batches[name]
-		if r.table.Name == decided.Decisions {
+		if r.own == decided.Decisions {
 			state.turns = append(state.turns, r.int("turn"))
 		} else {
 			state.witnessed = max(state.witnessed, r.int("turn"))

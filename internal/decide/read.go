@@ -130,7 +130,7 @@ func (r reader) read(p replica.Pos, record oplog.Record) (found reading, _ error
 func mayBearOn(catalog *schema.Catalog, own, present *decided.Layout, changes []op.RawChange) bool {
 	for i := range changes {
 		table := catalog.TableByNumber(changes[i].Table)
-		if present.Table(table) != nil || own != nil && (own.Table(table) != nil || decided.IsOwnTable(table.Name)) {
+		if present.Table(table) != nil || table.ID == present.CallsID || own != nil && (own.Table(table) != nil || decided.IsOwnTable(table.Name)) {
 			return true
 		}
 	}
@@ -141,6 +141,8 @@ func mayBearOn(catalog *schema.Catalog, own, present *decided.Layout, changes []
 type row struct {
 	*op.Change
 	table *schema.Table
+	// own says which of decided.OwnTables the table is, or is empty.
+	own string
 	// isDecided says that the change needed a procedure under its own catalog.
 	isDecided bool
 	// lateParts is set if the change needed none, and would now.
@@ -179,9 +181,7 @@ func (r row) key(column string) op.Key {
 	return k
 }
 
-func (r row) inserts(table string) bool {
-	return r.Verb == op.Insert && r.table.Name == table && r.lateParts == nil
-}
+func (r row) inserts(table string) bool { return r.Verb == op.Insert && r.own == table }
 
 // rowsByGroup is nil for the changes of an operation that has nothing to do with procedures. Own is the layout of the catalog, and may be nil.
 func rowsByGroup(catalog *schema.Catalog, own, present *decided.Layout, changes op.Rows) (groups map[string][]row) {
@@ -193,8 +193,10 @@ func rowsByGroup(catalog *schema.Catalog, own, present *decided.Layout, changes 
 			continue
 		case own != nil && own.Table(r.table) != nil && !own.Table(r.table).IsOpen(r.table, r.Change):
 			name, r.isDecided = own.Table(r.table).GroupOf(r.Key), true
+		case r.table.ID == present.CallsID:
+			name, r.own = r.Key[0].Text(), decided.Calls
 		case own != nil && decided.IsOwnTable(r.table.Name):
-			name = r.Key[0].Text()
+			name, r.own = r.Key[0].Text(), r.table.Name
 		case len(parts) > 0:
 			name, r.lateParts = present.Table(r.table).GroupOf(r.Key), parts
 		default:

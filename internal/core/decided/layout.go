@@ -51,7 +51,9 @@ const (
 type Layout struct {
 	Form
 	// ID is that of the table of decisions. Catalogs with the same ID share one log of decisions.
-	ID         schema.TableID
+	ID schema.TableID
+	// CallsID is that of the table of calls. A call counts even if its own catalog had no layout.
+	CallsID    schema.TableID
 	Procedures []Procedure
 
 	tables map[schema.TableID]*Table
@@ -111,7 +113,7 @@ func LayoutOf(c *schema.Catalog) *Layout {
 	if len(roles) == 0 {
 		return nil
 	}
-	l := &Layout{ID: decisions.ID, Form: Form{Role: roles[0], Column: decisions.Columns[0].Name}, tables: map[schema.TableID]*Table{}}
+	l := &Layout{ID: decisions.ID, CallsID: c.Table(Calls).ID, Form: Form{Role: roles[0], Column: decisions.Columns[0].Name}, tables: map[schema.TableID]*Table{}}
 	l.IsWhole = l.Column == WholeColumn && !c.Partitioned()
 	for _, t := range c.Tables {
 		if t != decisions && decidingPolicy(t) != nil {

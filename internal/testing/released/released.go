@@ -54,3 +54,17 @@ type Call struct {
 	Body   json.RawMessage `json:"body,omitempty"`
 	Answer json.RawMessage `json:"answer"`
 }
+
+// BedsSchema ends with an ordinary table. BookingSchema follows it, and makes that table decided. The fixtures of procedures have both.
+const (
+	BedsSchema = `CREATE ROLE decider GRANTED BY founder; CREATE ROLE volunteer GRANTED BY founder;
+CREATE TABLE notes (id TEXT PRIMARY KEY);
+CREATE TABLE beds (org TEXT, bed INTEGER, guest TEXT, PRIMARY KEY (org, bed)) PARTITION BY (org)`
+	BookingSchema = ` DECIDED BY decider;
+CREATE PROCEDURE book (bed INTEGER) FOR volunteer BEGIN
+  SELECT RAISE(ABORT, 'taken') FROM beds WHERE org = :org AND bed = :bed AND guest NOT NULL;
+  UPDATE beds SET guest = :caller WHERE org = :org AND bed = :bed;
+UNDO
+  UPDATE beds SET guest = NULL WHERE org = :org AND bed = :bed AND guest = :caller;
+END;`
+)

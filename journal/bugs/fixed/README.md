@@ -1269,3 +1269,38 @@ A † marks a fix that has had no independent check yet.
 - [ticket-outlasts-revoked-person](ticket-outlasts-revoked-person.md): a person whose only device had been replaced could not be shut out
 - [void-second-device-ticket-revives](void-second-device-ticket-revives.md): a ticket that had been listed as void worked again after `unrevoke`
 - [woken-hub-says-just-in-touch](woken-hub-says-just-in-touch.md): a hub that had slept dated every open link's contact by its waking
+- [altered-decided-table-unguarded](altered-decided-table-unguarded.md): `ALTER TABLE` and the printed schema skipped the rules for decided tables
+- [appoint-cancels-witnessed-answers](appoint-cancels-witnessed-answers.md): after the appointer was revoked, a plain `appoint` cancelled every decision of its term
+- [call-without-id-runs-twice](call-without-id-runs-twice.md): an interrupted `tidewatch call` gave no id, so a repeat ran twice
+- [callers-share-deciders-quota](callers-share-deciders-quota.md): all photos that went through procedures counted against the decider's quota
+- [decider-witnesses-itself-by-sql](decider-witnesses-itself-by-sql.md): `INSERT INTO witnessed` on the decider confirmed a call with no witness
+- [failed-batch-stops-group](failed-batch-stops-group.md): two slow calls that failed together stopped the group for good
+- [foreign-key-crosses-deciders](foreign-key-crosses-deciders.md): a foreign key to another group's decided row got a task confirmed twice
+- [hand-over-readmits-thief](hand-over-readmits-thief.md): `appoint` let a revoked key back in
+- [hidden-decided-row-given-twice](hidden-decided-row-given-twice.md): a merge hid a decided row, and the bed was given again
+- [inherited-identity-runs-call-twice](inherited-identity-runs-call-twice.md): a repeated call ran twice if the device had inherited an identity in between
+- [live-call-said-cancelled](live-call-said-cancelled.md): a caller who was moved while it waited was told that its call was cancelled
+- [merged-procedure-runs-twice](merged-procedure-runs-twice.md): after two founders had changed one procedure while apart, each call ran twice
+- [migrate-rename-stops-writes-and-calls](migrate-rename-stops-writes-and-calls.md): `migrate` took a `RENAME` that broke a trigger or a procedure
+- [old-schema-write-frees-decided-row](old-schema-write-frees-decided-row.md): a write from before a table was decided wiped a confirmed booking
+- [overwritten-call-escapes-undo](overwritten-call-escapes-undo.md): a thief who overwrote a pending call kept what it took
+- [pending-call-loses-its-value](pending-call-loses-its-value.md): a photo that was an argument of a pending call was neither carried nor kept
+- [procedures-hide-pasted-characters](procedures-hide-pasted-characters.md): in a schema with procedures, a no-break space was refused with a false cause
+- [renamed-table-ends-procedures](renamed-table-ends-procedures.md): renaming `stops` ended all procedures in silence
+- [repeated-call-denied-after-migration](repeated-call-denied-after-migration.md): a confirmed call that was repeated after a migration got `not_found` or `bad_request`
+- [replay-blames-honest-decider](replay-blames-honest-decider.md): `verify --decisions` named an honest decider's right turns
+- [replay-passes-forged-undo](replay-passes-forged-undo.md): `verify --decisions` passed a stolen decider's forged `UNDO`
+- [replay-passes-skipped-past](replay-passes-skipped-past.md): a stolen decider gave a task twice by leaving a turn out of its past
+- [restored-appointer-gives-task-twice](restored-appointer-gives-task-twice.md): an appointer that was rolled back handed a term over twice
+- [returning-decider-skips-calls](returning-decider-skips-calls.md): a decider that lost its role and got it back skipped the calls from meanwhile
+- [scripted-revoke-cancels-answers](scripted-revoke-cancels-answers.md): a plain `revoke` or `move` of a decider gave a confirmed task to someone else
+- [second-reader-becomes-column](second-reader-becomes-column.md): `ERASABLE TEXT FOR doctor, counsellor` made a column of the second role
+- [second-repair-cancels-witnessed-branch](second-repair-cancels-witnessed-branch.md): the second repair of a decider that had forked cancelled witnessed decisions
+- [settle-skips-decided-guard](settle-skips-decided-guard.md): `settle apply` wrote a decided row past its guard
+- [settled-decision-halts-group](settled-decision-halts-group.md): a founder who applied a conflict in `decisions` halted the group for good
+- [share-given-back-by-other-device](share-given-back-by-other-device.md): the recipe for a share let a person's other device give it back
+- [thiefs-revocation-frees-beds](thiefs-revocation-frees-beds.md): a thief's revocation freed honest members' bookings for good
+- [threshold-cannot-appoint](threshold-cannot-appoint.md): with two founders' signatures needed, nobody could appoint a decider
+- [undo-deletes-owners-task](undo-deletes-owners-task.md): revoking a thief deleted the assignments of the phone's owner
+- [undo-runs-with-null-argument](undo-runs-with-null-argument.md): after a procedure gained a parameter, an `UNDO` gave nothing back and was recorded as undone
+- [withdrawn-fence-cannot-be-mended](withdrawn-fence-cannot-be-mended.md): `appoint` could not mend a group after a fence was withdrawn

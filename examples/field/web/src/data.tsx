@@ -216,9 +216,9 @@ interface WorldProps extends Pick<World, "status" | "isStopped"> {
 }
 
 export function WorldProvider(props: WorldProps) {
-  const { rows, loading } = useLive<{ name: string }>("SELECT name FROM sqlite_master WHERE name IN ('reports', 'takers')");
+  const { rows, loading } = useLive<{ name: string }>("SELECT name FROM sqlite_master WHERE name IN ('reports', 'resume_task')");
   const has = (table: string) => rows.some(({ name }) => name === table);
-  return loading ? <p className="empty">Starting…</p> : <LaidOutWorld {...props} layout={has("reports") ? withGroups : withoutGroups} hasTaking={has("takers")} />;
+  return loading ? <p className="empty">Starting…</p> : <LaidOutWorld {...props} layout={has("reports") ? withGroups : withoutGroups} hasTaking={has("resume_task")} />;
 }
 
 function LaidOutWorld({ status, isStopped, layout, hasTaking, children }: WorldProps & Pick<World, "layout" | "hasTaking">) {

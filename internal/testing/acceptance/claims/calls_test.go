@@ -167,7 +167,7 @@ func TestACallerThatIsMovedWhileItWaitsIsNotToldOfACancellation(t *testing.T) {
 		answers := make(chan string, 2)
 		for _, caller := range []*device{w.vera, w.sam} {
 			go func() {
-				answers <- w.ask(caller, tidewatch.Call{Procedure: "claim", Args: args{"task": "roof"}, Wait: time.Minute})
+				answers <- w.ask(caller, tidewatch.Call{Procedure: "claim", Args: args{"task": "roof"}, Wait: 20 * time.Second})
 			}()
 		}
 		w.await(w.founder, "[[2]]", `SELECT count(*) FROM calls`)

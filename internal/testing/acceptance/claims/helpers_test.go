@@ -56,10 +56,10 @@ func newTownWith(t *testing.T, schema, group string) *town {
 }
 
 // foundTown has appointed nobody.
-func foundTown(t *testing.T, schema, group string) *town {
+func foundTown(t *testing.T, schema, group string, otherFounders ...tidewatch.Key) *town {
 	fakeclock.Parallel(t)
 	dir := t.TempDir()
-	w := &town{t: t, id: must(tidewatch.Init(dir, schema)), group: group, sides: map[*device]int{}}
+	w := &town{t: t, id: must(tidewatch.InitShared(dir, schema, otherFounders, 1)), group: group, sides: map[*device]int{}}
 	w.founder = w.add(dir, tidewatch.Options{})
 	w.lead = w.enrol(w.founder, "lead")
 	w.desk, w.office, w.carla = w.enrol(w.lead, "volunteer"), w.enrol(w.lead, "volunteer"), w.enrol(w.lead, "coordinator")

@@ -101,13 +101,14 @@ func TestStockIsNeverOverdrawnAndAShareIsSpentOffline(t *testing.T) {
 		acceptance.WantCode(t, tidewatch.ErrConstraint, second(w.vera.Exec(t.Context(), spend, 19, share.ID, phone)))
 		wantError(t, tidewatch.ErrConstraint, "only a procedure", second(w.vera.Exec(t.Context(), `UPDATE shares SET size = 99`)))
 		acceptance.WantCode(t, tidewatch.ErrForbidden, second(w.sam.Exec(t.Context(), `UPDATE shares SET used = 1`)))
+		w.want("refused: not this device's", laptop, "give_back", args{"share": share.ID, "n": 30, "device": laptop.Key().String()})
 
 		must(w.vera.Write(t.Context(), tidewatch.Transaction{Statements: []tidewatch.Statement{
-			{SQL: `INSERT INTO calls (org, name, args) SELECT org, 'give_back', json_object('share', id, 'n', size - used) FROM shares WHERE org = 'north' AND holder = author() AND id = ?1`, Args: []any{share.ID}},
+			{SQL: `INSERT INTO calls (org, name, args) SELECT org, 'give_back', json_object('share', id, 'n', size - used, 'device', ?2) FROM shares WHERE org = 'north' AND holder = author() AND id = ?1`, Args: []any{share.ID, phone}},
 			{SQL: `UPDATE shares SET used = size WHERE org = 'north' AND holder = author() AND id = ?1`, Args: []any{share.ID}},
 		}}))
 		w.heal()
-		w.want("refused: no such share", w.vera, "give_back", args{"share": share.ID, "n": 18})
+		w.want("refused: no such share", w.vera, "give_back", args{"share": share.ID, "n": 18, "device": phone})
 		w.await(w.lead, "[[38 0]]", `SELECT free, (SELECT count(*) FROM shares) FROM stock`)
 		w.settle()
 		w.verify()

@@ -35,6 +35,9 @@ func main() {
 		*program = build(*commit, scratch)
 	}
 	stories := map[string]func(*world){"plain": plainStory, "groups": groupsStory, "values": valuesStory, "encrypted": encryptedStory, "requests": requestsStory}
+	for name, change := range procedureSchemas {
+		stories["procedures-"+name] = func(w *world) { proceduresStory(w, change) }
+	}
 	for name, story := range stories {
 		if *only != "" && name != *only {
 			continue
