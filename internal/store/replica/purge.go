@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,11 @@ func (r *Replica) planPurge(next *schema.Catalog, by actor) (planned tables.Adju
 	}
 	adjuster := r.tables.NewAdjuster(r.permits)
 	planned = adjuster.TiesBefore(next)
+	for _, row := range p.order {
+		row.firstWrite = adjuster.FirstWrite(row.table, row.key)
+	}
+	// Every replica judges the changes in this order too.
+	slices.SortStableFunc(p.order, func(a, b *purgedRow) int { return cmp.Compare(a.firstWrite, b.firstWrite) })
 	for _, row := range p.order {
 		if row.lives != nil {
 			planned.Add(adjuster.KeepOut(row.table, row.key, row.lives))

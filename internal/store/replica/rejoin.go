@@ -29,6 +29,8 @@ type purgedRow struct {
 	key     []op.Value
 	lives   map[op.Life]bool // the hidden ones that must be kept out; empty for the whole row, and nil for none
 	cleared []op.Set
+	// firstWrite is set once all the rows have been found.
+	firstWrite Pos
 }
 
 func newPurge(current, next *schema.Catalog, by actor) *purge {

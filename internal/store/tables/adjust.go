@@ -64,6 +64,13 @@ func (a *Adjuster) row(t *table, key []op.Value) *merge.Row {
 	return row
 }
 
+// FirstWrite is the position of an early write to a row, which is usually its insert. Work on many rows should go in
+// that order, so that a large operation is decoded once for all its rows.
+func (a *Adjuster) FirstWrite(own *schema.Table, key []op.Value) Pos {
+	_, first := merge.Glance(a.fold.rows.peek(string(a.fold.tableOf(own).layout.appendKey(nil, key))))
+	return first
+}
+
 // familyOf reads the constrained columns of a row's lives, and any further ones.
 func (a *Adjuster) familyOf(t *table, key []op.Value, row *merge.Row, further ...int) *family {
 	columns := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.constrained, further))))

@@ -82,6 +82,9 @@ func (p *purges) review(f *fold) {
 		}
 		var vain places
 		for place := range o.rows {
+			if f.standIn.closes(o.catalog.TableByNumber(o.rows[place].Table).ID) {
+				continue // Nobody can read that table, and the rebuild judges the change.
+			}
 			if source.scan.IsInVain(new(source.changeAt(o, place))) {
 				vain = vain.with(place)
 			}

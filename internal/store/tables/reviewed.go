@@ -3,6 +3,7 @@ package tables
 import (
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/merge"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -21,6 +22,7 @@ func (f *fold) spareRows(m *migration, c *schema.Catalog, d direction) {
 			continue
 		}
 		delete(m.rejudged, l)
+		f.endNulls(former, next)
 		m.compareColumns(l, next, d)
 		m.reviewed[l] = slices.DeleteFunc(slices.Clone(next.Filters), func(filter schema.Filter) bool {
 			return slices.ContainsFunc(former.Filters, func(known schema.Filter) bool { return known.ID == filter.ID })
@@ -28,21 +30,61 @@ func (f *fold) spareRows(m *migration, c *schema.Catalog, d direction) {
 	}
 }
 
-// keepsPlainRows reports whether a table's next foreign keys and UNIQUE constraints hide no row that is not a suspect, and read the same values out of every row that shows.
+// endNulls has the rows that read NULL under a foreign key which is about to be dropped show what they hold. All such rows are suspects.
+func (f *fold) endNulls(former *table, next *schema.Table) {
+	kept := *former
+	kept.parents = slices.DeleteFunc(slices.Clone(former.parents), func(fk *foreignKey) bool { return endsNulls(former.Table, *fk.ForeignKey, next) })
+	if len(kept.parents) == len(former.parents) {
+		return
+	}
+	f.eachSuspect(former, func(key string, row *merge.Row) bool {
+		defer f.rows.trim(f.options.CacheBytes)
+		primary := decodeKey(nil, []byte(key))
+		if !row.Shown || !former.hasNulled(row) || f.hides(former, primary) {
+			return true
+		}
+		before, after := former.values(nil, primary, row), former.values(nil, primary, row)
+		former.null(before, row)
+		if kept.null(after, row); !slices.Equal(before, after) {
+			f.hash.note(former.partitionOf(primary), former.element(before, &f.buf), false)
+			f.hash.note(former.partitionOf(primary), former.element(after, &f.buf), true)
+			f.changed.note(former, key)
+			f.emit(former, before, after)
+		}
+		return true
+	})
+	f.writeOutput()
+	f.db.forget()
+}
+
+// endsNulls reports whether a table's foreign key has SET NULL, and the next catalog's table lacks that key.
+func endsNulls(former *schema.Table, fk schema.ForeignKey, next *schema.Table) bool {
+	return fk.Nulls() && !hasKey(next, fk, former)
+}
+
+// hasKey reports whether a table has a foreign key of the table own, which is of another catalog.
+func hasKey(t *schema.Table, fk schema.ForeignKey, own *schema.Table) bool {
+	return slices.ContainsFunc(t.ForeignKeys, func(other schema.ForeignKey) bool {
+		return slices.Equal(appendKeyIDs(nil, t, other), appendKeyIDs(nil, own, fk))
+	})
+}
+
+// keepsPlainRows reports whether a table's next foreign keys and UNIQUE constraints hide no row that is not a suspect,
+// and give no row that shows a UNIQUE value which it only held.
 func (l *layout) keepsPlainRows(former, next *schema.Table) bool {
 	isUnset := func(column int) bool { return l.isUnset(next.Columns[column]) }
-	isIn := func(t *schema.Table, fk schema.ForeignKey, own *schema.Table) bool {
-		return slices.ContainsFunc(t.ForeignKeys, func(other schema.ForeignKey) bool {
-			return slices.Equal(appendKeyIDs(nil, t, other), appendKeyIDs(nil, own, fk))
-		})
-	}
-	endsNulls := slices.ContainsFunc(former.ForeignKeys, func(fk schema.ForeignKey) bool { return fk.Nulls() && !isIn(next, fk, former) })
-	gainsKey := slices.ContainsFunc(next.ForeignKeys, func(fk schema.ForeignKey) bool { return !isIn(former, fk, next) && !isUnset(fk.Columns[0]) })
+	freesValues := slices.ContainsFunc(former.ForeignKeys, func(fk schema.ForeignKey) bool {
+		readsKey := func(u schema.Unique) bool {
+			return slices.ContainsFunc(u.Columns, func(column int) bool { return slices.Contains(fk.Columns, column) })
+		}
+		return endsNulls(former, fk, next) && slices.ContainsFunc(former.Uniques, readsKey)
+	})
+	gainsKey := slices.ContainsFunc(next.ForeignKeys, func(fk schema.ForeignKey) bool { return !hasKey(former, fk, next) && !isUnset(fk.Columns[0]) })
 	gainsUnique := slices.ContainsFunc(next.Uniques, func(u schema.Unique) bool {
 		isKnown := slices.ContainsFunc(former.Uniques, func(known schema.Unique) bool { return known.ID == u.ID })
 		return !isKnown && !slices.ContainsFunc(u.PlainColumns(), isUnset)
 	})
-	return !endsNulls && !gainsKey && !gainsUnique
+	return !freesValues && !gainsKey && !gainsUnique
 }
 
 // review judges afresh a table's suspects, and the rows that fail one of its new filters.

@@ -40,3 +40,27 @@ func TestAChangeOfConstraintsVisitsOnlyTheRowsThatItMayAlter(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppingAKeyThatSetsNullVisitsOnlyTheRowsThatReadNull(t *testing.T) {
+	const rows = 500
+	r := founded(t, `CREATE TABLE site (id INTEGER PRIMARY KEY);
+		CREATE TABLE item (id INTEGER PRIMARY KEY, site INTEGER REFERENCES site ON DELETE SET NULL, spare INTEGER REFERENCES site ON DELETE SET NULL);
+		CREATE INDEX by_site ON item (site)`)
+	key := func(id int64) []op.Value { return []op.Value{op.Int(id)} }
+	changes := op.Rows{{Verb: op.Insert, Key: key(0)}, {Verb: op.Insert, Key: key(1)}}
+	for id := range int64(rows) { // Only the last is at the site 1.
+		site := op.Int(id / (rows - 1))
+		changes = append(changes, op.Change{Table: 1, Verb: op.Insert, Key: key(id), Sets: []op.Set{{Column: 1, Value: site}, {Column: 2, Value: site}}})
+	}
+	r.write(founder, 1, changes)
+	r.write(founder, 2, op.Rows{{Verb: op.Delete, Key: key(1)}})
+	r.commit()
+	before := r.tables.Unsaved()
+	r.write(founder, 3, op.Schema{Text: `ALTER TABLE item DROP FOREIGN KEY (site)`})
+	r.commit()
+	r.expect(`SELECT id, spare FROM item WHERE site = 1`, `499 NULL`)
+	if visits := r.tables.Unsaved() - before; visits > 10 {
+		t.Errorf("the change visits %d rows", visits)
+	}
+	check(t, r.flushed().Audit(t.Context()))
+}

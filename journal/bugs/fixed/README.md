@@ -1304,3 +1304,4 @@ A † marks a fix that has had no independent check yet.
 - [undo-deletes-owners-task](undo-deletes-owners-task.md): revoking a thief deleted the assignments of the phone's owner
 - [undo-runs-with-null-argument](undo-runs-with-null-argument.md): after a procedure gained a parameter, an `UNDO` gave nothing back and was recorded as undone
 - [withdrawn-fence-cannot-be-mended](withdrawn-fence-cannot-be-mended.md): `appoint` could not mend a group after a fence was withdrawn
+- [migration-closes-table](migration-closes-table.md): dropping a foreign key that has `SET NULL` closed its table on every replica, for 15 s or more with a million rows
