@@ -43,3 +43,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [gone-keeper-counts](gone-keeper-counts.md): for a week after its only keeper has lost its disk, a photo still counts as shared
 - [standing-flag](standing-flag.md): `--accept-old-disk`, if left in a service's file, counts again after the whole disk is restored
 - [dropped-key-stalls-every-replica](dropped-key-stalls-every-replica.md): dropping a foreign key whose cascades have removed many rows holds up other writes
+- [restored-retry-has-no-results](restored-retry-has-no-results.md): after a restore, a retry is told that its write is saved, but not its results
