@@ -5,7 +5,7 @@ package transport
 import (
 	"context"
 	"net"
-	"net/netip"
+	"slices"
 	"strings"
 
 	"tidewatch.example/tidewatch/internal/transport/sock"
@@ -53,11 +53,27 @@ func (e *endpoint) openSocket(ctx context.Context, family, address string, from 
 	if err != nil {
 		return nil, err
 	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, strings.Replace(family, "tcp", "ip", 1), host)
+	ips, err := lookUp(ctx, family, host)
 	if err != nil {
 		return nil, err
 	}
-	return first(ctx, ips, func(ctx context.Context, ip netip.Addr) (*sock.Conn, error) {
-		return e.tuning.Dial(ctx, family, net.JoinHostPort(ip.Unmap().String(), port), from)
+	return first(ctx, ips, func(ctx context.Context, ip net.IPAddr) (*sock.Conn, error) {
+		return e.tuning.Dial(ctx, family, net.JoinHostPort(ip.String(), port), from)
 	}, func(late *sock.Conn) { late.Close() })
+}
+
+// lookUp returns a host's addresses in a family. It keeps the zone of a link-local address, which Resolver.LookupNetIP would drop.
+func lookUp(ctx context.Context, family, host string) ([]net.IPAddr, error) {
+	ips, err := net.DefaultResolver.LookupIPAddr(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	ips = slices.DeleteFunc(ips, func(ip net.IPAddr) bool {
+		isV4 := ip.IP.To4() != nil
+		return family == "tcp4" && !isV4 || family == "tcp6" && isV4
+	})
+	if len(ips) == 0 {
+		return nil, &net.AddrError{Err: "no suitable address found", Addr: host}
+	}
+	return ips, nil
 }

@@ -134,3 +134,30 @@ func TestAQUICCallerNeedsAPlaceInTheLobbyAndEndsWithIt(t *testing.T) {
 		t.Error("a caller got in without a place")
 	}
 }
+
+// A narrowPath is a caller's socket behind a link of MTU 1,280, which drops what it cannot carry over IPv6.
+type narrowPath struct{ net.PacketConn }
+
+func (p narrowPath) ReadFrom(b []byte) (int, net.Addr, error) {
+	const mostPayload = 1280 - 48
+	for {
+		if n, from, err := p.PacketConn.ReadFrom(b); err != nil || n <= mostPayload {
+			return n, from, err
+		}
+	}
+}
+
+func TestAQUICCallerGetsInOverAPathOfTheLeastMTU(t *testing.T) {
+	lobby := func(net.Addr) (context.Context, func()) { return t.Context(), func() {} }
+	w := must(ListenWebTransport("udp", "127.0.0.1:0", lobby, nil))
+	defer w.Close()
+	go w.AcceptAll(t.Context())
+	socket := must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer socket.Close()
+	secure := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http3.NextProtoH3}}
+	conn, err := quic.Dial(t.Context(), narrowPath{socket}, w.socket.LocalAddr(), secure, &quic.Config{InitialPacketSize: 1200})
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.CloseWithError(0, "")
+}

@@ -23,7 +23,9 @@ var quicConfig = &quic.Config{
 	MaxIncomingStreams: 2, MaxIncomingUniStreams: 4,
 	InitialStreamReceiveWindow: receiptBytes, MaxStreamReceiveWindow: windowReceipts * receiptBytes,
 	InitialConnectionReceiveWindow: 2 * receiptBytes, MaxConnectionReceiveWindow: 2 * windowReceipts * receiptBytes,
-	EnableDatagrams: true, EnableStreamResetPartialDelivery: true, // WebTransport requires both.
+	// The least that QUIC allows. Its default does not fit a path of MTU 1,280, and the socket forbids fragments.
+	InitialPacketSize: 1200,
+	EnableDatagrams:   true, EnableStreamResetPartialDelivery: true, // WebTransport requires both.
 }
 
 // mostHandshakes bounds the QUIC handshakes. The lobby cannot, since one that it has evicted runs on until it ends or times out.
