@@ -363,8 +363,10 @@ func (d *discovery) unlinked(l *Link) {
 	}
 	why := peering.Lost
 	switch err := l.Err(); {
-	case errors.Is(err, errDropped), errors.Is(err, errSurplus) && l.useless.Load():
+	case errors.Is(err, errDropped):
 		why = peering.Unwanted
+	case errors.Is(err, errSurplus) && l.useless.Load():
+		why = peering.Useless
 	case errors.Is(err, errSurplus) && l.outbound && d.mesh.isHub(l.Peer()) && d.mesh.interest().HasPlacesForHubs():
 		why = peering.Outranked
 	case errors.Is(err, errFull), errors.Is(err, errSurplus):

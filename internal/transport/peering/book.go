@@ -23,7 +23,7 @@ const (
 	lostRetry = 16 * time.Second // the same for a lost peer: a healed partition is found within it
 	lostTime  = time.Hour        // how long a peer counts as lost
 	fullTime  = time.Minute      // the wait after a peer had no room
-	shunTime  = 10 * time.Minute // the wait after it was useless or unwanted
+	shunTime  = 10 * time.Minute // the wait after it was unwanted, or useless while others can be had
 	// aloneRetry caps every wait but shunning while there are no links. Then it
 	// was probably our own network that failed.
 	aloneRetry = 2 * time.Second
@@ -58,7 +58,7 @@ type Book[A comparable] struct {
 	signed  []*entry[A]   // see SetSigned
 	buckets [][]*entry[A] // none is empty
 	dials   map[op.Key]Peer
-	shunned map[op.Key]time.Time
+	shunned map[op.Key]shunning
 	missing []*missingPeer[A] // in the order of Miss
 	// unheard is the groups that were in the book at the first Plan, and have yet
 	// to be dialled. Nothing that peers say later adds to it.
@@ -77,7 +77,7 @@ func NewBook[A comparable](self op.Key, group func(op.Key) (string, bool), r *ra
 	return &Book[A]{
 		self: self, group: group, rand: r,
 		ranking: Ranking[A]{strconv.FormatUint(r.Uint64(), 16), FamilyOf, func(A) netip.Prefix { return netip.Prefix{} }},
-		dials:   map[op.Key]Peer{}, shunned: map[op.Key]time.Time{},
+		dials:   map[op.Key]Peer{}, shunned: map[op.Key]shunning{},
 	}
 }
 
@@ -191,19 +191,27 @@ type Ending int
 const (
 	Lost      Ending = iota // it failed, or the peer left without a word
 	Full                    // one end had no room for it
-	Unwanted                // we want no more of this peer for a while
+	Unwanted                // the owner wants no more of this peer for a while
+	Useless                 // it brought nothing, because it lies or because it was slow at the time
 	Outranked               // we have left a hub for others, and may want it again at any time
 )
+
+// A shunning keeps a key from being dialled.
+type shunning struct {
+	until time.Time
+	// isLastResort says that a replica which is short of good links may dial the key all the same, since a slow peer may have recovered.
+	isLastResort bool
+}
 
 // Ended reports the end of a link. Only one that we made can count as lost, or
 // anyone could have us dial them by calling and hanging up.
 func (b *Book[A]) Ended(now time.Time, p Peer, why Ending) {
 	k := p.Key
-	if why == Unwanted {
-		maps.DeleteFunc(b.shunned, func(_ op.Key, until time.Time) bool {
-			return until.Before(now) || len(b.shunned) >= buckets*bucketSize
+	if why == Unwanted || why == Useless {
+		maps.DeleteFunc(b.shunned, func(_ op.Key, s shunning) bool {
+			return s.until.Before(now) || len(b.shunned) >= buckets*bucketSize
 		})
-		b.shunned[k] = now.Add(shunTime)
+		b.shunned[k] = shunning{until: now.Add(shunTime), isLastResort: why == Useless}
 	}
 	for e := range b.entries {
 		if e.Key != k {

@@ -74,6 +74,7 @@ func (c *chooser[A]) fillHubs(plan *Plan[A], links []Peer) {
 	extras := slices.DeleteFunc(slices.Clone(links), func(p Peer) bool { return !isExtra(p) || !c.interest.is(hub)(p) })
 	c.own = slices.DeleteFunc(c.own, isExtra)
 	linked := count(links, Peer.IsGoodHub)
+	c.takesLastResorts = linked < c.wanted
 	chosen := c.chooseHubs(c.hubOptions(slices.Concat(c.own, extras)), linked < c.wanted)
 	isChosen := func(p Peer) bool {
 		return slices.ContainsFunc(chosen, func(h *hubOption[A]) bool { return h.key == p.Key })
@@ -141,7 +142,7 @@ func (c *chooser[A]) hubOptions(links []Peer) (options []*hubOption[A]) {
 }
 
 // chooseHubs fills the places: first the meeting point if there is one, and then with the hubs that the user has given.
-// A device that is short of hubs tries those that have failed last.
+// A device that is short of hubs tries last those that have failed, or have been useless.
 func (c *chooser[A]) chooseHubs(options []*hubOption[A], isShort bool) (chosen []*hubOption[A]) {
 	// A family counts half a place while any of its hubs is failing, or a thief could keep a place busy with hubs that never answer.
 	halfPlaces, networkPlaces := map[Family]int{}, map[netip.Prefix]int{}
@@ -152,7 +153,9 @@ func (c *chooser[A]) chooseHubs(options []*hubOption[A], isShort bool) (chosen [
 	}
 	lots := lotsOf(options)
 	options = slices.DeleteFunc(options, func(h *hubOption[A]) bool { return !h.isAvailable() })
-	isPutOff := func(h *hubOption[A]) bool { return isShort && !h.isHeld && h.entry.failures > 0 }
+	isPutOff := func(h *hubOption[A]) bool {
+		return isShort && !h.isHeld && (h.entry.failures > 0 || c.wasDropped(h.key))
+	}
 	choose := func(cost func(*hubOption[A]) []int) {
 		best, least := -1, []int(nil)
 		for i, h := range options {

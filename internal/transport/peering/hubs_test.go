@@ -56,7 +56,7 @@ func (l *leaf) run(length time.Duration) {
 			case l.isDown(p.Key):
 				l.book.Ended(l.now, p, Lost)
 			case slices.Contains(plan.Drop, p.Key) && p.Useless:
-				l.book.Ended(l.now, p, Unwanted)
+				l.book.Ended(l.now, p, Useless)
 			case slices.Contains(plan.Drop, p.Key):
 				l.book.Ended(l.now, p, Outranked)
 			default:
@@ -344,5 +344,22 @@ func TestHubsThatAreAwaitedTakeNoneOfALeafsPlaces(t *testing.T) {
 	want := slices.SortedFunc(slices.Values(slices.Concat(alone.peers(), l.interest.Awaited)), op.Key.Compare)
 	if !slices.Equal(l.peers(), want) || !l.interest.IsLeaf(l.links) {
 		t.Errorf("it has %d links, of %d", len(l.links), len(want))
+	}
+}
+
+func TestALeafThatIsShortOfHubsDialsOneThatWasUselessButNotOneThatWasDropped(t *testing.T) {
+	for _, why := range []Ending{Useless, Unwanted} {
+		l := newLeaf("secret", independentHubs(HubPlaces+1)...)
+		l.run(time.Minute)
+		slow := l.links[0]
+		l.links = l.links[1:]
+		l.book.Ended(l.now, slow, why)
+		if l.run(2 * time.Minute); slices.Contains(l.peers(), slow.Key) {
+			t.Fatal("it has gone back to the hub, though it has others")
+		}
+		l.isDown = func(k op.Key) bool { return k != slow.Key }
+		if l.run(10 * time.Second); slices.Contains(l.peers(), slow.Key) != (why == Useless) {
+			t.Errorf("after the ending %d, it has the links %v", why, l.peers())
+		}
 	}
 }

@@ -93,7 +93,7 @@ func (c *chooser[A]) nextMissing() *Candidate[A] {
 	var next *missingPeer[A]
 	for _, m := range c.missing {
 		group, member := c.group(m.Key)
-		isWanted := member && c.interest.kindOf(group, member) == c.kind && !c.taken[m.Key] && !c.now.Before(c.shunned[m.Key])
+		isWanted := member && c.interest.kindOf(group, member) == c.kind && !c.taken[m.Key] && !c.shuns(m.Key)
 		isDue := c.now.Sub(m.Since) >= missingRetry && c.now.Sub(m.tried) >= missingRetry
 		if isWanted && isDue && (next == nil || m.tried.Before(next.tried)) {
 			next = m

@@ -364,3 +364,22 @@ func TestStrangersThatWereDialledMakeRoomForAnotherCandidate(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatIsShortOfPeersDialsOneThatWasUseless(t *testing.T) {
+	s := newSim(1)
+	for g := range Least + 1 {
+		s.learn(keyIn(0, 0), keyIn(g, 0))
+	}
+	s.step()
+	slow := s.links[0].Key
+	isSlow := func(p Peer) bool { return p.Key == slow }
+	s.end(isSlow, Useless)
+	if s.run(2 * time.Minute); count(s.links, isSlow) > 0 {
+		t.Fatal("it has gone back to the peer, though it has others")
+	}
+	s.reachable = func(k op.Key) bool { return k == slow }
+	s.end(func(Peer) bool { return true }, Lost)
+	if s.run(20 * time.Second); count(s.links, isSlow) == 0 {
+		t.Error("it has no link, and has not dialled the one peer that is left")
+	}
+}

@@ -162,8 +162,10 @@ type chooser[A comparable] struct {
 	now      time.Time
 	// longestWait caps every wait but shunning.
 	longestWait time.Duration
-	own         []Peer
-	taken       map[op.Key]bool
+	// takesLastResorts is set while the peers that were lately useless may be dialled.
+	takesLastResorts bool
+	own              []Peer
+	taken            map[op.Key]bool
 }
 
 // surplus is the index of an own link to drop, or -1. Nothing goes until its
@@ -249,6 +251,11 @@ func (c *chooser[A]) next() *Candidate[A] {
 		}
 		if e == nil && count(c.own, chosenStranger) < ownStrangers {
 			e = c.best(anyone)
+		}
+		if e == nil {
+			desperate := *c
+			desperate.takesLastResorts = true
+			e = desperate.best(anyMember)
 		}
 		return e
 	}
@@ -338,5 +345,12 @@ func (c *chooser[A]) bestOf(entries iter.Seq[*entry[A]], wanted func(prospect) b
 
 func (c *chooser[A]) due(e *entry[A]) bool {
 	wait := min(e.wait, c.longestWait)
-	return !c.taken[e.Key] && c.now.Sub(e.tried) >= wait && !c.now.Before(c.shunned[e.Key])
+	return !c.taken[e.Key] && c.now.Sub(e.tried) >= wait && !c.shuns(e.Key)
 }
+
+func (c *chooser[A]) shuns(k op.Key) bool {
+	return c.wasDropped(k) && !(c.takesLastResorts && c.shunned[k].isLastResort)
+}
+
+// wasDropped reports whether the key was lately unwanted or useless.
+func (c *chooser[A]) wasDropped(k op.Key) bool { return c.now.Before(c.shunned[k].until) }
