@@ -33,6 +33,7 @@ type Pacer struct {
 	shortEnds, behindEnds time.Time
 	shortMemory           time.Duration // how long being short outlasts its signs
 	tightAt               time.Time     // when steps last took more than roomyShare of the time
+	hasFallenBehind       bool          // since the replica was last easy
 	saturation            saturation
 }
 
@@ -138,7 +139,7 @@ func (p *Pacer) IsStarved() bool { return p.share > starvedShare }
 // is short only once longer gaps can do little more.
 func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 	if isBehind {
-		p.behindEnds = now.Add(strainMemory)
+		p.behindEnds, p.hasFallenBehind = now.Add(strainMemory), true
 	}
 	if p.share > shortShare || p.IsSaturated() {
 		if !now.Before(p.shortEnds) {
@@ -158,6 +159,7 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 	case now.Before(p.shortEnds):
 		return engine.Short
 	}
+	p.hasFallenBehind = false
 	return engine.Easy
 }
 

@@ -34,5 +34,6 @@ func (p *Pacer) NoteLoad(due, now time.Time) { p.saturation.note(due, now) }
 // IsSaturated reports whether the processor is what limits the replica, or nearly so.
 func (p *Pacer) IsSaturated() bool { return p.saturation.isSet }
 
-// IsCoping reports whether the replica has some time left, even if it is saturated.
-func (p *Pacer) IsCoping() bool { return p.saturation.load <= copingBelow }
+// IsCoping reports whether the replica has some time left, even if it is saturated. A replica that has fallen behind
+// does not cope until it is easy again, since a tenth of its time may be all that it has for working off a surge.
+func (p *Pacer) IsCoping() bool { return p.saturation.load <= copingBelow && !p.hasFallenBehind }

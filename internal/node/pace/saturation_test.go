@@ -63,3 +63,15 @@ func TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger(t *testing.T) {
 		t.Errorf("it was short for %v, then at once for %v, and a minute later for %v", first, second, later)
 	}
 }
+
+func TestAReplicaThatHasFallenBehindDoesNotCopeUntilItIsEasy(t *testing.T) {
+	var p Pacer
+	now := time.Unix(1, 0)
+	p.Strain(now, true)
+	if p.Strain(now.Add(strainMemory/2), false); p.IsCoping() {
+		t.Error("it copes, though it was behind a moment ago")
+	}
+	if strain := p.Strain(now.Add(2*strainMemory), false); strain != engine.Easy || !p.IsCoping() {
+		t.Errorf("its strain is %v, and it copes: %t", strain, p.IsCoping())
+	}
+}
