@@ -262,7 +262,7 @@ In the simulator, a phone with steps of 1, 3 or 8 s, of whose hubs none, one or 
 
 ## What stands in the way
 
-1. **A hub that is behind must defer its phones,** whenever that happens and not only on its return. A step should also bound the frames that it takes in. That is the open bug [hub-stays-behind](bugs/hub-stays-behind.md).
+1. **A hub that is behind must defer its phones,** whenever that happens and not only on its return. A step should also bound the frames that it takes in. That is the open bug [hub-stays-behind](bugs/fixed/hub-stays-behind.md).
 2. **The phone's stall must be found.** Rehearse with a starved machine whose phones lose a hub, and keep the status of each replica that is behind at the end. The lab should tell a status that timed out from one with no peers.
 3. **A phone of the largest group cannot keep up on a machine whose host takes half.** It needs 4% of a core, and there are about 30 such among a machine's 168. Its own writes are then late everywhere.
 4. **Even the good machines have no margin.** Between those that lost under a fifth the p99 was 986 ms, and the median 472 where the rehearsals had 313 and 339. Hubs now show a write after 465 ms at the median, and a write names about 57 parents. The run had no stamps, so the rise is not explained.

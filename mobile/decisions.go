@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ func (r *Replica) CallProcedure(procedure, group, args, id string, waitMs int64)
 	for name, v := range named {
 		c.Args[name] = v
 	}
-	a, err := onceInTime(r, func() (tidewatch.Answer, error) { return r.db.CallWith(r.session, c) })
+	a, err := onceInTime(r, func() (tidewatch.Answer, error) { return r.db.CallWith(context.Background(), c) })
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -15,7 +15,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 ### Converging late, and stalls
 
 - [peak-backlog](peak-backlog.md): With 40,000 writers, a replica that a surge has put over 500,000 operations or about 100 s behind does not recover while the load lasts. Each write then needs dozens of extra operations to name its parents, which feeds the backlog. At the peak rate, a network split takes about as long again to heal, a surge in a database with groups takes over a minute, and neither heals on machines with no time to spare.
-- [hub-stays-behind](hub-stays-behind.md): A hub with thousands of phones that falls behind at the peak rate may not catch up, even 40 s after the load. In the same run one phone in 38,000 stopped receiving after it had been starved, for a cause that is unknown and has no test.
 - [crowded-row-slows-writes](crowded-row-slows-writes.md): A member who has inserted one row tens of thousands of times can make other writes wait with each further insert, for a second or more if the row has many counters. The member's [share](../../SECURITY.md#how-much-it-can-slow-others-down) limits how often, unless a separately enrolled key made the earlier inserts. Members who keep crafting such changes can also keep a replica that is short of processor time from catching up within 30 s.
 - [held-writes-show-late](held-writes-show-late.md): A verified write can take 8 s to show while thousands of lagging devices write at the peak rate, or while a lying member with dozens of keys floods a replica. It can take a minute if its author never pauses, and five if the liar has thousands of keys, claims a backlog, and has or relays the writes of eight sponsors.
 - [slow-seeds](slow-seeds.md): About one simulated run in nine with slow links and thieves takes over 30 s to converge, and some take minutes. Only a part of the delay is shown to be unavoidable.
@@ -43,4 +42,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [gone-keeper-counts](gone-keeper-counts.md): for a week after its only keeper has lost its disk, a photo still counts as shared
 - [standing-flag](standing-flag.md): `--accept-old-disk`, if left in a service's file, counts again after the whole disk is restored
 - [dropped-key-stalls-every-replica](dropped-key-stalls-every-replica.md): dropping a foreign key whose cascades have removed many rows holds up other writes
-- [restored-retry-has-no-results](restored-retry-has-no-results.md): after a restore, a retry is told that its write is saved, but not its results
+- [starved-hub-holds-pushes](starved-hub-holds-pushes.md): a hub that was starved takes up to 800 MB while it catches up, where its bound is 500

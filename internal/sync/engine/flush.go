@@ -43,10 +43,12 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.reviewStandbyHorizon(now)
 	e.chokeLists(now)
 	e.reviewDeferral(now)
+	isAmongFollowers := len(e.links)-e.hubLinks() > limit.StepLinks
 	for _, l := range e.visited {
 		l.visit(func() { l.review(now) })
 		l.share.Wants = l.wantsBacklog(now)
 		l.share.IsOneOfMany = l.partial && len(e.links) > limit.StepLinks
+		l.share.IsFellowHub = l.followsAll && isAmongFollowers
 		l.share.Suspect = l.share.Wants && l.isSuspect()
 	}
 	e.uplink.Review(now)
@@ -81,6 +83,16 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 		e.wakeBy(now.Add(tick))
 	}
 	return e.outputs
+}
+
+// hubLinks counts the links to peers that follow every group. Each Flush visits all of those.
+func (e *Engine) hubLinks() (count int) {
+	for _, l := range e.visited {
+		if l.followsAll {
+			count++
+		}
+	}
+	return count
 }
 
 // sendingOrder lists the links in the order in which they may use up the uplink's window. Those

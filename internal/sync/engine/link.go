@@ -43,6 +43,7 @@ type link struct {
 	weight      int        // as of its last turn: see memory.go
 	readsInDebt bool       // as of this step
 	isDeferred  bool       // as of its last turn: see deferral.go
+	isFarAhead  bool       // the peer is a hub that claims a backlog of some seconds: see reviewLead
 	useless     bool       // it is in debt, has long left a pull unanswered, or is a hub that lists late
 	closing     error      // the reason to close it, at the next Flush
 }

@@ -6,15 +6,16 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/missing"
 )
 
 // What one link can make a replica hold is bounded, at a few megabytes. But a hub has thousands of links, and a thief may have
 // the keys for all of them. So there is a bound on the sum too, beyond which the heaviest links are closed.
-// An honest phone's link takes a few tens of kilobytes of it, so that link is the last to go.
+// The phones of one group all list the same operations, so the sum counts a missing operation once, however many links have listed it.
 
 var errHeaviest = errors.New("this replica's links take too much memory, and this one takes most")
 
-// weigh works out about how much memory the peer has had the link take. Queued is what its socket has yet to take.
+// weigh works out about how much memory the peer has had the link take, apart from the missing operations. Queued is what its socket has yet to take.
 func (l *link) weigh(queued int) {
 	weight := queued + cap(l.out.bytes) + cap(l.out.spare) + l.list.Bytes() + l.source.Bytes()
 	if l.greeted() {
@@ -27,17 +28,20 @@ func (l *link) weigh(queued int) {
 	l.weight = weight
 }
 
+// mostFreed is the most memory that closing the link could give back.
+func (l *link) mostFreed() int { return l.weight + l.list.SharedBytes() }
+
 // shedWeight closes the heaviest links, until the rest are within the bound.
 func (e *Engine) shedWeight() {
-	excess := e.weight - cmp.Or(e.config.LinkMemory, limit.AllLinksBytes)
+	excess := e.weight + missing.OpBytes*e.table.Len() - cmp.Or(e.config.LinkMemory, limit.AllLinksBytes)
 	if excess <= 0 {
 		return
 	}
-	for _, l := range slices.SortedStableFunc(slices.Values(e.links), func(a, b *link) int { return b.weight - a.weight }) {
+	for _, l := range slices.SortedStableFunc(slices.Values(e.links), func(a, b *link) int { return b.mostFreed() - a.mostFreed() }) {
 		if excess <= 0 {
 			return
 		}
-		excess -= l.weight
+		excess -= l.mostFreed()
 		l.close(errHeaviest)
 		l.wake()
 	}

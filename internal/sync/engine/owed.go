@@ -14,12 +14,17 @@ import (
 
 // This file has what the members' lists have told of and have yet to bring, in the form that the floor takes: heads, mostly with short ids.
 
-// Owed is what a link's peer has told of, and is not settled here.
+// Owed is what a link's peer has told of, and is not settled here. For a deferred follower it is only the latest of that:
+// the hub has thousands, which all tell of the backlog that other hubs owe it too.
 func (e *Engine) Owed(id LinkID) []coverage.Part {
-	if l := e.byID[id]; l != nil {
-		return l.owedParts()
+	l := e.byID[id]
+	switch {
+	case l == nil:
+		return nil
+	case l.isDeferred:
+		return l.owedParts(l.list.LastLacking())
 	}
-	return nil
+	return l.owedParts(l.list.Lacking())
 }
 
 // TakeOwed is Owed for the members' links that have ended since the last call, unless for a lie.
@@ -33,18 +38,14 @@ func (l *link) leaveOwed() {
 	if e.config.State == nil || !l.permit.member || errors.Is(l.closing, ErrMisbehaved) {
 		return
 	}
-	if parts := l.owedParts(); len(parts) > 0 {
+	if parts := l.owedParts(l.list.Lacking()); len(parts) > 0 {
 		e.owed = append(e.owed, Heard{l.peer.Key, parts})
 	}
 }
 
 // owedParts is empty for a sender that makes no statements. Such a list ends early, and its sender could never take its word back.
-func (l *link) owedParts() (parts []coverage.Part) {
-	if l.statementsSeen == 0 {
-		return nil
-	}
-	lacking := l.list.Lacking()
-	if len(lacking) == 0 {
+func (l *link) owedParts(lacking []wire.Name) (parts []coverage.Part) {
+	if l.statementsSeen == 0 || len(lacking) == 0 {
 		return nil
 	}
 	e, heads := l.engine, map[string][]op.ID{}

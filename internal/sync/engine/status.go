@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/ledger"
@@ -175,6 +176,9 @@ func (e *Engine) Backlog() Backlog {
 	return Backlog{Ready: e.pool.Ready(), Missing: e.table.Len(), UplinkFull: e.uplink.Full(e.flushedAt)}
 }
 
+// LongestUnasked is the longest that the replica has lacked the next operation on a list, and has asked no peer for that operation.
+func (e *Engine) LongestUnasked() time.Duration { return e.reader.LongestUnasked }
+
 // counts are the totals that no other package keeps.
 type counts struct {
 	openings, dropped uint64
@@ -239,6 +243,7 @@ func (e *Engine) Metrics() []apitype.Metric {
 		gauge("leaf", leaf, "1 if this device spares its uplink, since it was told to or the uplink proved narrow."),
 		gauge("choked_links", choked, "Links whose lists are not being read, to spare the downlink."),
 		gauge("standby_links", standbys, "Hubs that only list, while another pushes everything to this device."),
+		gauge("longest_unasked_milliseconds", int(reader.LongestUnasked.Milliseconds()), "The longest that the next operation on a list has been asked of no peer."),
 		refused("protocol", e.counts.malformed),
 		refused("signature", e.counts.badSignatures),
 		refused("invalid", e.counts.invalid),

@@ -19,6 +19,22 @@ func (l *List) OnHeads(m *wire.Heads) {
 	l.unlisted = append(l.unlisted, m.Names...)
 }
 
+// LastLacking is the last name that Lacking would give, at a cost that does not grow with the list.
+func (l *List) LastLacking() []wire.Name {
+	for _, name := range slices.Backward(l.unlisted) {
+		if l.view == nil || l.view.Find(name) == 0 {
+			return []wire.Name{name}
+		}
+		l.unlisted = l.unlisted[:len(l.unlisted)-1]
+	}
+	for n := l.cells.End(); n > l.head; n-- {
+		if l.lacks(n - 1) {
+			return []wire.Name{l.cells.At(n - 1).Name}
+		}
+	}
+	return nil
+}
+
 // Lacking names the last operation of each chain that the sender has told of and that is not settled here, the latest last.
 func (l *List) Lacking() (lacking []wire.Name) {
 	if len(l.unlisted) == 0 && l.Drained() {

@@ -56,6 +56,9 @@ type Op struct {
 	parked *Links
 }
 
+// OpBytes is about the memory that an Op takes, with its place in the Table.
+const OpBytes = 176
+
 // A Copy is what the children of an Op need to know of one link's copy of it.
 type Copy struct {
 	Of        *Op

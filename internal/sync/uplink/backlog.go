@@ -40,13 +40,13 @@ const (
 func (l *Link) backlogInFlight() int64 { return max(l.backlogEnd-l.received, 0) }
 
 // countInFlight leaves out what is most likely queued at the far end, or has stalled: all of a link
-// that has been sent nothing for a second, and what the holder has been sent beyond an ordinary window.
+// that has been sent nothing for a second, and what a link with its own window has been sent beyond an ordinary window.
 func (u *Uplink) countInFlight(now time.Time) {
 	u.inFlight = 0
 	for _, l := range u.links {
 		switch {
 		case now.Sub(l.backlogAt) > time.Second:
-		case l == u.holder:
+		case u.hasOwnWindow(now, l):
 			u.inFlight += min(l.backlogInFlight(), u.ordinaryWindow(now, l))
 		default:
 			u.inFlight += l.backlogInFlight()
@@ -58,7 +58,7 @@ func (u *Uplink) countInFlight(now time.Time) {
 func (u *Uplink) BacklogRoom(now time.Time, l *Link) int {
 	room := u.windowOf(now, l) - (l.sent - l.received)
 	switch {
-	case l == u.holder:
+	case u.hasOwnWindow(now, l):
 		return int(room)
 	case u.Interleaved && u.IsBroad(now): // The shared window would leave the last readers in line with nothing for seconds.
 		return int(min(room, max(u.window(now)-u.inFlight, u.ordinaryWindow(now, l)-l.backlogInFlight())))
@@ -66,6 +66,12 @@ func (u *Uplink) BacklogRoom(now time.Time, l *Link) int {
 		return 0
 	}
 	return int(min(room, u.window(now)-u.inFlight))
+}
+
+// hasOwnWindow reports whether a link is sent backlog whatever the others have in flight. Another hub that is behind has thousands
+// of followers of its own, so it must not wait in line with this hub's, unless the line is too narrow to serve two readers.
+func (u *Uplink) hasOwnWindow(now time.Time, l *Link) bool {
+	return l == u.holder || l.IsFellowHub && !l.Suspect && u.isFast(now)
 }
 
 // Holds reports whether a link has the upload slot.

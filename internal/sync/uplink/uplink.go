@@ -70,6 +70,8 @@ type ping struct {
 type Link struct {
 	// IsOneOfMany is set by the owner on a hub's link to one of its many followers.
 	IsOneOfMany bool
+	// IsFellowHub is set by the owner on such a hub's link to one of the few other hubs.
+	IsFellowHub bool
 
 	sent, received int64 // the bytes sent on it, and those for which there is a receipt
 	delivered      meter

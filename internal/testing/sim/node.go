@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"tidewatch.example/tidewatch/internal/testing/ledgertest"
 	"tidewatch.example/tidewatch/internal/testing/liar"
 	"tidewatch.example/tidewatch/internal/testing/simnet"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
 // Costs is how long a device takes over its work. All but the fsync keep its one processor busy.
@@ -287,6 +289,9 @@ func (n *node) endStep(heard, more bool) {
 	}
 	n.transmit(out)
 	n.must(n.history.Err())
+	if unasked := n.engine.LongestUnasked(); unasked > syncnet.MostUnasked && n.honest {
+		n.must(fmt.Errorf("it has asked nobody for the head of a list in %v", unasked))
+	}
 	if n.afterStep != nil {
 		n.afterStep(n)
 	}

@@ -16,6 +16,9 @@ import (
 // Step is the least time between a replica's steps.
 const Step = 20 * time.Millisecond
 
+// MostUnasked is how long a simulated replica may leave a list's head unasked for: see engine.Engine.LongestUnasked.
+const MostUnasked = 10 * time.Second
+
 // Lossless is a path with the field's round trip of 100 ms, and no loss.
 var Lossless = simnet.Path{Delay: simnet.FieldPath.Delay}
 
@@ -246,6 +249,9 @@ func (r *Replica) flush() {
 		return r.open[id].Queued()
 	}
 	outputs := r.Engine.Flush(r.net.Now(), queued)
+	if unasked := r.Engine.LongestUnasked(); unasked > MostUnasked && !r.lies() {
+		r.net.t.Fatalf("a replica has asked nobody for the head of a list in %v", unasked)
+	}
 	if r.Filter != nil {
 		var due time.Time
 		if outputs, due = r.Filter(r.net.Now(), outputs); !due.IsZero() {

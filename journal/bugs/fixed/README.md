@@ -1305,7 +1305,8 @@ A † marks a fix that has had no independent check yet.
 - [undo-runs-with-null-argument](undo-runs-with-null-argument.md): after a procedure gained a parameter, an `UNDO` gave nothing back and was recorded as undone
 - [withdrawn-fence-cannot-be-mended](withdrawn-fence-cannot-be-mended.md): `appoint` could not mend a group after a fence was withdrawn
 - [migration-closes-table](migration-closes-table.md): dropping a foreign key that has `SET NULL` closed its table on every replica, for 15 s or more with a million rows
-- [libsql-batch-fails-in-rebuild](libsql-batch-fails-in-rebuild.md): a libSQL transaction that was sent whole failed when a peer's migration arrived
-- [live-hook-uses-up-lost-write](live-hook-uses-up-lost-write.md): `useQuery` could use up the session's one `lost_write`
-- [phone-zone-has-no-name](phone-zone-has-no-name.md): a phone whose time zone has no name could not open its replica
-- [ts-call-takes-a-date](ts-call-takes-a-date.md): the TypeScript client took a `Date` in a procedure's arguments
+- [hub-stays-behind](hub-stays-behind.md): a hub that fell behind with its links up took minutes to catch up
+- [name-loses-ipv6-zone](name-loses-ipv6-zone.md): a peer whose name had only a link-local IPv6 address could not be dialled
+- [narrow-path-blocks-webtransport](narrow-path-blocks-webtransport.md): a browser behind a link of MTU 1,280 reached no replica by WebTransport
+- [phone-never-asks-again](phone-never-asks-again.md): a phone that was paused in a burst of writes stopped fetching for good
+- [recovered-hub-is-shunned](recovered-hub-is-shunned.md): a phone with no link would not dial a healthy hub for ten minutes, because that hub had once been slow
