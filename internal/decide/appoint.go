@@ -306,7 +306,7 @@ func (h *handover) repair(ctx context.Context) error {
 			}
 			for _, c := range cuts {
 				done = append(done, c.firstDoomed...)
-				actions = append(actions, replica.Action{Revoke: &apitype.Revocation{Key: c.key(), Tips: c.tips(latest)}, OnlyGrants: []op.GrantRef{c.grant}})
+				actions = append(actions, replica.Action{Revoke: &apitype.Revocation{Key: c.key(), Tips: c.tips(latest), CancelBystanders: h.Force}, OnlyGrants: []op.GrantRef{c.grant}})
 			}
 			return latest.Log().Err()
 		})
@@ -328,6 +328,10 @@ func (h *handover) repair(ctx context.Context) error {
 }
 
 func (h *handover) grant(ctx context.Context) error {
+	own, err := h.holding(ctx, h.key)
+	if err != nil {
+		return err
+	}
 	var grants []apitype.Grant
 	for _, device := range slices.Compact([]op.Key{h.Decider, h.Witness}) {
 		held, err := h.holding(ctx, device)
@@ -341,12 +345,15 @@ func (h *handover) grant(ctx context.Context) error {
 		}
 		if !held.isEnough() {
 			grants = append(grants, apitype.Grant{Key: device, Role: h.layout.Role, Scope: h.Group})
+			if len(held.granters) > 0 && !slices.Contains(held.granters, h.key) && !own.isFounder {
+				h.warn(fmt.Sprintf("calls stay pending until key %s has run accept, since its other grants are not from this device", device.Short()))
+			}
 		}
 	}
 	if len(grants) == 0 {
 		return nil
 	}
-	_, err := h.host.Do(ctx, replica.Action{Grants: grants})
+	_, err = h.host.Do(ctx, replica.Action{Grants: grants})
 	return err
 }
 

@@ -27,6 +27,9 @@ type holding struct {
 	wider string
 	// isShutOut says that the device has had a grant, and has no live one of any role in the group. The device may be a thief's.
 	isShutOut bool
+	isFounder bool // who can act alone
+	// granters lists the keys that have given the device any grant.
+	granters []op.Key
 }
 
 func (h holding) isEnough() bool { return h.hasOwn || h.wider != "" }
@@ -35,13 +38,15 @@ func (h holding) isEnough() bool { return h.hasOwn || h.wider != "" }
 type heldGrant struct {
 	id          op.ID
 	role, scope string
+	granter     op.Key
 	isLive      bool
 }
 
 func grantsOf(ctx context.Context, s *replica.Snapshot, device op.Key) (grants []heldGrant, _ error) {
-	found, _, err := s.Query(ctx, statement(`SELECT id, role, scope, status FROM tidewatch_grants WHERE key = ?`, device))
+	found, _, err := s.Query(ctx, statement(`SELECT id, role, scope, status, granted_by FROM tidewatch_grants WHERE key = ?`, device))
 	for _, each := range found.Rows {
 		g := heldGrant{role: each[1].Text(), scope: each[2].Text(), isLive: each[3].Text() == "live"}
+		g.granter, _ = op.ParseKey(each[4].Text()) // The view has only keys there.
 		if err := g.id.UnmarshalText([]byte(each[0].Text())); err != nil {
 			return nil, err
 		}
@@ -58,12 +63,13 @@ func holdingOf(ctx context.Context, s *replica.Snapshot, l *decided.Layout, devi
 func holdingBy(grants []heldGrant, s *replica.Snapshot, l *decided.Layout, device op.Key, group string) (h holding) {
 	catalog := s.View().Catalog
 	if slices.Contains(catalog.Founders().Keys, device) && catalog.Founders().Threshold == 1 {
-		h.wider = "a founder"
+		h.wider, h.isFounder = "a founder", true
 	}
 	deciding, _ := catalog.Role(l.Role)
 	var hasEnded, isMember bool
 	for _, g := range grants {
 		role, _ := catalog.Role(g.role)
+		h.granters = append(h.granters, g.granter)
 		isMember = isMember || g.isLive && (catalog.Covers(g.scope, group) || !catalog.Partitioned())
 		switch {
 		case !g.isLive:

@@ -28,7 +28,8 @@ func (s *Service) awaitTerm(ctx context.Context) error {
 				isNamed, err = s.isNamedInCancelled(ctx, latest, l)
 			}
 			mayDiffer = func(next *replica.Snapshot) bool {
-				return next.Position() > position && (next.Affects(reads) || next.View().Cancelled.Len() != view.Cancelled.Len())
+				hasOtherTerms := next.Position() > position && (next.Affects(reads) || next.View().Cancelled.Len() != view.Cancelled.Len())
+				return hasOtherTerms || next.View().Catalog != view.Catalog
 			}
 		}
 		s.publishFaults(latest)

@@ -113,6 +113,7 @@ func (s *Service) Run(ctx context.Context) {
 			return s.serve(ctx)
 		})
 		if err != nil && ctx.Err() == nil {
+			s.searched = bitmap.Set{}
 			s.logger.Warn("cannot read the decisions; will try again", "error", err)
 			select {
 			case <-ctx.Done():

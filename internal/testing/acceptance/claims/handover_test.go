@@ -375,3 +375,18 @@ func TestADryRunWarnsOfUnseatingADeciderOrAWitness(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAppointmentSaysWhoMustAcceptItsGrant(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := foundTown(t, examples.Decisions, "north")
+		w.settle()
+		warning := w.appoint(w.lead, w.desk, w.sam).Warning
+		if !strings.Contains(warning, w.sam.Key().Short()+" has run accept") || strings.Contains(warning, w.desk.Key().Short()) {
+			t.Errorf("the warning is %q", warning)
+		}
+		w.eventually("the witness is asked to accept", func() bool { return alertsOn(w.sam, "unaccepted_grant") != "" })
+		if alerts := alertsOn(w.desk, "unaccepted_grant"); alerts != "" {
+			t.Error(alerts)
+		}
+	})
+}
