@@ -24,6 +24,9 @@ That holds across a delete and an insert in one statement, and no statement may 
 The first guess was that forbidding recounts in triggers would be enough. But a trigger that adds `new.n - old.n` subtracts the additions that a stale save lacks, and can pass that amount through any table.
 So a plain value for a view's reading of a counter pins that counter for the whole statement. SQLite cannot say where a computed column comes from, so one counts as a reading if a trigger uses its old value.
 
+The search then found a trigger that adds `new.n - (SELECT n ...)`. The probe that asks SQLite what an expression reads had stopped at the first missing name.
+Such an amount pins the counter too. A trigger can still work out that difference in one statement and add it in another, if the client inserts into the view or sets a computed column. That is then the schema's own addition.
+
 A save of only counters at first made no operation, since it sets nothing. An old program that confirmed a count in that way would then have lost its meaning with only a warning. It now adds 0, so that the `saved_back` conflict is listed.
 
 ## The cost

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -54,12 +55,19 @@ func (g *generator) assignment(c string) string {
 	return c + " = " + g.value(c)
 }
 
-// clientsAssignment is an assignment in a client's own statement, which may recount.
-func (g *generator) clientsAssignment(c string) string {
-	if c[0] == 'n' && g.chance(40) {
-		return c + " = recount(" + g.value(c) + ")"
+var plainCount = regexp.MustCompile(`^(n\w*) = ([^n].*)$`)
+
+// setClause joins the assignments of a client's own statement. If they set only counters, their plain values are recounts. Otherwise they save the row back.
+func setClause(assignments ...string) string {
+	assignments = slices.DeleteFunc(assignments, func(a string) bool { return a == "" })
+	if !slices.ContainsFunc(assignments, func(a string) bool { return a[0] != 'n' }) {
+		for i, a := range assignments {
+			if !strings.Contains(a, "coalesce") && !strings.Contains(a, "max") {
+				assignments[i] = plainCount.ReplaceAllString(a, "$1 = recount($2)")
+			}
+		}
 	}
-	return g.assignment(c)
+	return strings.Join(assignments, ", ")
 }
 
 func (g *generator) conflict() string {
@@ -96,7 +104,7 @@ func (g *generator) write() string {
 	case n < 35:
 		return g.insertRows(t, "INSERT"+g.conflict(), 1+g.IntN(2)*g.IntN(3)) + returning
 	case n < 45:
-		action := g.pick("NOTHING", "UPDATE SET "+g.clientsAssignment(c), "UPDATE SET "+c+" = excluded."+c)
+		action := g.pick("NOTHING", "UPDATE SET "+setClause(g.assignment(c)), "UPDATE SET "+setClause(c+" = excluded."+c))
 		return g.insertRows(t, "INSERT", 1+g.IntN(2)) + " ON CONFLICT DO " + action + returning
 	case n < 50 && len(t.having("f")) > 0:
 		parent := g.table()
@@ -112,7 +120,7 @@ func (g *generator) write() string {
 	case n < 72:
 		return "DELETE FROM log"
 	}
-	sets := g.clientsAssignment(c) + g.maybe(30, ", "+g.clientsAssignment(g.pick(t.having("kjitrxdnfg")...)))
+	sets := setClause(g.assignment(c), g.maybe(30, g.assignment(g.pick(t.having("kjitrxdnfg")...))))
 	return "UPDATE" + g.conflict() + " " + t.name + " SET " + sets + " WHERE " + g.condition(t) + returning
 }
 

@@ -16,6 +16,7 @@ func TestACorrectionOnASlowClockBeatsAnotherSettlersCopy(t *testing.T) {
 	for _, name := range []string{"founder", "cora"} {
 		settler := d.people[name]
 		settlement := replica.Settlement{Conflict: d.conflictsOn(settler)[0].id, Set: map[string]op.Value{"up": op.Text("hall")}}
+		settlement.Row = []op.Value{op.Text("north"), op.Text("y")}
 		if !d.settle(settler, settlement, depotStep{}) {
 			t.Fatalf("%s cannot apply the write", name)
 		}
