@@ -164,7 +164,11 @@ type runFunc = func(*cobra.Command, []string) error
 // it can clean up, and a second kills the process.
 func interruptible(f func(ctx context.Context, args []string) error) runFunc {
 	return func(_ *cobra.Command, args []string) error {
-		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+		if !signal.Ignored(syscall.SIGHUP) { // Under nohup, the command must outlast its terminal.
+			signals = append(signals, syscall.SIGHUP)
+		}
+		ctx, stop := signal.NotifyContext(context.Background(), signals...)
 		defer stop()
 		context.AfterFunc(ctx, stop)
 		err := f(ctx, args)

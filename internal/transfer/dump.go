@@ -48,9 +48,13 @@ func PlanDump(statements []string) (transactions [][]string, isDump bool) {
 	// Rows that point at later ones, in their own table or in a cycle of tables, must be in one transaction with those.
 	const deferKeys = "PRAGMA defer_foreign_keys = ON"
 	transactions = [][]string{append(d.definitions, deferKeys)}
-	rows, bytes := 0, 0
-	for _, sql := range d.rowsParentsFirst() {
-		if rows > 0 && (rows == limit.Changes || bytes+len(sql) > limit.OpBytes/4) {
+	rows, bytes, mostRows := 0, 0, limit.Changes
+	inserts := d.rowsParentsFirst()
+	if len(inserts) > mostRows {
+		mostRows-- // Each of several transactions leaves room for a row that says how far the load has come.
+	}
+	for _, sql := range inserts {
+		if rows > 0 && (rows == mostRows || bytes+len(sql) > limit.OpBytes/4) {
 			transactions, rows, bytes = append(transactions, []string{deferKeys}), 0, 0
 		}
 		last := &transactions[len(transactions)-1]

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,45 +14,86 @@ import (
 	"tidewatch.example/tidewatch/internal/transfer"
 )
 
-// loadDump saves the transactions that a dump of sqlite3's comes to. If a later one fails, it drops the tables that the first has made.
+// A dump of several transactions is loaded beside a table of its own, which is named for the dump's contents. Each transaction adds its number
+// to that table, and the table is dropped at the end. So a load that was cut short shows as such, and the next load of that dump goes on from there.
+const progressPrefix = "unfinished_dump_"
+
+// loadDump saves the transactions that a dump of sqlite3's comes to. If a later one fails, it drops the tables that it has made.
 func (s *Shell) loadDump(ctx context.Context, transactions [][]string) error {
-	tables := transfer.TablesMadeBy(transactions[0])
-	if len(transactions) > 1 {
-		if err := s.checkAbsent(ctx, tables); err != nil {
-			return err
+	const firstPart = "loading the dump, with its tables and indexes first: %w"
+	if len(transactions) == 1 {
+		if err := s.execute(ctx, transactions[0]...); err != nil {
+			return fmt.Errorf(firstPart, err)
 		}
+		return nil
 	}
-	if err := s.execute(ctx, transactions[0]...); err != nil {
-		return fmt.Errorf("loading the dump, with its tables and indexes first: %w", err)
+	tables, progress := transfer.TablesMadeBy(transactions[0]), progressTableOf(transactions)
+	saved, err := s.countSavedParts(ctx, tables, progress)
+	if err != nil {
+		return err
 	}
-	for i := 1; i < len(transactions); i++ {
-		err := s.execute(ctx, transactions[i]...)
-		if err == nil {
+	for i := saved; i < len(transactions); i++ {
+		note := []string{fmt.Sprintf("INSERT INTO %s VALUES (%d)", progress, i+1)}
+		if i == 0 {
+			note = slices.Insert(note, 0, "CREATE TABLE "+progress+" (part INTEGER PRIMARY KEY)")
+		}
+		err := s.executeAfter(ctx, note, transactions[i]...)
+		_, isAnswer := errors.AsType[*tidewatch.Error](err)
+		switch {
+		case err == nil:
 			continue
+		case i == 0:
+			return fmt.Errorf(firstPart, err)
+		case saved > 0 || !isAnswer && i == len(transactions)-1: // Others may have written to the tables since, or all of the dump may be saved.
+		case s.dropTables(context.WithoutCancel(ctx), append(tables, progress)) == nil:
+			return fmt.Errorf("the dump failed in part %d of %d, so its tables have been dropped again: %w", i+1, len(transactions), err)
 		}
-		if _, isAnswer := errors.AsType[*tidewatch.Error](err); !isAnswer && i == len(transactions)-1 {
-			return fmt.Errorf("loading the last part of the dump: %w", err) // All of the dump may be saved.
-		}
-		if failure := s.dropTables(context.WithoutCancel(ctx), tables); failure != nil {
-			return fmt.Errorf("%w; the dump is partly saved, so drop its tables before you load it again (%w)", err, failure)
-		}
-		return fmt.Errorf("the dump failed in part %d of %d, so its tables have been dropped again: %w", i+1, len(transactions), err)
+		return fmt.Errorf("%w; the dump is partly saved, so load it again to go on, or drop its tables and %s", err, progress)
+	}
+	if err := s.dropTables(ctx, []string{progress}); err != nil {
+		return fmt.Errorf("all of the dump is saved, but the table %s is left, so drop that: %w", progress, err)
 	}
 	return nil
 }
 
-// checkAbsent refuses a dump that would add rows to a table which is there already, since those could not be taken back.
-func (s *Shell) checkAbsent(ctx context.Context, tables []string) error {
+func progressTableOf(transactions [][]string) string {
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q", transactions)
+	return fmt.Sprintf("%s%x", progressPrefix, sum.Sum(nil)[:8])
+}
+
+// countSavedParts is how many of a dump's transactions an earlier load has saved. It refuses a dump that would add rows
+// to any other table which is there already, since those could not be taken back.
+func (s *Shell) countSavedParts(ctx context.Context, tables []string, progress string) (int, error) {
 	if err := s.attach(ctx); err != nil {
-		return err
+		return 0, err
 	}
 	catalog, err := s.replica.Catalog(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var present []string
+	wasBegun, hint := false, ""
 	for _, t := range catalog.Tables {
 		if inCapitals := sandbox.Words(sandbox.Quote(t.Name))[0]; slices.Contains(tables, sandbox.Unquote(inCapitals)) {
-			return fmt.Errorf("the database has the dump's table %s already, so nothing was saved", t.Name)
+			present = append(present, t.Name)
+		} else if strings.HasPrefix(t.Name, progressPrefix) {
+			wasBegun, hint = wasBegun || t.Name == progress, "; the table "+t.Name+" shows that a load was cut short, so its tables may be partial"
 		}
 	}
-	return err
+	switch {
+	case wasBegun && len(present) == len(tables):
+		last, err := s.replica.Query(ctx, client.Query{Statement: client.Statement{SQL: "SELECT max(part) FROM " + progress}})
+		if err != nil {
+			return 0, err
+		}
+		return int(last.Rows[0][0].Int()), nil
+	case len(present) > 0:
+		return 0, fmt.Errorf("the database has the dump's table %s already, so nothing was saved%s", present[0], hint)
+	case wasBegun:
+		return 0, s.dropTables(ctx, []string{progress})
+	}
+	return 0, nil
 }
 
 // dropTables drops some tables in one change of the schema. Their foreign keys go first, since those may form a cycle.

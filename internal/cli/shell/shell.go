@@ -158,14 +158,19 @@ func (s *Shell) transact(ctx context.Context, verb string) error {
 }
 
 func (s *Shell) execute(ctx context.Context, writes ...string) error {
+	return s.executeAfter(ctx, nil, writes...)
+}
+
+// executeAfter begins the transaction with some statements of the shell's own, whose results it does not print.
+func (s *Shell) executeAfter(ctx context.Context, own []string, writes ...string) error {
 	if err := s.attach(ctx); err != nil {
 		return err
 	}
 	var statements []client.Statement
 	if s.keysOff {
-		statements = append(statements, client.Statement{SQL: "PRAGMA foreign_keys = OFF"})
+		own = slices.Concat([]string{"PRAGMA foreign_keys = OFF"}, own)
 	}
-	for _, sql := range writes {
+	for _, sql := range slices.Concat(own, writes) {
 		statements = append(statements, client.Statement{SQL: sql})
 	}
 	result, err := s.replica.Execute(ctx, s.Version.After, statements...)
@@ -176,9 +181,7 @@ func (s *Shell) execute(ctx context.Context, writes ...string) error {
 	} else if err != nil {
 		return err
 	}
-	if s.keysOff && len(result.Results) > 0 {
-		result.Results = result.Results[1:]
-	}
+	result.Results = result.Results[min(len(own), len(result.Results)):]
 	if !s.warned {
 		s.warned = true
 		defer s.Warn(ctx, s.replica)
