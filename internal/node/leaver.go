@@ -7,6 +7,7 @@ import (
 
 	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/store/replica"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/values"
 )
@@ -16,6 +17,24 @@ const (
 	leaverPatience = 5 * time.Second
 	thiefPatience  = time.Second
 )
+
+// fetchLeaversWork comes before an action that is to keep all of some devices' work: a move, or a revocation with KeepAll.
+// It brings in what the linked ones have not sent yet, and tells a move which those are.
+func fetchLeaversWork(ctx context.Context, n *Node, a *replica.Action) {
+	if r := a.Revoke; r != nil && r.KeepAll && !r.Move {
+		fetchAllWork(ctx, n, r)
+	}
+	if a.Move == nil {
+		return
+	}
+	person, _ := locked(n, func() (apitype.Person, error) { return n.replica.PersonOf(a.Move.Key) }) // The plan reports any failure.
+	move := *a.Move
+	move.HasSentAll = map[op.Key]bool{}
+	for _, device := range person.Devices {
+		move.HasSentAll[device] = fetchAllWork(ctx, n, &apitype.Revocation{Key: device, KeepAll: true})
+	}
+	a.Move = &move
+}
 
 // fetchAllWork asks the device that a revocation names for all that it has now, and reports whether all its work, with its
 // values, is then here. What a link has last heard may be old, and a device never lists work that is cancelled.

@@ -105,3 +105,21 @@ func TestANamedGrantInAGroupAnswersWithTheGrantsOperation(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveFirstFetchesWhatALinkedDeviceHasSaved(t *testing.T) {
+	t.Parallel()
+	a := newDatabase(t)
+	phone := a.enrolByFile("clerk", "a")
+	phone.Close()
+	move := replica.Action{Move: &replica.Move{Move: apitype.Move{Key: phone.key, From: "a", To: "b"}}}
+	if must(a.DryRun(a.ctx(), move)).Warning == "" {
+		t.Error("there is no warning for a device that is offline")
+	}
+	phone = startHost(t, phone.fs, Config{Signer: phone.config.Signer, Peers: must(a.Status()).Addrs})
+	a.eventually("the move has nothing to warn of", func() bool { return must(a.DryRun(a.ctx(), move)).Warning == "" })
+	must(0, phone.WaitReady(a.ctx()))
+	must(phone.noteOnce("", `INSERT INTO notes VALUES ('a', randomblob(500000))`))
+	if result := must(a.Do(a.ctx(), move)); result.Warning == "" && must(a.notes()) != "a" {
+		t.Error("a saved write is cancelled, with no warning")
+	}
+}

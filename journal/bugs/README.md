@@ -43,3 +43,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [standing-flag](standing-flag.md): `--accept-old-disk`, if left in a service's file, counts again after the whole disk is restored
 - [dropped-key-stalls-every-replica](dropped-key-stalls-every-replica.md): dropping a foreign key whose cascades have removed many rows holds up other writes
 - [starved-hub-holds-pushes](starved-hub-holds-pushes.md): a hub that was starved takes up to 800 MB while it catches up, where its bound is 500
+- [granter-poses-as-member](granter-poses-as-member.md): whoever may grant a `REPLACEABLE` role can act as any member in its scope
+- [move-cancels-unsent-work](move-cancels-unsent-work.md): a move, or a leaver's revocation, cancels the saved writes that had not reached the mover
+- [old-top-up-readmits](old-top-up-readmits.md): a top-up that one of the first two releases signed can keep a revoked key a member

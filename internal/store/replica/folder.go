@@ -50,7 +50,7 @@ func ReadKey(folder disk.FS) (*op.Signer, error) {
 	seed, err := hex.DecodeString(string(bytes.TrimSpace(text)))
 	if err != nil || len(seed) != 32 {
 		return nil, fmt.Errorf("the file %q does not hold 64 hex digits; restore it from a backup, or move it away to get a new key. "+
-			"If the folder was encrypted, restore its file \"encryption\" instead", keyFile)
+			"If the folder was encrypted, it needs its file \"encryption\", and a copy of the key from after the encryption", keyFile)
 	}
 	return op.NewSigner([32]byte(seed)), nil
 }

@@ -19,6 +19,8 @@ type Move struct {
 	Names map[op.Key]string
 	// HasChosen has the devices whose names the mover itself chose. It must not come to trust the others by writing them.
 	HasChosen map[op.Key]bool
+	// HasSentAll has the devices that are linked, and have just said that all their work is here.
+	HasSentAll map[op.Key]bool
 }
 
 // PersonOf finds the person whose device a key is or was.
@@ -80,7 +82,10 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 		}
 		p.bodies, p.groups = append(p.bodies, leaving.bodies...), p.groups+len(leaving.bodies)
 		p.unconfirmed = cmp.Or(p.unconfirmed, leaving.unconfirmed)
-		warnings = append(warnings, device.Warning, leaving.warning, warnOfUnsentWork(device.Key, m.From, leaving.cut.LatestMs))
+		warnings = append(warnings, device.Warning, leaving.warning)
+		if !m.HasSentAll[device.Key] {
+			warnings = append(warnings, warnOfUnsentWork(device.Key, m.From, leaving.cut.LatestMs))
+		}
 	}
 	for _, k := range person.Doubtful {
 		warnings = append(warnings, fmt.Sprintf("key %s is not moved, since its grant to act as the same person may be a thief's", k.Short()))

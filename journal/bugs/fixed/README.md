@@ -1310,3 +1310,4 @@ A † marks a fix that has had no independent check yet.
 - [narrow-path-blocks-webtransport](narrow-path-blocks-webtransport.md): a browser behind a link of MTU 1,280 reached no replica by WebTransport
 - [phone-never-asks-again](phone-never-asks-again.md): a phone that was paused in a burst of writes stopped fetching for good
 - [recovered-hub-is-shunned](recovered-hub-is-shunned.md): a phone with no link would not dial a healthy hub for ten minutes, because that hub had once been slow
+- [killed-dump](killed-dump.md): a load of a dump that was killed left a part of the rows, and could not be run again

@@ -31,3 +31,5 @@ The dry run of the thief's revocation lists the work that would be cancelled. A 
 **Attempts to break it.** An independent check considered refusing to write while a stranger's top-up waits beside the familiar one. Any coordinator of the group could then stop her by a grant, and the thief need only plant when no other top-up is there. The argument stands.
 
 An independent check of the confirmation found [bystander-silences-disputed-cut](bystander-silences-disputed-cut.md).
+
+The argument was read again, and stands: an honest top-up and the thief's are the same bytes. The confirmation had a hole, which is closed: [stale-preview-cancels-bystander](stale-preview-cancels-bystander.md).
