@@ -22,3 +22,19 @@ A newcomer must not be `synced` through a hub that is behind, and one liar must 
 | Judge by the hub's latest statement, and store nothing | `join` is a short run, so the next run would have forgotten |
 | Judge every peer so, new or not | The word of one lost hub would spread over two links, where it now crosses one |
 | Have a hub that is behind vouch for nobody | Each overdue list would clear the flag of thousands of phones |
+
+**What it costs.** At 2,000 writes a second on four cores of a crowded machine, b0b9117f and 16fbd514 in turn, with the seeds 1 to 3. The later build has other fixes too.
+The lab was the later build's, and did not call the earlier build's runs `ok`; why was not looked into.
+
+    tidewatch-lab bench field --nodes 8 --liars 0 --rate 2000 --history 2000 --seconds 15 --count-synced
+    tidewatch-lab bench field --schema groups --nodes 12 --hubs 3 --liars 10 --rate 2000 --history 2000 --seconds 15 --count-synced
+
+| | before | after |
+| --- | --- | --- |
+| 8 replicas: how often `synced`, % | 100, 100, 100 | 100, 100, 100 |
+| 8 replicas: µs an operation | 196, 197, 197 | 198, 196, 195 |
+| groups: hubs `synced`, % | 91, 100, 100 | 78, 100, 100 |
+| groups: members `synced`, % | 100, 100, 100 | 100, 100, 100 |
+| groups: µs an operation | 151, 144, 132 | 155, 142, 141 |
+
+In the first pair with groups the hubs really were behind: the slowest 1% of writes took 5.8 s before, and 9.8 s after. The share has not been measured with a thousand replicas.
