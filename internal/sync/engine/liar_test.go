@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/flat"
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/engine"
 	"tidewatch.example/tidewatch/internal/sync/wire"
@@ -378,4 +379,43 @@ func TestASenderThatStallsLosesWhatItEarned(t *testing.T) {
 	net, victim := stallAfterEarning(t)
 	net.Run(time.Minute)
 	atMost(t, "operations that still wait, in a megabyte", victim.Engine.Orphans(), (1<<20)/340)
+}
+
+func TestClaimsEarnNoReadingForAStrangerOrAKeyInDebt(t *testing.T) {
+	t.Parallel()
+	const ids = 1000
+	claims := map[string]wire.Message{
+		"statements": &wire.Statement{Statement: coverage.Statement{Parts: []coverage.Part{{Heads: make([]op.ID, ids)}}}},
+		"heads":      &wire.Heads{Names: slices.Repeat([]wire.Name{{Prefix: 9 << 56, Length: wire.MinPrefix, Seq: 1}}, ids)},
+	}
+	for name, claim := range claims {
+		for _, isMember := range []bool{false, true} {
+			net := syncnet.New(t, syncnet.Lossless)
+			victim, liar := net.Add(), net.Add()
+			victim.Allow(liar.Author.Key(), history.Access{Member: isMember, All: isMember})
+			line(net, victim, liar)
+			net.Run(time.Second)
+			earned, heard := 0, 0
+			victim.Filter = func(_ time.Time, outputs []engine.Output) ([]engine.Output, time.Time) {
+				for _, output := range outputs {
+					earned += output.Earned
+				}
+				return outputs, time.Time{}
+			}
+			victim.Spy = func(*replica, wire.Message) { heard++ }
+			link, frame := liar.Peer(victim).Link, claim.Append(nil)
+			liar.Filter = func(now time.Time, outputs []engine.Output) ([]engine.Output, time.Time) {
+				return append(outputs, engine.Output{Link: link, Frame: slices.Clone(frame)}), now.Add(10 * time.Millisecond)
+			}
+			liar.Write()
+			if net.Run(time.Second); (earned > len(frame)) != isMember {
+				t.Errorf("the first %s have earned %d bytes, and the sender is a member: %t", name, earned, isMember)
+			}
+			net.Run(time.Minute)
+			earned, heard = 0, 0
+			if net.Run(2 * time.Second); heard < 50 || earned > len(frame) {
+				t.Errorf("%d later %s have earned %d bytes, and the sender is a member: %t", heard, name, earned, isMember)
+			}
+		}
+	}
 }

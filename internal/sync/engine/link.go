@@ -105,7 +105,7 @@ func (l *link) receive(now time.Time, m wire.Message) error {
 	case *wire.Restate:
 		l.isAsked = true
 	case *wire.Statement:
-		l.onStatement(m)
+		l.onStatement(now, m)
 	case *wire.Dropped:
 		return l.onDropped(m)
 	case *wire.Narrowed:

@@ -100,8 +100,7 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 		l.earned += sizeOf(m.Entries)
 		return l.list.OnEntries(now, m)
 	case *wire.Heads:
-		l.earned += entryBytes * len(m.Names)
-		l.source.Waste += 1 + len(m.Names)/idsPerWaste
+		l.chargeClaim(now, len(m.Names), entryBytes)
 		l.list.OnHeads(m)
 	case *wire.Level:
 		return l.list.OnLevel()

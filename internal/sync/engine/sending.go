@@ -81,7 +81,7 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 	case *wire.Routes:
 		return l.feed.Routes.Apply(m)
 	case *wire.Pull:
-		l.earned += 4 * len(m.Runs)
+		owed := l.feed.Owed()
 		l.pulls, l.pulledAt = l.pullRate(now), now
 		for _, run := range m.Runs {
 			l.pulls += float64(run.Count)
@@ -89,6 +89,7 @@ func (l *link) fromReader(now time.Time, m wire.Message) error {
 				return err
 			}
 		}
+		l.earned += 4 * min(len(m.Runs), int(l.feed.Owed()-owed)) // A run of an earlier list gets no answer, and could be sent without end.
 	case *wire.PullFull:
 		return l.feed.OnPull(wire.Run{First: m.Entry, Count: 1}, true)
 	case *wire.Identify:

@@ -116,13 +116,20 @@ func (l *link) sendRestate() {
 	}
 }
 
-func (l *link) onStatement(m *wire.Statement) {
+func (l *link) onStatement(now time.Time, m *wire.Statement) {
 	l.statementsSeen++
-	ids := idsIn(m.Statement)
-	l.earned += ids * len(op.ID{})
-	l.source.Waste += 1 + ids/idsPerWaste
+	l.chargeClaim(now, idsIn(m.Statement), len(op.ID{}))
 	l.statement, l.unheeded, l.statedUpTo = m.Statement, slices.Clone(m.Parts), 0
 	l.engine.news = true
+}
+
+// chargeClaim accounts for some names or ids, of a size, that the peer may send unasked and that prove nothing.
+// They earn their reading only for a member that is not in debt, so the key's allowance of waste bounds what they earn.
+func (l *link) chargeClaim(now time.Time, count, size int) {
+	if _, inDebt := l.inDebt(now); l.permit.member && !inDebt {
+		l.earned += count * size
+	}
+	l.source.Waste += 1 + count/idsPerWaste
 }
 
 // idsIn counts each part as an id too.

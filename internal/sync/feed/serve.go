@@ -36,6 +36,9 @@ func (f *Feed) OnPull(run wire.Run, full bool) error {
 // Owes reports whether a pull is unanswered.
 func (f *Feed) Owes() bool { return f.owed > 0 }
 
+// Owed is how many pulled entries are unanswered.
+func (f *Feed) Owed() uint64 { return f.owed }
+
 // Next is the operation that the oldest unanswered pull asks for. AppendSkips must come first.
 func (f *Feed) Next() dag.Index { return f.told.indexOf(f.pulls.Front().First) }
 
