@@ -46,3 +46,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [granter-poses-as-member](granter-poses-as-member.md): whoever may grant a `REPLACEABLE` role can act as any member in its scope
 - [move-cancels-unsent-work](move-cancels-unsent-work.md): a move, or a leaver's revocation, cancels the saved writes that had not reached the mover
 - [old-top-up-readmits](old-top-up-readmits.md): a top-up that one of the first two releases signed can keep a revoked key a member
+- [hubs-read-notes](hubs-read-notes.md): phones behind NAT share a confidential value only through a hub that can read it
+- [synced-too-soon](synced-too-soon.md): a replica says `synced` for a few seconds after a member has told it of a backlog
+- [withholding-hubs-leave-phone-synced](withholding-hubs-leave-phone-synced.md): a phone whose hubs all withhold says `synced`, and does not call an honest hub that it knows of

@@ -1311,3 +1311,5 @@ A † marks a fix that has had no independent check yet.
 - [phone-never-asks-again](phone-never-asks-again.md): a phone that was paused in a burst of writes stopped fetching for good
 - [recovered-hub-is-shunned](recovered-hub-is-shunned.md): a phone with no link would not dial a healthy hub for ten minutes, because that hub had once been slow
 - [killed-dump](killed-dump.md): a load of a dump that was killed left a part of the rows, and could not be run again
+- [only-copy](only-copy.md): a write is lost with its device, though a lying peer had acknowledged it
+- [strangers-statements-take-a-core](strangers-statements-take-a-core.md): a stranger could lift its own limit on bytes by sending statements

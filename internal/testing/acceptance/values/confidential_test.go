@@ -10,6 +10,7 @@ import (
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 	"tidewatch.example/tidewatch/internal/testing/fakeclock"
+	"tidewatch.example/tidewatch/internal/testing/knownbug"
 	"tidewatch.example/tidewatch/internal/testing/long"
 )
 
@@ -161,20 +162,36 @@ func TestALastCopyOutlastsItsHoldersRole(t *testing.T) {
 }
 
 // The two interns are like phones behind NAT: each reaches only a hub, which lacks their role.
-func TestAnAuthorIsToldIfNoPeerMayCarryItsValue(t *testing.T) {
-	fakeclock.Test(t, testAnAuthorIsToldIfNoPeerMayCarryItsValue)
-}
-
-func testAnAuthorIsToldIfNoPeerMayCarryItsValue(t *testing.T) {
-	c := newCampWith(t, tidewatch.ValueOptions{}, clinic+notices)
-	carrier := c.enrol("*", 0)
-	author, reader := c.appoint(c.enrol("north", 0), "intern", "north"), c.appoint(c.enrol("north", 0), "intern", "north")
+// meetOnlyAtACarrier returns two phones with the role, whose only peer is a hub without it.
+func (c *camp) meetOnlyAtACarrier() (author, reader, carrier *device) {
+	carrier = c.enrol("*", 0)
+	author, reader = c.appoint(c.enrol("north", 0), "intern", "north"), c.appoint(c.enrol("north", 0), "intern", "north")
 	c.settle(carrier)
 	must(0, c.hub.Close())
 	for _, phone := range []*device{author, reader} {
 		phone.restart(tidewatch.Options{Peers: must(carrier.Status()).Addrs})
 		c.eventually("the phone is synced", func() bool { return must(phone.Status()).Synced })
 	}
+	return author, reader, carrier
+}
+
+func TestBugAHubCarriesAConfidentialValueThatItMayNotRead(t *testing.T) {
+	knownbug.Expect(t, "hubs-read-notes")
+	fakeclock.Test(t, func(t *testing.T) {
+		author, reader, carrier := newCampWith(t, tidewatch.ValueOptions{}, clinic+notices).meetOnlyAtACarrier()
+		handle := author.chart("ana", []byte(diagnosis))
+		carrier.expectNotHeld(handle)
+		reader.expect(handle, []byte(diagnosis))
+	})
+}
+
+func TestAnAuthorIsToldIfNoPeerMayCarryItsValue(t *testing.T) {
+	fakeclock.Test(t, testAnAuthorIsToldIfNoPeerMayCarryItsValue)
+}
+
+func testAnAuthorIsToldIfNoPeerMayCarryItsValue(t *testing.T) {
+	c := newCampWith(t, tidewatch.ValueOptions{}, clinic+notices)
+	author, reader, carrier := c.meetOnlyAtACarrier()
 	handle := author.chart("ana", []byte(diagnosis))
 	reader.awaitValue(author.admit("north", "ben", []byte("marker")))
 	c.eventually("only the confidential value is unshared", func() bool { return author.values().Unshared == 1 })
