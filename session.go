@@ -45,6 +45,8 @@ type Session struct {
 	savepoints []string
 	// tallyAtBegin is the tally from before the last transaction that was opened.
 	tallyAtBegin sandbox.Tally
+	// needsRebuilt is set if the last statement has failed because a table is being rebuilt.
+	needsRebuilt bool
 }
 
 // Session opens a session. The caller must Close it.
@@ -106,7 +108,7 @@ func (s *Session) Run(ctx context.Context, sql string, args ...any) (StatementRe
 	}
 	statement.Tally = s.tally
 	result, err := s.run(s.withToken(ctx), statement)
-	if err != nil {
+	if s.needsRebuilt = errors.Is(err, sandbox.ErrRebuilding); err != nil {
 		return StatementResult{}, s.db.wrap(err)
 	}
 	return statementResultOf(result), nil
@@ -261,6 +263,7 @@ func (s *Session) commit(ctx context.Context) error {
 
 // Restart empties the open transaction, and gives it the write lock. It is for a driver that is about to
 // run the transaction's statements again, since its client has seen none of their results yet.
+// If the last statement has failed because a table is being rebuilt, it first waits for that.
 func (s *Session) Restart(ctx context.Context) (err error) {
 	old, savepoints := s.tx, s.savepoints
 	if old == nil {
@@ -268,9 +271,15 @@ func (s *Session) Restart(ctx context.Context) (err error) {
 	}
 	s.Close()
 	s.tally = s.tallyAtBegin
-	if len(savepoints) == 0 {
+	ctx = unchecked(ctx) // The transaction has checked the token.
+	if s.needsRebuilt {
+		err = node.AwaitRebuild(ctx, s.db.node.Load())
+	}
+	switch {
+	case err != nil:
+	case len(savepoints) == 0:
 		err = s.begin(ctx, node.Immediate)
-	} else {
+	default:
 		_, err = s.beginBySavepoint(ctx, node.Immediate, sandbox.Statement{SQL: "SAVEPOINT " + sandbox.Quote(savepoints[0]), Tally: s.tally})
 	}
 	if err != nil {

@@ -58,13 +58,15 @@ type Result struct {
 	Disputed []ID `json:"disputed,omitempty"`
 	// Results has one entry for each statement given to Exec or Write.
 	Results []StatementResult `json:"results,omitempty"`
+	// ResultsLost is set, in place of Results, for the retry of a write that was saved before the device was restored.
+	ResultsLost bool `json:"results_lost,omitempty"`
 	// Warning says so if a revocation kept less than was asked, or if a counter was saved back
 	// with its row at the value that it had, which is no recount.
 	Warning string `json:"warning,omitempty"`
 }
 
 func resultOf(r replica.Result) Result {
-	result := Result{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, RowsAffected: r.RowsAffected, Warning: r.Warning}
+	result := Result{Op: r.Op, Ops: r.Ops, Disputed: r.Disputed, RowsAffected: r.RowsAffected, ResultsLost: r.IsResultsLost && r.Results == nil, Warning: r.Warning}
 	result.Results = slices.Grow(result.Results, len(r.Results))
 	for _, each := range r.Results {
 		result.Results = append(result.Results, statementResultOf(each))

@@ -1545,6 +1545,7 @@ components:
         ops: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`ops` lists the operations of an Action, of which `op` is the last. A revocation across groups takes several, and so does a grant with a name.'}
         disputed: {items: {$ref: '#/components/schemas/Hex'}, type: array, description: '`disputed` lists the operations of `disputed`, for a revocation by time.'}
         results: {items: {$ref: '#/components/schemas/StatementResult'}, type: array, description: '`results` has one entry for each statement given to Exec or Write.'}
+        results_lost: {type: boolean, description: '`results_lost` is set, in place of `results`, for the retry of a write that was saved before the device was restored.'}
         warning: {type: string, description: '`warning` says so if a revocation kept less than was asked, or if a counter was saved back with its row at the value that it had, which is no recount.'}
       type: object
       required: [op, rows_affected]

@@ -51,6 +51,8 @@ The rule now: the outermost call checks the token, unless it says that it must n
 | A long import | No progress unless the client asks | The token in the last line alone leaves every client that reads the header wrong. That was tried first, and the first report's client still lost its rows |
 | More groups than fit | The write warns | A mark in the token could only give `lost_write`, at nearly every call of a client that moves between hubs |
 
+**The other clients.** The command line keeps a token with `--session FILE`, and a phone with `Session`. Neither can choose the place by itself: a file in the user's cache is on the same disk as the folder, and goes back with it. A browser has `markRestored`, since nothing in its storage shows a restore.
+
 ## Limits
 
 A client that is rolled back with the disk forgets its token. A token orders a client's own writes on other replicas, and not what it has only read. A live query's later answers do not advance it.

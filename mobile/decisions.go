@@ -2,7 +2,6 @@ package mobile
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"strings"
 	"time"
@@ -32,7 +31,7 @@ func (r *Replica) CallProcedure(procedure, group, args, id string, waitMs int64)
 	for name, v := range named {
 		c.Args[name] = v
 	}
-	a, err := onceInTime(r, func() (tidewatch.Answer, error) { return r.db.CallWith(context.Background(), c) })
+	a, err := onceInTime(r, func() (tidewatch.Answer, error) { return r.db.CallWith(r.session, c) })
 	if err != nil {
 		return nil, coded(err)
 	}

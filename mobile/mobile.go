@@ -74,6 +74,8 @@ type Options struct {
 	// tidewatch.Query.Stale says what this gains, why it is off and when to turn it on. See
 	// journal/catching-up-and-repair.md.
 	Stale bool
+	// Session is what [Replica.Session] gave in an earlier run, or "".
+	Session string
 	// ValueCacheMiB bounds the large values of others that are kept once they have been asked for. Zero means 256, and -1 fetches all.
 	// ValueQuotaMiB bounds what is held for each author, and EraseAfterSeconds is how long a value is kept
 	// that no row names. Their zeros are as in tidewatch.ValueOptions.
@@ -109,8 +111,10 @@ type Replica struct {
 	mu   sync.Mutex
 	apps map[string]*servedApp // by folder
 
-	life context.Context
-	end  context.CancelFunc
+	// session carries the app's session token, and never ends. Life is the same until Close.
+	session context.Context
+	life    context.Context
+	end     context.CancelFunc
 }
 
 // Open runs the replica in dir until Close. The options may be null.
@@ -137,6 +141,12 @@ func Open(dir string, options *Options) (*Replica, error) {
 			return nil, coded(err)
 		}
 	}
+	session := new(tidewatch.SessionToken)
+	if options.Session != "" {
+		if err := session.UnmarshalText([]byte(options.Session)); err != nil {
+			return nil, badRequest(err.Error())
+		}
+	}
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, coded(err)
 	}
@@ -146,8 +156,16 @@ func Open(dir string, options *Options) (*Replica, error) {
 	}
 	r := &Replica{db: db, dir: dir, stale: options.Stale, token: rand.Text(), apps: map[string]*servedApp{}}
 	r.api = api.New(db, api.Config{Token: r.token})
-	r.life, r.end = context.WithCancel(context.Background())
+	r.session = tidewatch.WithSession(context.Background(), session)
+	r.life, r.end = context.WithCancel(r.session)
 	return r, nil
+}
+
+// Session is the app's session token, which every call carries: see tidewatch.SessionToken. Keep it where it is not
+// restored with the folder, and give it as Options.Session. The replica then finds out if its disk has gone back.
+func (r *Replica) Session() string {
+	text, _ := tidewatch.SessionOf(r.session).MarshalText() // It never fails.
+	return string(text)
 }
 
 // Close stops the replica, and ends its subscriptions.
@@ -199,7 +217,7 @@ func (r *Replica) AddPeer(addr string) error { return coded(r.db.AddPeer(addr)) 
 // Invite returns a ticket for a role within a scope, to show as a QR code. It
 // works once, within an hour, while this replica is on the network.
 func (r *Replica) Invite(role, scope string) (string, error) {
-	return spell(r.db.Invite(context.Background(), tidewatch.Invitation{Role: role, Scope: scope}))
+	return spell(r.db.Invite(r.session, tidewatch.Invitation{Role: role, Scope: scope}))
 }
 
 // DatabaseOf is the id of the database that a ticket is for, to Open before Join.
@@ -225,7 +243,7 @@ func (r *Replica) Grant(key, role, scope string) (string, error) {
 	if err != nil {
 		return "", coded(err)
 	}
-	result, err := r.db.Grant(context.Background(), tidewatch.Grant{Key: k, Role: role, Scope: scope})
+	result, err := r.db.Grant(r.session, tidewatch.Grant{Key: k, Role: role, Scope: scope})
 	return opOf(result), coded(err)
 }
 
@@ -265,7 +283,7 @@ func (r *Replica) revoke(key string, revocation tidewatch.Revocation) (_ *Result
 	if revocation.Key, err = tidewatch.ParseKey(key); err != nil {
 		return nil, coded(err)
 	}
-	return resultOf(r.db.Revoke(context.Background(), revocation))
+	return resultOf(r.db.Revoke(r.session, revocation))
 }
 
 // timeOf reads a Unix time in milliseconds, of which 0 means that none was given.

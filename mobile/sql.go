@@ -35,7 +35,7 @@ func (r *Replica) Execute(statement, params string) (*Result, error) {
 		return nil, err
 	}
 	t := tidewatch.Transaction{Statements: []tidewatch.Statement{{SQL: statement, Args: args}}, Stale: r.stale}
-	return resultOf(onceInTime(r, func() (tidewatch.Result, error) { return r.db.Write(context.Background(), t) }))
+	return resultOf(onceInTime(r, func() (tidewatch.Result, error) { return r.db.Write(r.session, t) }))
 }
 
 // onceInTime makes a write, and makes it again for as long as it comes too early.
@@ -64,7 +64,7 @@ func (r *Replica) Query(statement, params string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return toJSON(r.db.Read(context.Background(), tidewatch.Query{SQL: statement, Args: args, Stale: r.stale}))
+	return toJSON(r.db.Read(r.session, tidewatch.Query{SQL: statement, Args: args, Stale: r.stale}))
 }
 
 // A Transaction is statements that take effect together, as one operation.
@@ -73,7 +73,7 @@ type Transaction struct{ tx *tidewatch.Tx }
 
 // Begin starts a transaction. Once it has written, this device's other writes wait for it.
 func (r *Replica) Begin() (*Transaction, error) {
-	tx, err := r.db.Begin(context.Background())
+	tx, err := r.db.Begin(r.session)
 	if err != nil {
 		return nil, coded(err)
 	}
@@ -130,7 +130,7 @@ func (r *Replica) Subscribe(statement, params string, listener Listener) (*Subsc
 	if listener == nil {
 		return nil, badRequest("the listener is null")
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(r.session)
 	go func() {
 		defer cancel()
 		if err := r.follow(ctx, tidewatch.Query{SQL: statement, Args: args, Stale: r.stale}, listener); ctx.Err() == nil {

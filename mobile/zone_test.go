@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 )
 
 // The zone is the whole process's, so the test has a process of its own, which begins as a phone's does.
@@ -26,6 +27,11 @@ func TestLocalTimeOnAPhoneIsNeverSilentlyUTC(t *testing.T) {
 	}
 	if _, err := Open(dir, &Options{Paused: true}); err == nil || !strings.Contains(err.Error(), "SetTimeZone") {
 		t.Fatalf("with no zone, Open gives %v", err)
+	}
+	for name, want := range map[string]string{"GMT+05:30": "+05:30", "GMT-0330": "-03:30", "Etc/GMT+5": "-05:00"} {
+		if err := SetTimeZone(name); err != nil || time.Now().Format("-07:00") != want {
+			t.Errorf("in the zone %s it is %v (%v)", name, time.Now(), err)
+		}
 	}
 	if err := SetTimeZone("Pacific/Auckland"); err != nil {
 		t.Fatal(err)

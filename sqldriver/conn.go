@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/store/sandbox"
 )
 
 // A conn holds nothing but its transaction, so any number may be open.
@@ -69,16 +70,32 @@ func (c *conn) run(ctx context.Context, text string, named []driver.NamedValue, 
 		statements = tidewatch.SplitSQL(text)
 	}
 	defer c.reportSaved(ctx, c.session.Commits())
-	for _, statement := range statements {
-		if result, err = c.runOrHold(ctx, statement, arguments(named)); err != nil {
-			return result, withExtendedCode(err)
-		}
+	if result, err = c.runAll(ctx, statements, arguments(named)); err != nil {
+		return result, withExtendedCode(err)
 	}
 	if !wasOpen && c.session.InTransaction() && !isKept() {
 		c.session.Close()
 		return result, errLeftOpen
 	}
 	return result, nil
+}
+
+// runAll runs statements until one fails. A transaction that they have opened begins again after a rebuild that it needs, since the caller has seen nothing of it.
+func (c *conn) runAll(ctx context.Context, statements []string, args []any) (result tidewatch.StatementResult, err error) {
+	opener := -1 // the statement that has opened the present transaction, if that is one of these
+	for i := 0; i < len(statements) && err == nil; i++ {
+		wasOpen := c.session.InTransaction()
+		result, err = c.runOrHold(ctx, statements[i], args)
+		switch {
+		case !c.session.InTransaction():
+			opener = -1
+		case !wasOpen:
+			opener = i
+		case opener >= 0 && errors.Is(err, sandbox.ErrRebuilding):
+			i, err = opener, c.session.Restart(ctx)
+		}
+	}
+	return result, err
 }
 
 // reportSaved fills in the result of WithResult, even if a later statement of the call has failed.

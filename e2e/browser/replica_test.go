@@ -253,6 +253,10 @@ func TestABrowserJoinsOnlyByAGoodTicketAndCanStartAfresh(t *testing.T) {
 	p.expect("true", `db.exportOps().then((file) => db.importOps(file)).then((report) => report.known > 2 && report.refused === 0)`)
 	l.agreeWith(p)
 
+	p.expect("false", `db.setPaused(true).then(() => db.markRestored()).then(() => db.status()).then((status) => status.ready)`)
+	p.Eval(`db.acceptOldDisk()`)
+	p.expect("kept", items)
+
 	p.Eval(`db.erase()`)
 	p.load()
 	p.expect("false", `db.hasJoined()`)

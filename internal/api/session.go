@@ -33,7 +33,10 @@ var lateRoutes = []string{
 // A failure has the token too, since the token then lacks what was lost or not valid.
 func inSession(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		answer := &sessionAnswer{ResponseWriter: w, token: new(tidewatch.SessionToken)}
+		answer := &sessionAnswer{ResponseWriter: w, token: tidewatch.SessionOf(r.Context())} // A caller within this process may have one.
+		if answer.token == nil {
+			answer.token = new(tidewatch.SessionToken)
+		}
 		defer answer.addToken()
 		if text := r.Header.Get(SessionHeader); text != "" {
 			if err := answer.token.UnmarshalText([]byte(text)); err != nil {

@@ -76,6 +76,8 @@ func (d *device) route(w http.ResponseWriter, r *http.Request) error {
 	switch path := r.URL.Path; {
 	case path == "/erase":
 		return d.erase()
+	case path == "/restored":
+		return d.reopenAsCopy()
 	case path == "/v1/founders", strings.HasPrefix(path, "/v1/proposals"):
 		return errFounder
 	}
@@ -168,6 +170,20 @@ func (d *device) joinFirst(w http.ResponseWriter, r *http.Request) error {
 		_ = d.closeDB() // The caller has had its answer.
 	}
 	return nil
+}
+
+// reopenAsCopy takes the owner's word that the browser's profile has been restored. Nothing in a browser's storage shows that.
+func (d *device) reopenAsCopy() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.openJoined(); err != nil {
+		return err
+	}
+	_ = d.closeDB() // The next start repairs whatever this one has failed to save.
+	d.options.Copied = true
+	err := d.openJoined()
+	d.options.Copied = err != nil // The word holds for the next try.
+	return err
 }
 
 func (d *device) closeDB() (err error) {

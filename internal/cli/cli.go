@@ -38,6 +38,8 @@ type globals struct {
 
 	acceptsOldDisk, givesUpLostWork bool
 
+	sessionFile string
+
 	passphraseFile string
 	secret         []byte // the folder's passphrase, or nil if it is not encrypted
 	age            ageFlags
@@ -117,6 +119,9 @@ key or its name.`,
 	flags.BoolVar(&g.json, "json", false, "print JSON")
 	flags.DurationVar(&g.wait, "wait", 15*time.Second, "how long to wait for a replica that is busy or catching up")
 	flags.StringVar(&g.passphraseFile, "passphrase-file", os.Getenv("TIDEWATCH_PASSPHRASE_FILE"), "the `file` with an encrypted folder's passphrase; TIDEWATCH_PASSPHRASE_FILE sets the default")
+	// This has each command see the earlier ones' writes, at any replica and after a snapshot is restored. It is off because only the
+	// user knows of a place that is not restored with the folder. Set it in scripts. See journal/the-session-token.md.
+	flags.StringVar(&g.sessionFile, "session", os.Getenv("TIDEWATCH_SESSION"), "keep the session's token in this `file`, on another disk than the folder; TIDEWATCH_SESSION sets the default")
 	// tidewatch.Options says what each of these two gains, why it is off and when to turn it on. See journal/one-rule-for-old-disks.md.
 	flags.BoolVar(&g.acceptsOldDisk, "accept-old-disk", false, "go on from a copied or damaged folder, without the peers that it waits for")
 	flags.BoolVar(&g.givesUpLostWork, "give-up-lost-work", false, "forget the work that this folder is known to lack")
@@ -232,6 +237,11 @@ func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.
 	}
 	if c.Local == nil && o.Values != (tidewatch.ValueOptions{}) {
 		return nil, errors.Join(errValueFlagsWhileServing, c.Close())
+	}
+	if g.sessionFile != "" {
+		if c.Session, err = client.OpenSession(g.sessionFile); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
 	}
 	if err := g.giveWords(ctx, c); err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -237,6 +237,9 @@ func (t *Tx) reopenAfterRebuild(ctx context.Context) error {
 	return err
 }
 
+// AwaitRebuild waits until no table is being rebuilt, for a caller who is about to begin a transaction again.
+func AwaitRebuild(ctx context.Context, n *Node) error { return n.do(ctx, n.shown.awaitRebuild) }
+
 // vet refuses a statement whose answer would lack rows that the transaction's schema changes bring back.
 func (t *Tx) vet(ctx context.Context, st sandbox.Statement) error {
 	if !t.draft.MayMissRows(st.SQL) {

@@ -1,5 +1,5 @@
 import { TidewatchError } from "./errors.js";
-import { decode, decodeValues, encode, type Params, type Value } from "./json.js";
+import { decode, decodeValues, encode, type Params, toISOTime, type Value } from "./json.js";
 import { FateQueue, LiveAnswer, shaped } from "./live.js";
 import { followRows, type RowEvent, type RowOptions } from "./rows.js";
 import { read, SharedStream } from "./shared.js";
@@ -43,10 +43,13 @@ function jobResult<R>(maybeSaved: boolean): Reader<R> {
 
 const forced = (changeAnswers?: boolean) => changeAnswers ? { change_answers: true as const } : {};
 
+/** A revocation's time is the one `Date` that a call may have. */
+const withSpeltTime = <R extends T.Revocation>(revocation: R) => ({ ...revocation, since: revocation.since instanceof Date ? toISOTime(revocation.since) : revocation.since });
+
 function actionRequest(action: T.Action, extra: { dry_run?: true; request_id?: string; change_answers?: true }, after?: T.Id | T.Id[]): Request {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   if ("move" in action) return { method: "POST", path: "/v1/moves", body: { ...action.move, ...extra, after } };
-  const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
+  const [path, body] = "revoke" in action ? ["/v1/revocations", withSpeltTime(action.revoke)] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
   return { method: "POST", path, body: { ...body, ...extra, after } };
 }
 
@@ -298,7 +301,7 @@ export class Tidewatch {
 
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement: T.Revocation & T.NamedRole & T.TicketOptions, { after, changeAnswers, ...options }: T.ActionOptions = {}): Promise<T.Written & T.Ticket> {
-    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, ...forced(changeAnswers), after, request_id } }));
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...withSpeltTime(replacement), ...forced(changeAnswers), after, request_id } }));
   }
 
   /**
@@ -400,6 +403,11 @@ export class Tidewatch {
 
   status(options?: T.CallOptions): Promise<T.Status> {
     return this.#get("/v1/status", options);
+  }
+
+  /** Ends the wait of a restored replica whose peers are gone for good. It then goes on without what it wrote after the backup, and may fork its key. */
+  async acceptOldDisk({ signal }: T.CallOptions = {}): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/v1/accept-old-disk", signal });
   }
 
   /** Takes the replica off the network, as to save a battery, or puts it back. Reads and writes go on. */

@@ -40,9 +40,16 @@ function toBase64(bytes: Uint8Array): string {
   return btoa(binary);
 }
 
+/** Spells a time as the API's own fields take it. */
+export function toISOTime(time: Date): string {
+  if (Number.isNaN(time.getTime())) throw bad("an invalid Date names no time");
+  if (time.getUTCFullYear() < 0 || time.getUTCFullYear() > 9999) throw bad("SQLite's times are from the year 0 to 9999");
+  return time.toISOString();
+}
+
 /** Spells a time as SQLite's CURRENT_TIMESTAMP does, in UTC and with any fraction of a second, so that the two compare rightly. */
 export function toSQLTime(time: Date): string {
-  return encode(time).slice(1, -1).replace("T", " ").replace(/(\.000)?Z/, "");
+  return toISOTime(time).replace("T", " ").replace(/(\.000)?Z/, "");
 }
 
 /** Reads a time as SQLite does: one with no zone is in UTC. `new Date` would take it for local time. */
@@ -50,12 +57,6 @@ export function fromSQLTime(text: string): Date {
   const time = new Date(text.replace(/[ T]([\d:.]+) ?(Z|[+-]\d\d:\d\d)?$/, (_, clock, zone = "Z") => `T${clock}${zone}`));
   if (Number.isNaN(time.getTime())) throw bad(`${JSON.stringify(text)} is not a time`);
   return time;
-}
-
-/** No one text both compares rightly with SQLite's times and reads back rightly through `new Date`, so the app must choose. */
-function encodeParam(param: unknown): string {
-  if (param instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
-  return encode(param);
 }
 
 const halfOfPair = /\p{Cs}/u;
@@ -86,21 +87,13 @@ export function encode(v: unknown): string {
   }
   if (v instanceof Real) return Number.isFinite(v.real) ? String(v) : encodeReal(v.real);
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
-  if (v instanceof Date) {
-    if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
-    if (v.getUTCFullYear() < 0 || v.getUTCFullYear() > 9999) throw bad("SQLite's times are from the year 0 to 9999");
-    return JSON.stringify(v);
-  }
+  // No one text both compares rightly with SQLite's times and reads back rightly through `new Date`, so the app must choose.
+  if (v instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
   if (isPlain(v)) return JSON.stringify(v);
-  return encodeEach(v, (field, name) => name === "params" && field instanceof Object ? encodeEach(field, encodeParam) : encode(field));
-}
-
-/** Encodes a list or an object. */
-function encodeEach(v: object, encodeOne: (field: unknown, name: string | number) => string): string {
-  if (Array.isArray(v)) return `[${Array.from(v, encodeOne)}]`;
+  if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
   const given = Object.entries(v).filter(([, field]) => field !== undefined);
-  return `{${given.map(([name, field]) => `${encode(name)}:${encodeOne(field, name)}`)}}`;
+  return `{${given.map(([name, field]) => `${encode(name)}:${encode(field)}`)}}`;
 }
 
 // Escapes are tokens of their own. A pattern for a whole string would overflow the stack on a long one.

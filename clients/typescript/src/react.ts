@@ -2,9 +2,11 @@ import { createContext, useContext, useEffect, useState } from "react";
 
 import type { Tidewatch } from "./client.js";
 import type { TidewatchError } from "./errors.js";
+import { keepFollowing, type Live, loading } from "./following.js";
 import { encode, type Params } from "./json.js";
-import { backOff, sleep } from "./transport.js";
-import type { Coverage, QueryOptions, Row, Status } from "./types.js";
+import type { QueryOptions, Row, Status } from "./types.js";
+
+export type { Live };
 
 const context = createContext<Tidewatch | null>(null);
 
@@ -17,54 +19,14 @@ export function useTidewatch(): Tidewatch {
   return db;
 }
 
-/** A live query's state. The coverage is that of its latest answer: `useStatus` says how things stand now. */
-export interface Live<R> extends Partial<Coverage> {
-  /** In the query's order, and empty until the first answer. */
-  rows: R[];
-  loading: boolean;
-  /** Why `rows` is not current. It then holds the last answer, if there was one. A `lost_write` stays, beside the later answers, since no other call is told of it. */
-  error?: TidewatchError;
-}
-
-const longestBackOffMs = 10_000;
-
-/** A replica ends a query after this time. */
-const longestRunMs = 10_000;
-
-/** A replica has a live query rest for this many times as long as it ran. A failure ends the subscription, and that rest with it. */
-const restFactor = 4;
-
-const loading: Live<never> = { rows: [], loading: true };
-
 /** Follows a SELECT for as long as the component is mounted. One that fails is tried again, since other rows or another schema may cure that. */
 export function useQuery<R = Row>(sql: string, params?: Params, options?: Omit<QueryOptions, "signal">): Live<R> {
   const db = useTidewatch();
   const query = encode({ sql, params, options }); // compares by value, so callers need not memoise
   const [latest, setLatest] = useState<{ db: Tidewatch; query: string; live: Live<R> }>();
   useEffect(() => {
-    const stop = new AbortController(), { signal } = stop;
-    let live: Live<R> = loading, lost: TidewatchError | undefined;
-    (async () => {
-      for (let failures = 0; !signal.aborted; failures++) {
-        const began = performance.now();
-        let hasAnswered = false;
-        try {
-          for await (const { rows, synced, groups, unsynced_groups, error } of db.subscribe<R>(sql, params, { ...options, signal })) {
-            failures = 0;
-            hasAnswered = true;
-            live = { rows, loading: false, synced, groups, unsynced_groups, error: error ?? lost };
-            setLatest({ db, query, live });
-          }
-        } catch (error) {
-          const failure = error as TidewatchError;
-          if (failure.code === "lost_write") lost = failure;
-          setLatest({ db, query, live: { rows: live.rows, loading: false, error: failure } });
-          // The time since an answer may all have been idle, so then only a timeout shows that the run was long.
-          const ranMs = hasAnswered && failure.code !== "timeout" ? 0 : Math.min(performance.now() - began, longestRunMs);
-          await Promise.all([backOff(failures, signal, longestBackOffMs), sleep(restFactor * ranMs, signal)]);
-        }
-      }
-    })();
+    const stop = new AbortController();
+    void keepFollowing<R>(db, sql, params, { ...options, signal: stop.signal }, (live) => setLatest({ db, query, live }));
     return () => stop.abort();
   }, [db, query]);
   return latest?.db === db && latest.query === query ? latest.live : loading;

@@ -10,7 +10,7 @@ import type { CallOptions, Conditions, Enrolment } from "./types.js";
 
 export * from "./index.js";
 
-export interface ReplicaOptions extends Pick<Connection, "retryForMs" | "onRetry"> {
+export interface ReplicaOptions extends Pick<Connection, "retryForMs" | "onRetry" | "session"> {
   /** Where the site serves a copy of this package's folder `dist/engine`. The default is `engine/`, beside the page. */
   engine?: string | URL;
   /** Tells apart the replicas of one site. Tabs that give the same name share a replica. */
@@ -78,6 +78,14 @@ export class Replica extends Tidewatch {
    */
   persist(): Promise<boolean> {
     return navigator.storage.persist();
+  }
+
+  /**
+   * Says that the browser's profile has been restored from a backup, which the replica cannot tell by itself. Call it before any write.
+   * The replica then answers only `stale` reads until it has caught up with its peers, or until `acceptOldDisk`.
+   */
+  async markRestored(): Promise<void> {
+    await this.#transport.call({ method: "POST", path: "/restored" }, undefined, asBlob);
   }
 
   /** Deletes the key and the database, with any writes that no peer has. The browser can then join as a new device. */

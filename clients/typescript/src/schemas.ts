@@ -390,6 +390,8 @@ export interface components {
             disputed?: components["schemas"]["Hex"][];
             /** `results` has one entry for each statement given to Exec or Write. */
             results?: components["schemas"]["StatementResult"][];
+            /** `results_lost` is set, in place of `results`, for the retry of a write that was saved before the device was restored. */
+            results_lost?: boolean;
             /** `warning` says so if a revocation kept less than was asked, or if a counter was saved back with its row at the value that it had, which is no recount. */
             warning?: string;
         };

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { decode, decodeValues, encode, real } from "../src/json.js";
+import { decode, decodeValues, encode, real, toISOTime } from "../src/json.js";
 
 test("digits and escapes inside strings are left alone", () => {
   const values = ['9007199254740993', '"9007199254740993', "\\", 9007199254740993n, '\\"', '{"blob":"AA=="}', -9007199254740993n];
@@ -31,9 +31,10 @@ test("a list or an object keeps the type of each number, and hides no hole", () 
   for (const value of [Array(1), { "\ud800": 1 }, { params: [new Date(0)] }]) assert.throws(() => encode(value), { code: "bad_request" });
 });
 
-test("an invalid date is refused, and not sent as null", () => {
-  assert.throws(() => encode({ since: new Date("14:00") }), { code: "bad_request" });
-  assert.equal(encode(new Date(0)), '"1970-01-01T00:00:00.000Z"');
+test("a date is refused wherever it is, and an invalid one has no text", () => {
+  for (const value of [new Date(0), { args: { since: new Date(0) } }, { row: [new Date(0)] }]) assert.throws(() => encode(value), { code: "bad_request" });
+  assert.throws(() => toISOTime(new Date("14:00")), { code: "bad_request" });
+  assert.equal(toISOTime(new Date(0)), "1970-01-01T00:00:00.000Z");
 });
 
 test("with reals, a whole REAL keeps its type on the way back", () => {

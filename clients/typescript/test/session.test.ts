@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 
+import { keepFollowing, type Live } from "../src/following.js";
 import type { Tidewatch } from "../src/index.js";
 import { Session } from "../src/session.js";
 import { add, failureOf, next, test } from "./helpers.js";
@@ -64,4 +65,10 @@ test("a client is told once of a write that is lost with a disk, also by a live 
     assert.deepEqual([code, maybeSaved], ["lost_write", false]);
     assert.deepEqual((await db.query("SELECT * FROM items")).rows, []);
   }
+
+  const stop = new AbortController(), shown: Live<unknown>[] = [];
+  await keepFollowing(await a.client({ session }), "SELECT * FROM items", undefined, { signal: stop.signal }, (live) => {
+    if (shown.push(live) === 2) stop.abort();
+  });
+  assert.deepEqual(shown.map(({ error, synced }) => [error?.code, synced]), [["lost_write", undefined], ["lost_write", false]], "a hook keeps the word beside its answer");
 });

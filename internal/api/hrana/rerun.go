@@ -24,14 +24,14 @@ func (t *transaction) add(statement tidewatch.Statement, a *answer) {
 	t.answers = append(t.answers, a)
 }
 
-// runOrRerun runs a statement. If that fails only because of others' writes, it runs the present call's transaction again.
+// runOrRerun runs a statement. If that fails only because of others' writes or of a rebuild, it runs the present call's transaction again.
 func (st *stream) runOrRerun(ctx context.Context, kind sandbox.Kind, statement tidewatch.Statement) (tidewatch.StatementResult, error) {
 	result, err := st.session.Run(ctx, statement.SQL, statement.Args...)
 	switch whole := st.call.whole; {
 	case whole == nil:
 	case (kind == sandbox.Commit || kind == sandbox.Release) && isOvertaken(err):
 		err = st.rerun(ctx, whole)
-	case errors.Is(err, node.ErrTxOutdated):
+	case errors.Is(err, node.ErrTxOutdated), errors.Is(err, sandbox.ErrRebuilding) && len(whole.statements) > 0: // A first statement has waited already.
 		if err = st.reread(ctx, whole); err == nil {
 			return st.session.Run(ctx, statement.SQL, statement.Args...)
 		}
@@ -39,7 +39,7 @@ func (st *stream) runOrRerun(ctx context.Context, kind sandbox.Kind, statement t
 	return result, err
 }
 
-// reread runs again, under the write lock, what came before a transaction's first write, and replaces the answers.
+// reread runs again, under the write lock, the statements before the one that has failed, and replaces the answers.
 func (st *stream) reread(ctx context.Context, t *transaction) error {
 	if err := st.session.Restart(ctx); err != nil {
 		return err
@@ -59,7 +59,7 @@ func (st *stream) reread(ctx context.Context, t *transaction) error {
 
 // isOvertaken reports whether a COMMIT has failed only because of what arrived during its transaction.
 func isOvertaken(err error) bool {
-	return errors.Is(err, tables.ErrOvertaken) || errors.Is(err, replica.ErrSchemaChanged)
+	return errors.Is(err, tables.ErrOvertaken) || errors.Is(err, replica.ErrSchemaChanged) || errors.Is(err, sandbox.ErrRebuilding)
 }
 
 // rerun saves an overtaken transaction as one that is sent whole, and replaces its answers.

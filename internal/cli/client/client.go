@@ -30,6 +30,8 @@ type Client struct {
 	Patience time.Duration
 	// LinksToFixedPort makes links lead to the API's own port even if that is fixed. See [api.Login].
 	LinksToFixedPort bool
+	// Session, if set, has the token that each call carries. The calls must then not overlap.
+	Session *SessionFile
 	// Local is the replica, if Attach had to open it in this process.
 	Local *tidewatch.DB
 
@@ -48,9 +50,9 @@ func New(addr, token string) *Client {
 func (c *Client) Close() error {
 	c.http.CloseIdleConnections()
 	if c.close == nil {
-		return nil
+		return c.Session.close()
 	}
-	return c.close()
+	return errors.Join(c.Session.close(), c.close())
 }
 
 // ConsoleURL makes a link that opens the replica's console, once.
@@ -135,10 +137,14 @@ func (c *Client) send(ctx context.Context, method, path, accept string, body io.
 	request.ContentLength = size
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Accept", accept)
+	if token := c.Session.current(); token != "" {
+		request.Header.Set(api.SessionHeader, token)
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from the replica: %w", err)
 	}
+	c.Session.hear(response.Header.Get(api.SessionHeader))
 	if response.StatusCode == http.StatusOK {
 		return &Answer{response.Body, response.Header}, nil
 	}
@@ -160,7 +166,9 @@ func Job[Report any](ctx context.Context, c *Client, path string, input io.Reade
 	defer body.Close()
 	for lines := json.NewDecoder(body); ; {
 		var line api.JobLine[Report]
-		switch err := lines.Decode(&line); {
+		err := lines.Decode(&line)
+		c.Session.hear(line.Session)
+		switch {
 		case err != nil:
 			return nil, fmt.Errorf("the replica's answer broke off: %w", err)
 		case line.Error != nil:

@@ -64,17 +64,18 @@ function toBase64(bytes) {
   for (let i = 0; i < bytes.length; i += 8192) binary += String.fromCharCode(...bytes.subarray(i, i + 8192));
   return btoa(binary);
 }
+function toISOTime(time) {
+  if (Number.isNaN(time.getTime())) throw bad("an invalid Date names no time");
+  if (time.getUTCFullYear() < 0 || time.getUTCFullYear() > 9999) throw bad("SQLite's times are from the year 0 to 9999");
+  return time.toISOString();
+}
 function toSQLTime(time) {
-  return encode(time).slice(1, -1).replace("T", " ").replace(/(\.000)?Z/, "");
+  return toISOTime(time).replace("T", " ").replace(/(\.000)?Z/, "");
 }
 function fromSQLTime(text) {
   const time = new Date(text.replace(/[ T]([\d:.]+) ?(Z|[+-]\d\d:\d\d)?$/, (_, clock, zone = "Z") => `T${clock}${zone}`));
   if (Number.isNaN(time.getTime())) throw bad(`${JSON.stringify(text)} is not a time`);
   return time;
-}
-function encodeParam(param) {
-  if (param instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
-  return encode(param);
 }
 var halfOfPair = /\p{Cs}/u;
 function isPlain(v) {
@@ -100,19 +101,12 @@ function encode(v) {
   }
   if (v instanceof Real) return Number.isFinite(v.real) ? String(v) : encodeReal(v.real);
   if (v instanceof Uint8Array) return `{"blob":"${toBase64(v)}"}`;
-  if (v instanceof Date) {
-    if (Number.isNaN(v.getTime())) throw bad("an invalid Date names no time");
-    if (v.getUTCFullYear() < 0 || v.getUTCFullYear() > 9999) throw bad("SQLite's times are from the year 0 to 9999");
-    return JSON.stringify(v);
-  }
+  if (v instanceof Date) throw bad("a Date is not a SQL value; send toSQLTime(date), and read it back with fromSQLTime(text)");
   if (typeof v !== "object") throw bad(`${typeof v} is not a SQL value; for no value, use null`);
   if (isPlain(v)) return JSON.stringify(v);
-  return encodeEach(v, (field, name) => name === "params" && field instanceof Object ? encodeEach(field, encodeParam) : encode(field));
-}
-function encodeEach(v, encodeOne) {
-  if (Array.isArray(v)) return `[${Array.from(v, encodeOne)}]`;
+  if (Array.isArray(v)) return `[${Array.from(v, encode)}]`;
   const given = Object.entries(v).filter(([, field]) => field !== void 0);
-  return `{${given.map(([name, field]) => `${encode(name)}:${encodeOne(field, name)}`)}}`;
+  return `{${given.map(([name, field]) => `${encode(name)}:${encode(field)}`)}}`;
 }
 var token = /\\.|"|-?\d[\d.e+-]*/gi;
 var numberMark = "\0";
@@ -684,10 +678,11 @@ function jobResult(maybeSaved) {
   };
 }
 var forced = (changeAnswers) => changeAnswers ? { change_answers: true } : {};
+var withSpeltTime = (revocation) => ({ ...revocation, since: revocation.since instanceof Date ? toISOTime(revocation.since) : revocation.since });
 function actionRequest(action, extra, after) {
   if ("withdraw" in action) return { method: "DELETE", path: `/v1/revocations/${segment(action.withdraw)}`, query: extra };
   if ("move" in action) return { method: "POST", path: "/v1/moves", body: { ...action.move, ...extra, after } };
-  const [path, body] = "revoke" in action ? ["/v1/revocations", action.revoke] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
+  const [path, body] = "revoke" in action ? ["/v1/revocations", withSpeltTime(action.revoke)] : ["grants" in action ? "/v1/grants" : "/v1/schema", action];
   return { method: "POST", path, body: { ...body, ...extra, after } };
 }
 var Tidewatch = class {
@@ -895,7 +890,7 @@ var Tidewatch = class {
   }
   /** Revokes a lost device, and makes a ticket with which another takes over its name, roles and rows. */
   replace(replacement, { after, changeAnswers, ...options } = {}) {
-    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...replacement, ...forced(changeAnswers), after, request_id } }));
+    return this.#write(options, (request_id) => ({ method: "POST", path: "/v1/replacements", body: { ...withSpeltTime(replacement), ...forced(changeAnswers), after, request_id } }));
   }
   /**
    * Stores a photo or personal data outside the log, for a row of a group. It resolves with the
@@ -982,6 +977,10 @@ var Tidewatch = class {
   }
   status(options) {
     return this.#get("/v1/status", options);
+  }
+  /** Ends the wait of a restored replica whose peers are gone for good. It then goes on without what it wrote after the backup, and may fork its key. */
+  async acceptOldDisk({ signal } = {}) {
+    await this.#transport.call({ method: "POST", path: "/v1/accept-old-disk", signal });
   }
   /** Takes the replica off the network, as to save a battery, or puts it back. Reads and writes go on. */
   async setPaused(paused, { signal } = {}) {

@@ -64,7 +64,7 @@ func (r *Replica) Answered(requestID string) (Result, bool) {
 	if a.Outcome&isAction != 0 {
 		result = r.withOps(result, r.opsOf(a))
 	} else {
-		result.Results = readResults(r.resultsOf(a))
+		result.Results, result.IsResultsLost = readResults(r.resultsOf(a)), a.Warning == restoredWarning
 	}
 	return result, true
 }

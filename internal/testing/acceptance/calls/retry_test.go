@@ -109,7 +109,7 @@ func TestARetryAfterARestoreWritesNothing(t *testing.T) {
 	must(restored.Write(t.Context(), Request("new", `UPDATE t SET a = a || 'y'`)))
 	for i, tx := range requests {
 		first, retry := answers[i], must(restored.Write(t.Context(), tx))
-		if *retry.Op != *first.Op || retry.RowsAffected != first.RowsAffected || retry.Warning == "" {
+		if *retry.Op != *first.Op || retry.RowsAffected != first.RowsAffected || retry.Warning == "" || first.ResultsLost || !retry.ResultsLost {
 			t.Errorf("the answer was %+v, and the retry's is %+v", first, retry)
 		}
 	}
