@@ -344,9 +344,9 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_live": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_cancelled": true, "dry_run": true}`, key)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "since": "2020-01-01T00:00:00Z", "dry_run": true}`, key)
-	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_through": %q, "cancel_unordered": true, "cancel_bystanders": true, "abandon_values": true, "dry_run": true}`, key, keep)
+	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_through": %q, "cancel_unordered": true, "cancel_bystanders": true, "bystanders": [], "abandon_values": true, "dry_run": true}`, key, keep)
 	c.call(a, 200, "POST /v1/replacements", `{"key": %q, "keep_none": true, "qr": true, "seconds": 60, "addrs": ["127.0.0.1:1"], "after": %q, "request_id": "r"}`, lost, keep)
-	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q, "cancel_unordered": true, "cancel_bystanders": true, "abandon_values": true`, key, keep)
+	revocation := act("POST /v1/revocations", `"key": %q, "keep_through": %q, "cancel_unordered": true, "cancel_bystanders": true, "bystanders": [], "abandon_values": true`, key, keep)
 
 	c.call(a, 200, "POST /v1/proposals", `{"withdraw": %q}`, revocation)
 	c.call(a, 200, "POST /v1/proposals", `{"founders": {"retire": [%q], "add": [%q]}}`, a.Key, apitest.NewDevice(c.t).Key)
