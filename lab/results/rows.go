@@ -38,6 +38,9 @@ const (
 	fixedCores = "overload --writers 40000 --nodes 20 --cores "
 )
 
+// twiceThirdReleasesJoin is twice the operations a second at which a replica of caf34bae joined, as the median of three runs.
+const twiceThirdReleasesJoin = 113_000
+
 func forks(branches float64) []Bar {
 	return []Bar{most("branches_stored", branches), most("flood_bytes_relayed", 1e6), within("p99_ms", 1.5, "calm_p99_ms"), most("converge_s", 30)}
 }
@@ -105,7 +108,7 @@ var Rows = []Row{
 	{Name: "field-quiet", Title: "A member of a quiet group", Args: "field --nodes 12 --rate 8 --seconds 45", Bars: []Bar{
 		ofBaseline("cpu_us_per_op", 0.4), most("rss_mb", 45), report("p99_ms")}},
 	{Name: "history", Title: "An empty replica joins", Args: "history --history 1000000", Bars: []Bar{
-		{Field: "join_ops_per_s", Limit: 2, AtLeast: true, OfBaseline: true}, report("rss_mb"), report("disk_bytes_per_op"), report("restart_s")}},
+		{Field: "join_ops_per_s", Limit: twiceThirdReleasesJoin, AtLeast: true}, report("rss_mb"), report("disk_bytes_per_op"), report("restart_s")}},
 	{Name: "rejoin", Title: "Two replicas meet, each lacking 200,000 operations", Args: "rejoin", Bars: []Bar{
 		most("seconds", 7), most("round_trips", 5), report("net_bytes_per_op"), report("rss_mb")}},
 	{Name: "rejoin-few", Title: "Each lacking ten", Args: "rejoin --missing 10", Bars: []Bar{report("net_bytes")}},

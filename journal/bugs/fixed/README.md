@@ -1313,3 +1313,7 @@ A † marks a fix that has had no independent check yet.
 - [killed-dump](killed-dump.md): a load of a dump that was killed left a part of the rows, and could not be run again
 - [only-copy](only-copy.md): a write is lost with its device, though a lying peer had acknowledged it
 - [strangers-statements-take-a-core](strangers-statements-take-a-core.md): a stranger could lift its own limit on bytes by sending statements
+- [libsql-batch-fails-in-rebuild](libsql-batch-fails-in-rebuild.md): a libSQL transaction that was sent whole failed when a peer's migration arrived
+- [live-hook-uses-up-lost-write](live-hook-uses-up-lost-write.md): `useQuery` could use up the session's one `lost_write`
+- [phone-zone-has-no-name](phone-zone-has-no-name.md): a phone whose time zone has no name could not open its replica
+- [ts-call-takes-a-date](ts-call-takes-a-date.md): the TypeScript client took a `Date` in a procedure's arguments
