@@ -33,7 +33,7 @@ func detectCopy(dir string, folder disk.FS, key Key) bool {
 // restore. A failure does not stop the start, since the files have nearly always been on the disk for long.
 func syncKeys(dir string) {
 	for _, name := range []string{"key", "encryption", "encryption.copy"} {
-		_ = local.SyncGivenFile(filepath.Join(dir, name))
+		_ = disk.SyncGivenFile(filepath.Join(dir, name))
 	}
 }
 

@@ -286,7 +286,7 @@ func Open(dir string, o Options) (*DB, error) {
 	db := &DB{dir: dir, folder: folder, wiped: make(chan struct{})}
 	isDetectedCopy := detectCopy(dir, folder, signer.Key())
 	if o.Copied || isDetectedCopy || !local.IsStamped(dir) {
-		if err := local.SyncGiven(dir, filepath.Join(dir, valuesFolder)); err != nil {
+		if err := disk.SyncGiven(dir, filepath.Join(dir, valuesFolder)); err != nil {
 			return nil, wrap(errors.Join(err, lock.Close()))
 		}
 	}

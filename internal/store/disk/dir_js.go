@@ -27,5 +27,8 @@ func RemoveEmptyDir(string) {}
 // Lock has nothing to claim.
 func Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-// SyncPath has nothing to do, since only the replica writes a browser's folder.
-func SyncPath(string) error { return nil }
+// SyncGiven has nothing to do, since only the replica writes a browser's folder.
+func SyncGiven(...string) error { return nil }
+
+// SyncGivenFile has nothing to do either.
+func SyncGivenFile(string) error { return nil }

@@ -29,5 +29,5 @@ func locksOf(path string) locks {
 	return locks{flock.New(path, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(path, lockFile))}
 }
 
-// SyncPath makes a file's contents durable, or a folder's names.
-func SyncPath(path string) error { return syncDir(path) }
+// syncPath makes a file's contents durable, or a folder's names.
+func syncPath(path string) error { return syncDir(path) }

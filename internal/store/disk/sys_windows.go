@@ -38,8 +38,8 @@ func syncDir(string) error { return nil }
 // locksOf is one file, which Windows lets nobody remove while it is open.
 func locksOf(path string) locks { return locks{flock.New(filepath.Join(path, lockFile))} }
 
-// SyncPath makes a file's contents durable, or a folder's names.
-func SyncPath(path string) error {
+// syncPath makes a file's contents durable, or a folder's names.
+func syncPath(path string) error {
 	if info, err := os.Stat(path); err != nil || info.IsDir() {
 		return err
 	}

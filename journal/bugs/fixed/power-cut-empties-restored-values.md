@@ -8,7 +8,7 @@
 
 **Cause.** A start fsynced the files that it wrote, and none that it was given.
 
-**Fix.** A start that finds its folder copied, or never marked, first fsyncs each file in it and in `values`, and the folders themselves. If that fails, so does the start. One `syncfs` was rejected, since it waits for every other program's writes.
+**Fix.** A start that finds its folder copied, or never marked, first fsyncs each file in it and in `values`, and the folders themselves. If that fails, so does the start. One `syncfs` was rejected, since it waits for every other program's writes. The first version also tried to list a browser's folder through the system, and so kept every browser from starting. The browsers' tests showed that.
 
 **Test.** `TestFilesThatTheOwnerHasPutBackAreDurableOnceTheFolderIsOpen`, which asks Linux for each file's unwritten pages.
 

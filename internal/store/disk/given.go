@@ -1,4 +1,6 @@
-package local
+//go:build !js
+
+package disk
 
 import (
 	"errors"
@@ -6,8 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"tidewatch.example/tidewatch/internal/store/disk"
 )
 
 // A copy or a restore leaves its files in the system's cache, and a power cut would then leave them empty. A replica
@@ -18,19 +18,19 @@ import (
 func SyncGiven(dirs ...string) error {
 	for _, dir := range dirs {
 		entries, err := os.ReadDir(dir)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errors.ErrUnsupported) { // A browser's folders are not the system's.
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		for i := 0; i < len(entries) && err == nil; i++ {
 			err = SyncGivenFile(filepath.Join(dir, entries[i].Name()))
 		}
 		if err == nil {
-			err = disk.SyncPath(dir)
+			err = syncPath(dir)
 		}
 		if err != nil {
 			return fmt.Errorf("saving the copied folder to the disk: %w", err)
 		}
-		_ = disk.SyncPath(filepath.Dir(dir)) // The owner need not let this user read the parent.
+		_ = syncPath(filepath.Dir(dir)) // The owner need not let this user read the parent.
 	}
 	return nil
 }
@@ -40,7 +40,7 @@ func SyncGivenFile(path string) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
-	if err := disk.SyncPath(path); !errors.Is(err, fs.ErrPermission) {
+	if err := syncPath(path); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return nil
