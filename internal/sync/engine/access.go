@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/history"
 	"tidewatch.example/tidewatch/internal/sync/dag"
+	"tidewatch.example/tidewatch/internal/sync/fetch"
 	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
@@ -113,6 +114,7 @@ func (l *link) judge() {
 		rules = l.hello.Rules
 	}
 	access := e.history.Access(l.peer.Key, rules, l.credentials)
+	l.list.Sight = l.sightOf(access)
 	lost := l.lostGroupsWanted(access)
 	if groups := slices.Sorted(maps.Keys(lost)); len(groups) > 0 {
 		last := slices.Max(slices.Collect(maps.Values(lost)))
@@ -135,6 +137,23 @@ func (l *link) judge() {
 	l.tellDropped()
 	l.recheckHeads()
 	l.reviewReliance()
+}
+
+// sightOf is what a peer may learn from the way that its list is read, or nil for everything.
+// A device that knows of no grant of its own cannot tell members from strangers yet. A peer whose grant is awaited may have that at the end of a long list.
+func (l *link) sightOf(access history.Access) *fetch.Sight {
+	e, granted := l.engine, scopeOf(access.Groups, access.All)
+	if !e.own.member || access.IsAwaited || access.Member && covers(granted, e.own.scope) {
+		return nil
+	}
+	ends := maps.Clone(access.Lost)
+	maps.DeleteFunc(ends, func(group string, _ dag.Index) bool { return granted.Has(group) })
+	scope := scopeOf(slices.AppendSeq(slices.Clone(access.Groups), maps.Keys(ends)), access.All)
+	sight := &fetch.Sight{Key: l.peer.Key, View: e.directory.Within(scope).Until(ends)}
+	if !access.Member {
+		sight.Until = max(access.Until, 1) // Every peer knows the genesis by the database's id.
+	}
+	return sight
 }
 
 // onCredentials keeps what shows that the peer is a member, or once was, for as long as there is room.

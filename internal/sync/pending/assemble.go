@@ -293,10 +293,10 @@ func (f *search) addPrev(r *wire.Record) (blocked bool) {
 
 func (f *search) byName(name wire.Name) (dag.Index, *missing.Op) {
 	p := f.pool
-	if i, _ := p.farParents.Get(&name); i != 0 {
+	if i, _ := p.farParents.Get(&name); i != 0 && !f.source.list.Hides(i) {
 		return i, nil
 	}
-	if i := f.source.list.View().Find(name); i != 0 {
+	if i := f.source.list.View().Find(name); i != 0 && !f.source.list.Hides(i) {
 		if name.Prefix != f.Prefix { // a prev is named only once
 			p.farParents.Put(&name, i, &op.ID{})
 		}

@@ -1317,3 +1317,4 @@ A † marks a fix that has had no independent check yet.
 - [live-hook-uses-up-lost-write](live-hook-uses-up-lost-write.md): `useQuery` could use up the session's one `lost_write`
 - [phone-zone-has-no-name](phone-zone-has-no-name.md): a phone whose time zone has no name could not open its replica
 - [ts-call-takes-a-date](ts-call-takes-a-date.md): the TypeScript client took a `Date` in a procedure's arguments
+- [pulls-tell-strangers-who-writes](pulls-tell-strangers-who-writes.md): a stranger could count a member's writes by what a hub pulled
