@@ -31,8 +31,10 @@ type floorKeeper struct {
 	// following is what Refresh was last told, in that generation of the ledger.
 	following  coverage.Following
 	generation uint64
-	// revoked remembers the answers of IsRevoked in that generation, since one may read every cancelled grant.
+	// revoked remembers the answers of hasLostGrants in that generation, since one may read every cancelled grant.
 	revoked map[op.Key]bool
+	// granters has those of each keeper that was a member only by its credentials.
+	granters *deposits[granters]
 	// readers is the other members by scope in that generation, or nil until Readers needs them.
 	readers map[string][]op.Key
 	// unopened is the groups to which the device is narrowed, and that nobody had opened by the last save.
@@ -60,7 +62,7 @@ type floorKeeper struct {
 
 // newFloorKeeper reads the floor, and tells it what has happened to the folder since the last run. The repair is nil if the log needs none.
 func newFloorKeeper(n *Node, r *repair) *floorKeeper {
-	k := &floorKeeper{node: n, revoked: map[op.Key]bool{}, isDue: make(chan struct{}, 1), savedRevision: 1 << 63}
+	k := &floorKeeper{node: n, revoked: map[op.Key]bool{}, granters: openGranters(n), isDue: make(chan struct{}, 1), savedRevision: 1 << 63}
 	n.floor, k.wasEmpty = k, n.replica.Log.Len() == 0 && r == nil
 	k.saysKeyIsNew = replica.IsNewKey(n.folder, n.key)
 	k.recall(r)
@@ -146,11 +148,13 @@ func (k *floorKeeper) Has(id op.ID) bool {
 
 func (k *floorKeeper) Holds(partition string) bool { return k.node.replica.Log.Holds(partition) }
 
-// IsRevoked also counts a key that has never written, and whose grants have fallen with their granter's.
+// IsRevoked also counts a keeper whose grant never came, and can no longer count.
 func (k *floorKeeper) IsRevoked(key op.Key) bool {
-	if k.IsMember(key) {
-		return false
-	}
+	return !k.IsMember(key) && (k.hasLostGrants(key) || k.hasLostGranters(key))
+}
+
+// hasLostGrants is for a key that is no member. It also counts one that has never written, and whose grants have fallen with their granter's.
+func (k *floorKeeper) hasLostGrants(key op.Key) bool {
 	isRevoked, isKnown := k.revoked[key]
 	if isKnown {
 		return isRevoked

@@ -323,6 +323,7 @@ func (n *Node) begin() error {
 	n.busy.Go(n.values.watch)
 	n.busy.Go(n.alerts.logAlerts)
 	n.busy.Go(n.floor.keepSaved)
+	n.busy.Go(n.floor.granters.keepSaved)
 	n.busy.Go(n.notary.keepSaved)
 	n.busy.Go(n.registrar.keepSaved)
 	n.busy.Go(n.contacts.keepSaved)

@@ -317,7 +317,7 @@ func (n *Node) noteAcks(now time.Time, peers []engine.PeerStatus) {
 	for _, p := range peers {
 		w.newAcks = w.acks.note(p) || w.newAcks
 		if p.Member && (p.Acked > 0 || len(p.Statement.Parts) > 0) {
-			n.registrar.Meet(p.Key)
+			n.registrar.Meet(p.Key, p.Credentials)
 		}
 		if _, isSeen := w.seen[p.Key]; isSeen && p.Acked > 0 && !w.keepers[p.Key] {
 			w.keepers[p.Key], w.unsaid = true, true

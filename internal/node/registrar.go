@@ -34,9 +34,13 @@ type registrar struct {
 }
 
 func newRegistrar(n *Node) *registrar {
+	return &registrar{deposits: openDeposits(n, keepersFact, listsAtHub, spreadSaves(), wire.ReadKeeperList)}
+}
+
+// spreadSaves returns a function that says how long the next save waits.
+func spreadSaves() func() time.Duration {
 	saves := rate.NewLimiter(rate.Every(keepersSaveGap), keepersSaveBurst)
-	pause := func() time.Duration { return saves.Reserve().Delay() }
-	return &registrar{deposits: openDeposits(n, keepersFact, listsAtHub, pause, wire.ReadKeeperList)}
+	return func() time.Duration { return saves.Reserve().Delay() }
 }
 
 func (r *registrar) attestation(list wire.KeeperList) op.Attestation {
@@ -44,12 +48,17 @@ func (r *registrar) attestation(list wire.KeeperList) op.Attestation {
 }
 
 // Meet asks for another step if the member is new, since the links that this step has flushed already lack the longer list.
-func (r *registrar) Meet(member op.Key) {
+func (r *registrar) Meet(member op.Key, credentials []op.Verified) {
 	floor := r.node.floor
 	before := floor.Revision()
-	if floor.NoteKeeper(member); floor.Revision() != before {
+	floor.NoteKeeper(member)
+	isNew := floor.Revision() != before
+	if isNew {
 		floor.saveSoon()
 		r.node.inbox.Wake()
+	}
+	if _, hasGranters := floor.granters.Kept(member); isNew || hasGranters {
+		floor.noteGranters(member, credentials)
 	}
 }
 

@@ -69,7 +69,7 @@ func TestAFolderThatAnswersInPartLeavesItsListOfKeepers(t *testing.T) {
 	if s.answersDuring(0, 30, s.whole(1)) || !s.floor.IsWhole(coverage.Root) {
 		t.Fatal("it should wait for the north alone")
 	}
-	s.registrar.Meet(op.Key{3})
+	s.registrar.Meet(op.Key{3}, nil)
 	if list, _ := s.registrar.Own(); len(list.Keys) != 2 {
 		t.Errorf("it leaves the list %v", list.Keys)
 	}

@@ -9,8 +9,8 @@ import (
 
 // A Registrar keeps the lists of a replica and of its peers.
 type Registrar interface {
-	// Meet takes in a member that keeps a log.
-	Meet(member op.Key)
+	// Meet takes in a member that keeps a log, and the credentials that it has shown.
+	Meet(member op.Key, credentials []op.Verified)
 	// Own is this device's latest list, or false if there is none to leave yet.
 	Own() (wire.KeeperList, bool)
 	// Keep takes a member's list, and Kept gives back the latest of a key's.
@@ -57,7 +57,7 @@ func (l *link) tradeKeepers() {
 	}
 	if l.peersKeepers != nil && !l.hasMet {
 		l.hasMet = true
-		registrar.Meet(l.peer.Key)
+		registrar.Meet(l.peer.Key, l.credentials)
 	}
 	if l.peersKeepers != nil && len(l.peersKeepers.Keys) > 0 {
 		registrar.Keep(l.peer.Key, *l.peersKeepers)

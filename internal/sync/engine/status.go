@@ -20,6 +20,8 @@ type PeerStatus struct {
 	Key    op.Key
 	Rules  uint64 // the highest rules number that the peer has, or zero until it says
 	Member bool   // the peer may read here
+	// Credentials is what the peer has shown of its grants. The caller must not modify it.
+	Credentials []op.Verified
 	// IsAwaited says that the peer has shown a grant which will count once the log has it.
 	IsAwaited bool
 	// NeedsUpgrade says that the peer lacks the rules of a raise, and so takes nothing more from anyone.
@@ -104,7 +106,7 @@ func (e *Engine) TakeNews() bool {
 func (l *link) status() PeerStatus {
 	followed := l.permit.scope.Intersect(l.kept)
 	status := PeerStatus{
-		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member, IsAwaited: l.permit.isAwaited,
+		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member, IsAwaited: l.permit.isAwaited, Credentials: l.credentials,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Settled: l.list.Head(), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
 		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),

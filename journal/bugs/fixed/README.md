@@ -1318,3 +1318,4 @@ A † marks a fix that has had no independent check yet.
 - [phone-zone-has-no-name](phone-zone-has-no-name.md): a phone whose time zone has no name could not open its replica
 - [ts-call-takes-a-date](ts-call-takes-a-date.md): the TypeScript client took a `Date` in a procedure's arguments
 - [pulls-tell-strangers-who-writes](pulls-tell-strangers-who-writes.md): a stranger could count a member's writes by what a hub pulled
+- [unrevokable-past-peer-blocks-restores](unrevokable-past-peer-blocks-restores.md): a revoked thief left a past peer that nobody could revoke, and each restore waited for it
