@@ -101,3 +101,58 @@ func TestRevokingAThiefWhoHasTakenTasksAgainLeavesTheOwnersAssignments(t *testin
 	phone.Until("both calls are undone", shows("[[2]]", `SELECT count(*) FROM decisions WHERE outcome = 'undone'`))
 	phone.Until("the assignments are as they were", shows(`[["accepted"] ["done"]]`, `SELECT status FROM assignments WHERE task IN ('roof', 'yard') ORDER BY task`))
 }
+
+func TestADeclinedTaskIsHadAgainOnlyThroughTheDecider(t *testing.T) {
+	b := browser.New(t)
+	town := start(t, "field").URL
+	carla, sam, vera := pickUp(b, town+"carla", "light"), pickUp(b, town+"sam", "light"), pickUp(b, town+"vera", "light")
+	execute(carla, `INSERT INTO assignments (org, task, volunteer) SELECT org, id, (SELECT key FROM tidewatch_grants WHERE name = 'Vera Lind') FROM tasks WHERE title LIKE 'Set up a phone%'`)
+	vera.Front().Press("Tasks")
+	vera.Press("I can't: Set up")
+	carla.Front().Press("Tasks")
+	carla.See("Vera Lind Declined")
+	for _, control := range []string{"Up to date", "Work offline", "Tasks"} {
+		vera.Front().Press(control)
+	}
+	sam.Front().Press("Tasks")
+	sam.Press("Take: Set up")
+	sam.See("Highfield Leisure Yours")
+	vera.Front().Press("I can after all: Set up")
+	vera.See("Highfield Leisure Waiting")
+	vera.Press("Offline")
+	vera.Press("Go back online")
+	vera.See("Highfield Leisure Taken", "Highfield Leisure Declined")
+}
+
+func TestATakenTaskComesBackWithItsVolunteerWhoIsToldOfASecondHolder(t *testing.T) {
+	schema := examples.FloodGroups + strings.Replace(examples.Taking, ") DECIDED BY", ") PARTITION BY (org) DECIDED BY", 1)
+	b, w := browser.New(t), foundHamletWith(t, schema)
+	desk, _ := w.enrol(w.hq, "volunteer", "north", "Desk")
+	vera, dir := w.enrol(w.hq, "volunteer", "north", "Vera Lind")
+	w.exec(w.hq, `INSERT INTO tasks (org, id, title, shelter_org, shelter) VALUES ('north', 'roof', 'Mend the roof', 'north', 'gym')`)
+	must(w.hq.Appoint(t.Context(), tidewatch.Appointment{Group: "north", Decider: desk.Key(), Witness: desk.Key()}))
+	w.carry(w.hq, vera)
+	must(vera.CallWith(t.Context(), tidewatch.Call{Procedure: "take_task", Group: "north", Args: tidewatch.Args{"task": "roof"}, Wait: tidewatch.NoWait}))
+	w.carry(vera, desk)
+	phone := w.hold(b, vera, dir)
+	awaitTurn := func(turn int) {
+		phone.Until("the desk has answered", func() bool {
+			return len(must(desk.Query(t.Context(), `SELECT 1 FROM witnessed WHERE turn = ?`, turn)).Rows) > 0
+		})
+		w.carry(desk, w.hq)
+	}
+	awaitTurn(1)
+	revoked := must(w.hq.Revoke(t.Context(), tidewatch.Revocation{Key: vera.Key(), KeepNone: true}))
+	w.carry(w.hq, desk)
+	awaitTurn(2)
+	must(w.hq.Do(t.Context(), tidewatch.Action{Withdraw: revoked.Op}))
+	w.carry(w.hq, desk)
+	awaitTurn(3)
+	phone.receive(w.hq)
+	phone.Press("Tasks")
+	phone.See("Mend the roof Riverside Gym Yours")
+
+	w.exec(w.hq, `INSERT INTO assignments (org, task, volunteer) VALUES ('north', 'roof', '`+desk.Key().String()+`')`)
+	phone.receive(w.hq)
+	phone.See("Someone else has this task too")
+}

@@ -130,6 +130,7 @@ func (r *replay) checkBlock(ctx context.Context, b block) error {
 }
 
 // checkEffects runs a block's decisions: first in the running draft, and then in the block's own past, under each identity that the signer has.
+// The block does not say which build has made it, so last of all a counter gets the meaning that it had in the first build with procedures.
 func (r *replay) checkEffects(ctx context.Context, b block, o *op.Op, made []decision) error {
 	var difference string
 	try := func() (bool, error) {
@@ -153,12 +154,14 @@ func (r *replay) checkEffects(ctx context.Context, b block, o *op.Op, made []dec
 	if err != nil {
 		return err
 	}
-	for _, identity := range append(inherited, b.signer) {
-		if r.draft, err = past.NewDraftAs(b.signer, identity); err != nil {
-			return err
-		}
-		if agrees, err := try(); agrees || err != nil {
-			return err
+	for _, recountsPlainly := range []bool{false, true} {
+		for _, identity := range append(inherited, b.signer) {
+			if r.draft, err = past.NewDraftAs(b.signer, identity, recountsPlainly); err != nil {
+				return err
+			}
+			if agrees, err := try(); agrees || err != nil {
+				return err
+			}
 		}
 	}
 	r.note("operation %s of key %s, from turn %d, %s", b.id.Short(), b.signer.Short(), b.first, difference)

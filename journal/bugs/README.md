@@ -54,3 +54,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [restored-retry-has-no-results](restored-retry-has-no-results.md): after a restore, a retry is told that its write is saved, but not its results
 >>>>>>> e9e76bc3 (e2e: try the field bystanders)
 - [first-writes-show-to-other-groups](first-writes-show-to-other-groups.md): a member of another group can see a device's first writes arrive
+- [confirmed-answer-changes](confirmed-answer-changes.md): a device that cannot know of a term can still change a procedure's answer, with no force

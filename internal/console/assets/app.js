@@ -1031,14 +1031,26 @@ async function groupColumn() {
   const [column] = named("terms")?.key ?? [];
   return column && named("witnessed") && named("handovers") ? quote(column) : void 0;
 }
+async function whoMayServe() {
+  const [{ roles, founders }, schema2] = await Promise.all([db.catalog(), db.schema()]);
+  const deciding = /POLICY witness ON witnessed .*?has_role\('((?:[^']|'')+)'/s.exec(schema2)?.[1]?.replaceAll("''", "'") ?? "";
+  const able = /* @__PURE__ */ new Set([deciding]);
+  for (const name of able) {
+    for (const granter of roles.find((role) => role.name === name)?.granted_by ?? []) able.add(granter);
+  }
+  return { roles: JSON.stringify([...able]), founders: founders.keys.join() };
+}
+var lacksRole = (seat) => `coalesce(NOT instr(:founders, ${seat}) AND NOT EXISTS (SELECT 1 FROM tidewatch_grants
+  WHERE key = ${seat} AND status = 'live' AND scope IN (n.name, '*') AND role IN (SELECT value FROM json_each(:roles))), 0)`;
 var groupsSQL2 = (g) => `
   SELECT name, t.decider, t.witness, t.appointer, count(t.term) AS rivals,
     (SELECT min(asker) FROM handovers WHERE ${g} = n.name AND term >= t.term) AS asker,
     (SELECT count(*) FROM calls c WHERE c.${g} = n.name AND NOT EXISTS (SELECT 1 FROM decisions d WHERE (d.${g}, d.caller, d.id) = (c.${g}, c.caller, c.id))) AS undecided,
-    coalesce((SELECT max(turn) FROM decisions WHERE ${g} = n.name), 0) - coalesce((SELECT max(turn) FROM witnessed WHERE ${g} = n.name), 0) AS unwitnessed
+    (SELECT count(*) FROM answers WHERE ${g} = n.name AND state IN ('pending', 'undone')) AS waiting,
+    ${lacksRole("t.decider")} + ${lacksRole("t.witness")} AS unseated
   FROM (SELECT ${g} AS name FROM terms UNION SELECT ${g} FROM calls) n
     LEFT JOIN terms t ON t.${g} = name AND t.term = (SELECT max(term) FROM terms WHERE ${g} = name)
-  GROUP BY name ORDER BY undecided + unwitnessed DESC, name LIMIT ${shownRows2}`;
+  GROUP BY name ORDER BY waiting DESC, name LIMIT ${shownRows2}`;
 var answersSQL = (g) => `SELECT turn, caller, name, args, state, reason FROM answers WHERE ${g} = ? ORDER BY turn DESC NULLS FIRST LIMIT ${shownRows2}`;
 function appointForm(group) {
   const keyInput = (key) => h("input", { required: true, value: key, list: "members", placeholder: "its key, or the first digits", spellcheck: "false" });
@@ -1051,7 +1063,7 @@ function appointForm(group) {
     fill(members, found.map((member) => h("option", { value: member.key }, member.name)));
   }
   async function submit() {
-    const { term, revoked, warning } = await db.appoint({ group: name.value.trim(), decider: decider.value.trim(), witness: witness.value.trim(), force: force.checked });
+    const { term, revoked, warning } = await db.appoint({ group: name.value.trim(), decider: decider.value.trim(), witness: witness.value.trim(), force: force.checked }, { signal: sheet.signal });
     sheet.close();
     dialog(
       `Term ${term} has begun`,
@@ -1067,7 +1079,7 @@ function appointForm(group) {
     field("Witness", witness),
     members,
     h("p.muted", "Choose two devices that stay on. A handover waits up to 10 seconds for the last term's devices."),
-    group?.decider && h("fieldset", h("label", force, "Go ahead without them, since they are lost. Answers that only they know of may change")),
+    group?.decider && h("fieldset", h("label", force, "Go ahead without them, since they are lost, or cancel unsound decisions. Answers may change")),
     h("button.primary", "Appoint")
   ));
   void offerMembers();
@@ -1076,15 +1088,19 @@ function showReplay(group) {
   const verdict2 = h("div", { "aria-live": "polite" }, h("p.muted", "Running each decision again\u2026"));
   const { signal } = dialog("Replay", verdict2);
   db.verifyDecisions(group, { signal }).then(
-    ({ ok, decisions: decisions2, problems }) => fill(verdict2, ok ? h("p.notice.good", `${plural(decisions2, "decision")} replayed, and none differs from its procedure.`) : problems.map((text) => h("p.notice.bad", text))),
+    ({ ok, decisions: decisions2, undecided, problems }) => fill(verdict2, ok ? h("p.notice.good", `${plural(decisions2, "decision")} replayed, and none differs from its procedure, with ${plural(undecided, "call")} undecided.`) : problems.map((text) => h("p.notice.bad", text))),
     (error) => fill(verdict2, problem(error))
   );
 }
-function standing({ decider, asker, rivals, undecided, unwitnessed }) {
+function standing({ name, decider, asker, rivals, unseated, undecided, waiting: waiting2 }) {
   if (decider === null) return badge("nobody appointed", "bad");
   if (rivals > 1) return badge("appointed twice", "bad");
   if (asker !== null) return [badge("being handed over", "warn"), " by ", device(asker)];
-  return [undecided > 0 && badge(`${count(undecided)} undecided`, "warn"), unwitnessed > 0 && badge(`${count(unwitnessed)} unwitnessed`, "warn"), undecided + unwitnessed <= 0 && badge("all answered", "good")];
+  if (unseated > 0) return [badge("halted", "bad"), " since its decider or its witness has been revoked"];
+  const alert = replica.status?.alerts.find((each) => each.kind === "halted_group" && each.message.includes(JSON.stringify(name)));
+  if (alert) return [badge("halted", "bad"), ` This device ${alert.message}.`];
+  const unwitnessed = waiting2 - undecided;
+  return [undecided > 0 && badge(`${count(undecided)} undecided`, "warn"), unwitnessed > 0 && badge(`${count(unwitnessed)} unwitnessed`, "warn"), waiting2 === 0 && badge("all answered", "good")];
 }
 var drawGroups2 = (groups) => groups.length === 0 ? empty("Nobody has been appointed, and no call has been made.") : grid(
   ["Group", "Calls", "Decider", "Witness", "Appointed by", ""].map((name) => h("th", name)),
@@ -1117,7 +1133,7 @@ function decisions(signal, group) {
   async function load() {
     const column = await groupColumn();
     if (!column) return {};
-    return group ? { answers: await records(answersSQL(column), [group]) } : { groups: await records(groupsSQL2(column)) };
+    return group ? { answers: await records(answersSQL(column), [group]) } : { groups: await records(groupsSQL2(column), await whoMayServe()) };
   }
   return live(signal, load, ({ groups, answers }) => [
     h(
@@ -1140,7 +1156,8 @@ var branchSQL = (where) => `
   FROM page LEFT JOIN made USING (key) ORDER BY scope, role, key, id`;
 var roots = "instr(:founders, granted_by) OR granted_by NOT IN (SELECT key FROM tidewatch_grants)";
 var children = "granted_by = :key";
-var matches = "substr(key, 1, length(:text)) = lower(:text) OR instr(lower(concat_ws(' ', name, role, scope, status)), lower(:text))";
+var matches = `substr(key, 1, length(:text)) = lower(:text) OR instr(lower(concat_ws(' ', name, role, scope, status)), lower(:text))
+  OR key IN (SELECT key FROM tidewatch_grants WHERE instr(lower(name), lower(:text)))`;
 function grantForm() {
   const key = h("input", { required: true, pattern: "\\s*[0-9a-f]{64}\\s*", title: "64 hex digits, from tidewatch id", spellcheck: "false" });
   const role = roleSelect(), scope = h("input", { required: true, placeholder: "a group, or * for all" }), name = h("input");

@@ -270,6 +270,8 @@ func (e *expansion) substitute(statements [][]token, values map[string]string) (
 				return "", e.errorAt(t, "declare it, or use :caller, :call or :"+e.Column, "the procedure has no parameter %.80s", t.text)
 			case isCalled && (t.is("author") || t.is("has_role")):
 				return "", e.errorAt(t, "use :caller, and FOR to say who may call", "in a procedure, %s() would speak of the decider", t.text)
+			case isCalled && t.is("recount"):
+				return "", e.errorAt(t, "add to the counter, or keep the number in an INTEGER of a decided table", "a procedure cannot recount a COUNTER")
 			default:
 				text.WriteString(t.text)
 			}

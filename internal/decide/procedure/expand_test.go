@@ -90,10 +90,11 @@ func TestSlipsAreRefusedAtTheirPlace(t *testing.T) {
 		procedureOf("SELECT 1;") + "CREATE PROCEDURE P () FOR guest BEGIN SELECT 1; END": "a name of its own",
 		beds + "CREATE TABLE t (org TEXT, id TEXT, o TEXT, PRIMARY KEY (org, id), FOREIGN KEY (o, id) REFERENCES beds) DECIDED BY judge IN (org)": "in another group",
 		beds + "CREATE UNIQUE INDEX u ON beds (org, guest); CREATE POLICY p ON beds FOR UPDATE OF guest USING (has_role('guest', org))":           "could hide a decided row",
-		procedureOf("UPDATE beds SET guest\u00a0= :a;"): "line 3, column 66: a no-break",
-		procedureOf("SELECT RAISE(ABORT, ‘taken’);"):    "curly quote",
-		procedureOf("SELECT RAISE(ABORT, 'caf\xe9');"):  "UTF-8",
-		"DROP TABLE t; " + beds:                         "only in a whole schema",
+		procedureOf("UPDATE beds SET guest\u00a0= :a;"):    "line 3, column 66: a no-break",
+		procedureOf("SELECT RAISE(ABORT, ‘taken’);"):       "curly quote",
+		procedureOf("SELECT RAISE(ABORT, 'caf\xe9');"):     "UTF-8",
+		procedureOf("UPDATE beds SET guest = recount(1);"): "cannot recount",
+		"DROP TABLE t; " + beds:                            "only in a whole schema",
 	} {
 		_, err := procedure.Expand(text)
 		if _, isPlaced := errors.AsType[*schema.Error](err); !isPlaced || !strings.Contains(err.Error(), want) {

@@ -103,10 +103,11 @@ func (d otherDevice) Key() op.Key      { return d.key }
 func (d otherDevice) Identity() op.Key { return d.identity }
 
 // NewDraftAs begins a transaction in which author() and has_role() speak of another key. Such a draft is only for Rehearse.
-func (s *Snapshot) NewDraftAs(key, identity op.Key) (*Draft, error) {
+// For recountsPlainly, see sandbox.Version.
+func (s *Snapshot) NewDraftAs(key, identity op.Key, recountsPlainly bool) (*Draft, error) {
 	device := &sqlDevice{snapshot: s}
 	version := device.version()
-	version.Device = otherDevice{device, key, identity}
+	version.Device, version.RecountsPlainly = otherDevice{device, key, identity}, recountsPlainly
 	scratch, err := s.box.ScratchFor(sandbox.Client, version)
 	if err != nil {
 		return nil, err

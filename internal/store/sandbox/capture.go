@@ -76,6 +76,9 @@ func (s *Scratch) captureUpdate(t *schema.Table, old, values []op.Value, named [
 	}
 	sets := make([]setKind, len(values))
 	copy(sets, named)
+	if s.version.RecountsPlainly {
+		takeForRecounts(t, sets)
+	}
 	for n, kind := range sets {
 		switch {
 		case skipsEqual && old[n] == values[n] && !t.Columns[n].Counter:

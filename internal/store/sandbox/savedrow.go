@@ -23,6 +23,20 @@ func checkSavedCounts(t *schema.Table, held, given []op.Value, isRestated func(c
 	return nil
 }
 
+// takeForRecounts is for Version.RecountsPlainly.
+func takeForRecounts(t *schema.Table, sets []setKind) {
+	for n, kind := range sets {
+		if kind != untouched && !t.Columns[n].Counter {
+			return
+		}
+	}
+	for n, kind := range sets {
+		if kind == restated {
+			sets[n] = assigned
+		}
+	}
+}
+
 func everyColumn(int) bool { return true }
 
 func errPassedCount(t *schema.Table, column int) error {

@@ -66,3 +66,12 @@ func TestAFolderWithProceduresOpensWholeAndSaysWhatToMend(t *testing.T) {
 		}
 	})
 }
+
+func TestAReleasesProcedureThatHasRecountedStillReplays(t *testing.T) {
+	forEachArchive(t, []string{"*-recounting"}, func(t *testing.T, f *fixture) {
+		hub := checkAlone(t, f.Devices[0], stampAsOriginal(f.folders["hub"].unpack(t)))
+		if report := must(hub.VerifyDecisions(t.Context(), "north", nil)); !report.OK || report.Decisions != 2 {
+			t.Errorf("the replay gives %+v", report)
+		}
+	})
+}

@@ -1319,3 +1319,9 @@ A † marks a fix that has had no independent check yet.
 - [ts-call-takes-a-date](ts-call-takes-a-date.md): the TypeScript client took a `Date` in a procedure's arguments
 - [pulls-tell-strangers-who-writes](pulls-tell-strangers-who-writes.md): a stranger could count a member's writes by what a hub pulled
 - [unrevokable-past-peer-blocks-restores](unrevokable-past-peer-blocks-restores.md): a revoked thief left a past peer that nobody could revoke, and each restore waited for it
+- [discard-does-not-stop](discard-does-not-stop.md): discarding the console's dialog did not stop a forced handover
+- [grant-search-hides-decider](grant-search-hides-decider.md): the console's search by name left out the grants that `appoint` had made
+- [halted-group-looks-answered](halted-group-looks-answered.md): the console showed a green "all answered" for a group that had halted
+- [old-recount-replay-blames-decider](old-recount-replay-blames-decider.md): after an upgrade, a replay blamed a decider whose procedure had recounted
+- [restored-work-stays-gone](restored-work-stays-gone.md): a task that a volunteer had taken stayed gone after her revocation was withdrawn
+- [task-has-two-holders](task-has-two-holders.md): two volunteers held one task, and neither was told

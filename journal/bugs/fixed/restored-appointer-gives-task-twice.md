@@ -10,6 +10,6 @@
 
 **Fix.** The folder records when its owner accepted an old disk. The device has no vote in a term that began before then, as appointer, decider or witness. See [the rule](../../answers-stand.md).
 
-**Test.** `TestAnAppointerThatHasAcceptedAnOldDiskHasNoVote`.
+**Test.** `TestAnAppointerThatHasAcceptedAnOldDiskHasNoVote` and `TestADeciderThatHasAcceptedAnOldDiskHasNoVote`.
 
 **Cost.** Until the next term, a handover needs both other devices, or `--force`. A rollback that nobody notices still counts.

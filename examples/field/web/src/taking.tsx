@@ -23,6 +23,14 @@ const isHeld = "retake <> coalesce(resumed, '')";
 const assigned = `SELECT 1 FROM assignments a WHERE (a.org, a.task) = (t.org, t.id)
   AND (a.status <> 'declined' OR EXISTS (SELECT 1 FROM takers WHERE (org, task, volunteer) = (a.org, a.task, a.volunteer) AND ${isHeld}))`;
 
+/** How many others have the task `t`, besides the volunteer of the assignment `a`. */
+export const sharers = "(SELECT count(*) FROM assignments WHERE (org, task) = (t.org, t.id) AND volunteer <> a.volunteer AND status <> 'declined')";
+
+export function useTake() {
+  const db = useTidewatch();
+  return (task: Task) => db.call("take_task", task.org, { task: task.id }, { waitMs: 0, stale: true });
+}
+
 /** The decider leaves an assignment that exists to its volunteer. So this phone accepts the task again once its call is confirmed. */
 function useResuming(attempt: (action: () => Promise<unknown>) => Promise<void>) {
   const write = useWrite(), { me } = useWorld();
@@ -38,7 +46,7 @@ function useResuming(attempt: (action: () => Promise<unknown>) => Promise<void>)
 type Standing = "free" | "waiting" | "taken";
 
 export function TasksToTake() {
-  const db = useTidewatch(), { me } = useWorld();
+  const take = useTake(), { me } = useWorld();
   const [attempt, problem, busy] = useAttempt();
   useResuming(attempt);
   const listed = useRows<Task & { standing: Standing }>(
@@ -52,7 +60,6 @@ export function TasksToTake() {
     [me.org],
   );
   const tasks = useSteady(listed, idOf);
-  const take = (task: Task) => attempt(() => db.call("take_task", task.org, { task: task.id }, { waitMs: 0, stale: true }));
   return (
     <>
       {tasks.length > 0 && <h3>Tasks to take</h3>}
@@ -63,7 +70,7 @@ export function TasksToTake() {
             <Heading task={task} />
             {task.standing === "waiting" && !task.isGone && <span className="chip warn">Waiting</span>}
             {task.standing === "taken" && <span className="chip off">Taken</span>}
-            {task.standing === "free" && <button className="small" disabled={task.isGone || busy} aria-label={`Take: ${task.title}`} onClick={() => take(task)}>Take</button>}
+            {task.standing === "free" && <button className="small" disabled={task.isGone || busy} aria-label={`Take: ${task.title}`} onClick={() => attempt(() => take(task))}>Take</button>}
           </div>
           {task.standing === "waiting" && !task.isGone && <p className="quiet">It is not yours yet. The answer comes once this phone reaches your group's desk.</p>}
           {task.standing === "taken" && <p className="quiet">Someone else has this task.</p>}

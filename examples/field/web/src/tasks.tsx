@@ -6,7 +6,7 @@ import { Empty, nameOf, nameSql, peopleSql, type Person, useRows, useWorld, useW
 import { Choice, Confirm, Form, type Option, Sheet, useAttempt } from "./parts";
 import { Photos } from "./photos";
 import { useSteady } from "./steady";
-import { isWaiting, taker, TasksToTake } from "./taking";
+import { isWaiting, sharers, taker, TasksToTake, useTake } from "./taking";
 import { Heading, idOf, openTasks, type Task } from "./task";
 
 type Move = [status: string, action: string];
@@ -36,10 +36,12 @@ interface Assignment {
   live: number;
 }
 
+type MyTask = Task & { status: string; taker: string | null; sharers: number };
+
 export function useMyTasks() {
   const { me, hasTaking } = useWorld();
-  return useRows<Task & { status: string; taker: string | null }>(
-    `SELECT t.org, t.id, t.title, t.priority, s.name AS place, a.status, ${hasTaking ? taker : "NULL"} AS taker
+  return useRows<MyTask>(
+    `SELECT t.org, t.id, t.title, t.priority, s.name AS place, a.status, ${hasTaking ? taker : "NULL"} AS taker, ${sharers} AS sharers
      FROM ${openTasks} JOIN assignments a ON (a.org, a.task) = (t.org, t.id) WHERE a.volunteer = ? ${hasTaking ? `AND NOT ${isWaiting}` : ""}
      ORDER BY a.status IN ('done', 'declined'), t.priority, t.title`,
     [me.acts_as],
@@ -49,8 +51,11 @@ export function useMyTasks() {
 export function Tasks() {
   const { me, hasTaking } = useWorld(), write = useWrite(), mine = useSteady(useMyTasks(), idOf);
   const [attempt, problem] = useAttempt();
-  const answer = (task: Task, status: string) =>
-    attempt(() => write("UPDATE assignments SET status = ? WHERE org = ? AND task = ? AND volunteer = ?", [status, task.org, task.id, me.acts_as]));
+  const take = useTake(), mayTake = hasTaking && me.reports && !me.coordinates;
+  // A task that nobody has may be taken at any moment, so only the decider can give it back.
+  const isFree = (task: MyTask) => mayTake && task.status === "declined" && task.sharers === 0;
+  const answer = (task: MyTask, status: string) =>
+    attempt(() => isFree(task) ? take(task) : write("UPDATE assignments SET status = ? WHERE org = ? AND task = ? AND volunteer = ?", [status, task.org, task.id, me.acts_as]));
   return (
     <section className="page">
       {(mine.length > 0 || !me.coordinates) && <h3>Your tasks</h3>}
@@ -61,6 +66,7 @@ export function Tasks() {
         return (
           <article className="card" data-steady key={`${task.org}/${task.id}`}>
             <div className="spread"><Heading task={task} /><span className={`chip ${tone}`}>{label}</span></div>
+            {task.taker !== null && task.sharers > 0 && task.status !== "declined" && <p className="quiet">Someone else has this task too. Ask a coordinator who should do it.</p>}
             {me.holds("volunteer", task.org) && (
               <div className="buttons">
                 {next && <button disabled={task.isGone} className="primary" aria-label={`${next[1]}: ${task.title}`} onClick={() => answer(task, next[0])}>{next[1]}</button>}
@@ -71,7 +77,7 @@ export function Tasks() {
           </article>
         );
       })}
-      {hasTaking && me.reports && !me.coordinates && <TasksToTake />}
+      {mayTake && <TasksToTake />}
       {me.coordinates ? <Board /> : <WhoMakesTasks />}
       <DoneLately />
     </section>

@@ -16,8 +16,11 @@ interface Group {
   asker: string | null;
   /** How many superiors have made the latest appointment. With more than one, the group has halted. */
   rivals: number;
+  /** How many of the decider and the witness no longer have the role. */
+  unseated: number;
+  /** How many calls have no answer, and how many of those have no decision either. */
+  waiting: number;
   undecided: number;
-  unwitnessed: number;
 }
 
 type Answer = { turn: number | null; caller: string; name: string; args: string; state: string; reason: string | null };
@@ -31,14 +34,29 @@ async function groupColumn(): Promise<string | undefined> {
   return column && named("witnessed") && named("handovers") ? quote(column) : undefined;
 }
 
+/** The roles that may decide or witness, and the founders, who need no role. */
+async function whoMayServe() {
+  const [{ roles, founders }, schema] = await Promise.all([db.catalog(), db.schema()]);
+  const deciding = /POLICY witness ON witnessed .*?has_role\('((?:[^']|'')+)'/s.exec(schema)?.[1]?.replaceAll("''", "'") ?? "";
+  const able = new Set([deciding]);
+  for (const name of able) {
+    for (const granter of roles.find((role) => role.name === name)?.granted_by ?? []) able.add(granter);
+  }
+  return { roles: JSON.stringify([...able]), founders: founders.keys.join() };
+}
+
+const lacksRole = (seat: string) => `coalesce(NOT instr(:founders, ${seat}) AND NOT EXISTS (SELECT 1 FROM tidewatch_grants
+  WHERE key = ${seat} AND status = 'live' AND scope IN (n.name, '*') AND role IN (SELECT value FROM json_each(:roles))), 0)`;
+
 const groupsSQL = (g: string) => `
   SELECT name, t.decider, t.witness, t.appointer, count(t.term) AS rivals,
     (SELECT min(asker) FROM handovers WHERE ${g} = n.name AND term >= t.term) AS asker,
     (SELECT count(*) FROM calls c WHERE c.${g} = n.name AND NOT EXISTS (SELECT 1 FROM decisions d WHERE (d.${g}, d.caller, d.id) = (c.${g}, c.caller, c.id))) AS undecided,
-    coalesce((SELECT max(turn) FROM decisions WHERE ${g} = n.name), 0) - coalesce((SELECT max(turn) FROM witnessed WHERE ${g} = n.name), 0) AS unwitnessed
+    (SELECT count(*) FROM answers WHERE ${g} = n.name AND state IN ('pending', 'undone')) AS waiting,
+    ${lacksRole("t.decider")} + ${lacksRole("t.witness")} AS unseated
   FROM (SELECT ${g} AS name FROM terms UNION SELECT ${g} FROM calls) n
     LEFT JOIN terms t ON t.${g} = name AND t.term = (SELECT max(term) FROM terms WHERE ${g} = name)
-  GROUP BY name ORDER BY undecided + unwitnessed DESC, name LIMIT ${shownRows}`;
+  GROUP BY name ORDER BY waiting DESC, name LIMIT ${shownRows}`;
 
 const answersSQL = (g: string) => `SELECT turn, caller, name, args, state, reason FROM answers WHERE ${g} = ? ORDER BY turn DESC NULLS FIRST LIMIT ${shownRows}`;
 
@@ -53,7 +71,7 @@ function appointForm(group?: Group) {
     fill(members, found.map((member) => h("option", { value: member.key }, member.name)));
   }
   async function submit() {
-    const { term, revoked, warning } = await db.appoint({ group: name.value.trim(), decider: decider.value.trim(), witness: witness.value.trim(), force: force.checked });
+    const { term, revoked, warning } = await db.appoint({ group: name.value.trim(), decider: decider.value.trim(), witness: witness.value.trim(), force: force.checked }, { signal: sheet.signal });
     sheet.close();
     dialog(`Term ${term} has begun`, caveat(warning),
       revoked.length > 0 ? h("p", "The deciders' role there was taken from ", joined(revoked.map((key) => keyLink(key))), ".") : h("p", "Nobody was revoked."));
@@ -61,7 +79,7 @@ function appointForm(group?: Group) {
   const sheet = dialog("Appoint a decider", form("form.stack", submit,
     field("Group", name), field("Decider", decider), field("Witness", witness), members,
     h("p.muted", "Choose two devices that stay on. A handover waits up to 10 seconds for the last term's devices."),
-    group?.decider && h("fieldset", h("label", force, "Go ahead without them, since they are lost. Answers that only they know of may change")),
+    group?.decider && h("fieldset", h("label", force, "Go ahead without them, since they are lost, or cancel unsound decisions. Answers may change")),
     h("button.primary", "Appoint")));
   void offerMembers();
 }
@@ -70,17 +88,21 @@ function showReplay(group: string) {
   const verdict = h("div", { "aria-live": "polite" }, h("p.muted", "Running each decision again…"));
   const { signal } = dialog("Replay", verdict);
   db.verifyDecisions(group, { signal }).then(
-    ({ ok, decisions, problems }) => fill(verdict, ok
-      ? h("p.notice.good", `${plural(decisions, "decision")} replayed, and none differs from its procedure.`)
+    ({ ok, decisions, undecided, problems }) => fill(verdict, ok
+      ? h("p.notice.good", `${plural(decisions, "decision")} replayed, and none differs from its procedure, with ${plural(undecided, "call")} undecided.`)
       : problems.map((text) => h("p.notice.bad", text))),
     (error) => fill(verdict, problem(error)));
 }
 
-function standing({ decider, asker, rivals, undecided, unwitnessed }: Group): Child {
+function standing({ name, decider, asker, rivals, unseated, undecided, waiting }: Group): Child {
   if (decider === null) return badge("nobody appointed", "bad");
   if (rivals > 1) return badge("appointed twice", "bad");
   if (asker !== null) return [badge("being handed over", "warn"), " by ", device(asker)];
-  return [undecided > 0 && badge(`${count(undecided)} undecided`, "warn"), unwitnessed > 0 && badge(`${count(unwitnessed)} unwitnessed`, "warn"), undecided + unwitnessed <= 0 && badge("all answered", "good")];
+  if (unseated > 0) return [badge("halted", "bad"), " since its decider or its witness has been revoked"];
+  const alert = replica.status?.alerts.find((each) => each.kind === "halted_group" && each.message.includes(JSON.stringify(name)));
+  if (alert) return [badge("halted", "bad"), ` This device ${alert.message}.`];
+  const unwitnessed = waiting - undecided;
+  return [undecided > 0 && badge(`${count(undecided)} undecided`, "warn"), unwitnessed > 0 && badge(`${count(unwitnessed)} unwitnessed`, "warn"), waiting === 0 && badge("all answered", "good")];
 }
 
 const drawGroups = (groups: Group[]) => groups.length === 0 ? empty("Nobody has been appointed, and no call has been made.") : grid(
@@ -109,7 +131,7 @@ export function decisions(signal: AbortSignal, group: string) {
   async function load() {
     const column = await groupColumn();
     if (!column) return {};
-    return group ? { answers: await records<Answer>(answersSQL(column), [group]) } : { groups: await records<Group>(groupsSQL(column)) };
+    return group ? { answers: await records<Answer>(answersSQL(column), [group]) } : { groups: await records<Group>(groupsSQL(column), await whoMayServe()) };
   }
   return live(signal, load, ({ groups, answers }) => [
     h("div.toolbar",

@@ -50,7 +50,9 @@ const branchSQL = (where: string) => `
 // What several founders sign has a one-time key as its author, which holds no grant.
 const roots = "instr(:founders, granted_by) OR granted_by NOT IN (SELECT key FROM tidewatch_grants)";
 const children = "granted_by = :key";
-const matches = "substr(key, 1, length(:text)) = lower(:text) OR instr(lower(concat_ws(' ', name, role, scope, status)), lower(:text))";
+// A name goes with a grant, and an appointment's grants have none. So a name finds all the grants of its device.
+const matches = `substr(key, 1, length(:text)) = lower(:text) OR instr(lower(concat_ws(' ', name, role, scope, status)), lower(:text))
+  OR key IN (SELECT key FROM tidewatch_grants WHERE instr(lower(name), lower(:text)))`;
 
 function grantForm() {
   const key = h("input", { required: true, pattern: "\\s*[0-9a-f]{64}\\s*", title: "64 hex digits, from tidewatch id", spellcheck: "false" });

@@ -65,7 +65,7 @@ func TestACallThatAThiefHasEnteredAgainIsUndoneAndTheHonestOneRuns(t *testing.T)
 		w.verify()
 		w.revoke(w.carla, laptop, tidewatch.Revocation{KeepNone: true})
 		w.await(w.vera, "[[99]]", `SELECT free FROM stock`)
-		honest.Wait = time.Minute
+		w.await(w.vera, `[[1 "confirmed"]]`, `SELECT args ->> 'n', state FROM answers WHERE id = 'x'`)
 		w.wantAnswer("confirmed", w.vera, honest)
 		w.settle(laptop)
 		w.verify()

@@ -156,6 +156,20 @@ func TestAnAppointerThatHasAcceptedAnOldDiskHasNoVote(t *testing.T) {
 	})
 }
 
+func TestADeciderThatHasAcceptedAnOldDiskHasNoVote(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.settle()
+		backup := w.backUp(w.desk)
+		w.split(w.desk, w.office, w.vera)
+		w.claim("confirmed", w.vera, "roof")
+		w.split(w.office, w.vera)
+		w.sides[w.desk] = w.sides[w.lead]
+		w.rollBack(w.desk, backup)
+		wantError(t, tidewatch.ErrConstraint, "old disk", second(w.tryAppoint(w.lead, w.desk, w.carla, false)))
+	})
+}
+
 func TestAppointLetsNoRevokedKeyBackIn(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := newTown(t)

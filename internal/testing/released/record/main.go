@@ -35,6 +35,7 @@ func main() {
 		*program = build(*commit, scratch)
 	}
 	stories := map[string]func(*world){"plain": plainStory, "groups": groupsStory, "values": valuesStory, "encrypted": encryptedStory, "requests": requestsStory}
+	stories["recounting"] = recountingStory
 	for name, change := range procedureSchemas {
 		stories["procedures-"+name] = func(w *world) { proceduresStory(w, change) }
 	}

@@ -51,3 +51,22 @@ func proceduresStory(w *world, lastChange string) {
 	stop(hub, vera)
 	w.kept = all
 }
+
+// recountingStory is a database in which a procedure has recounted a counter, which later builds do not let a procedure do.
+func recountingStory(w *world) {
+	hub := w.device("hub")
+	hub.found(released.BedsSchema + released.BookingSchema + `
+		CREATE TABLE shelf (org TEXT, item TEXT, n COUNTER, PRIMARY KEY (org, item)) PARTITION BY (org);
+		CREATE POLICY count ON shelf USING (has_role('decider', org));
+		CREATE PROCEDURE stocktake (n INTEGER) FOR founder BEGIN UPDATE shelf SET n = :n WHERE org = :org; END;`)
+	desk := hub.invite("desk", "decider", "north")
+	hub.write(`INSERT INTO shelf VALUES ('north', 'water', 40)`)
+	hub.call("POST", "/v1/appointments", object{"group": "north", "decider": desk.key, "witness": desk.key})
+	for _, n := range []int{55, 55} {
+		hub.call("POST", "/v1/calls", object{"procedure": "stocktake", "group": "north", "args": object{"n": n}, "wait_ms": 60000})
+	}
+	w.sync(hub, desk)
+	hub.run("export", filepath.Join(w.dir, released.BackupFile))
+	stop(hub, desk)
+	w.kept = []*device{hub}
+}
