@@ -74,7 +74,7 @@ func (db *DB) ExportConfidential(ctx context.Context, w io.Writer, except Holdin
 	return db.export(ctx, w, except, true)
 }
 
-// Withheld counts the confidential values that [DB.ExportConfidential] leaves out of a file for these holdings, though their groups are in the file.
+// Withheld counts the confidential values that even [DB.ExportConfidential] leaves out of a file for these holdings, though their groups are in the file.
 // Only this device's own log can show that the reader has a value's role. If the reader has gained one since, import a file from the reader first.
 func (db *DB) Withheld(ctx context.Context, except Holdings) (int, error) {
 	if err := checkReader(except); err != nil {

@@ -11,7 +11,7 @@ type Holdings struct {
 	// Key is the device for which the exporter's owner makes the file. That device is given only the groups that its grants cover, and
 	// nothing beyond its revocation. Holdings are not signed, so JSON never sets Key: a program that has read some must name the device itself.
 	Key *op.Key `json:"-"`
-	// ForAnyone takes the place of Key, and lets the file have every group. It is for a file that adds to a backup.
+	// ForAnyone takes the place of Key, and lets the file have all that a backup would: every group and every value. It is for a file that adds to a backup.
 	ForAnyone bool `json:"-"`
 	// ClaimedKey is whose the holdings say that they are. An export for another device is refused.
 	ClaimedKey *op.Key `json:"key,omitempty"`

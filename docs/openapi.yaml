@@ -707,7 +707,7 @@ paths:
         A file that may have [confidential values](values.md#values-that-only-a-role-may-read) is refused with `forbidden`, unless the query has `confidential=true`. With `for` it has only those that the device may read by this replica's log, and the header `Tidewatch-Withheld` counts the others of its groups.
         The read-only token is refused `confidential=true`, and any file that would have a group which this replica holds and does not show.
       parameters:
-        - {name: for, in: query, description: "The key of the device that will read the file, as the owner knows it. With `anyone` the file has every group that is held.", schema: {type: string}}
+        - {name: for, in: query, description: "The key of the device that will read the file, as the owner knows it. With `anyone` the file has all that a backup would, confidential values too.", schema: {type: string}}
         - {name: confidential, in: query, description: Lets the file have values that are for a role., schema: {type: boolean}}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Holdings"}}}

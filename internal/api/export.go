@@ -8,7 +8,7 @@ import (
 	"tidewatch.example/tidewatch"
 )
 
-// WithheldHeader has [tidewatch.DB.Withheld], in the answer to an export that asks for confidential values.
+// WithheldHeader has [tidewatch.DB.Withheld], in the answer to an export.
 const WithheldHeader = "Tidewatch-Withheld"
 
 // Anyone takes the place of a key, for an export that may have every group.
@@ -35,13 +35,13 @@ func (s *server) export(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	withheld, err := s.db.Withheld(r.Context(), except)
+	if err != nil {
+		return err
+	}
+	w.Header().Set(WithheldHeader, strconv.Itoa(withheld))
 	export := s.db.Export
 	if isConfidential {
-		withheld, err := s.db.Withheld(r.Context(), except)
-		if err != nil {
-			return err
-		}
-		w.Header().Set(WithheldHeader, strconv.Itoa(withheld))
 		export = s.db.ExportConfidential
 	}
 	return s.sendFile(w, r, func(out io.Writer) error { return export(r.Context(), out, except) })

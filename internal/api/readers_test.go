@@ -158,3 +158,13 @@ func TestNoExportIsSentOverAProtocolThatCannotSayWhereItEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatAddsToABackupTreatsConfidentialValuesAsABackupDoes(t *testing.T) {
+	volunteer := enrolByFile(t, foundNotes(t), "member", "north")
+	_, holdings := apitest.Send(volunteer.Request("GET /v1/holdings", ""))
+	writeNote(volunteer, "insulin")
+	volunteer.Refused("403 forbidden", "POST /v1/export?for=anyone", "%s", holdings)
+	if status, file := fetchWith(volunteer, apitest.Token, "POST /v1/export?for=anyone&confidential=true", string(holdings)); !strings.Contains(file, "insulin") {
+		t.Errorf("the export gives %d %.200q", status, file)
+	}
+}

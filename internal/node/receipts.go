@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,8 +29,9 @@ type receipts struct {
 	issuer *receipt.Issuer
 	// ofLog is the last receipt of the log's length that was made, or nil. Every call until the next save gets the same.
 	ofLog atomic.Pointer[receipt.Receipt]
-	// givenUp is where the replica was synced when its owner last gave up lost work in this run, or nil. The word covers other devices' writes elsewhere.
-	givenUp atomic.Pointer[syncing]
+	// givenUp has the partitions in which the replica has not been synced since its owner gave up lost work in this run.
+	// The word covers other devices' writes there. schema.EveryScope stands for the groups that a hub has not heard of. The step's lock guards it.
+	givenUp map[string]bool
 
 	ancestryMu sync.Mutex
 	ancestry   oplog.Ancestry
@@ -277,18 +279,39 @@ func (rs *receipts) await(ctx context.Context, found findings) error {
 
 // mayYetBring reports whether the replica has a reason to wait for a partition's writes: it is not synced there, and its owner has not given those up.
 func (rs *receipts) mayYetBring(partition string) bool {
-	isSynced := func(s syncing) bool {
-		if s.All && !s.has(partition) { // A hub hears of every group that a peer has.
-			return s.in(schema.Root) && !s.mayLackGroups
-		}
-		return s.in(partition)
+	s := rs.node.syncing()
+	if s.All && !s.has(partition) {
+		partition = schema.EveryScope
 	}
-	then := rs.givenUp.Load()
-	return !isSynced(rs.node.syncing()) && (then == nil || isSynced(*then))
+	rs.node.mu.Lock()
+	defer rs.node.mu.Unlock()
+	return !s.inOrBeyond(partition) && !rs.givenUp[partition]
 }
 
-// noteGivenUp takes in the owner's word that what the replica lacks is gone for good.
-func (rs *receipts) noteGivenUp() { rs.givenUp.Store(new(rs.node.syncing())) }
+// inOrBeyond is in, and takes schema.EveryScope for the groups that a hub has not heard of. A hub hears of every group that a peer has.
+func (s syncing) inOrBeyond(partition string) bool {
+	if partition == schema.EveryScope {
+		return s.in(schema.Root) && !s.mayLackGroups
+	}
+	return s.in(partition)
+}
+
+// noteGivenUp takes in the owner's word that what the replica lacks is gone for good. The caller holds the step's lock, as it does for reviewGivenUp.
+func (rs *receipts) noteGivenUp() {
+	rs.givenUp = map[string]bool{schema.Root: true, schema.EveryScope: true}
+	for _, group := range rs.node.following.Load().groups {
+		rs.givenUp[group] = true
+	}
+	rs.reviewGivenUp()
+}
+
+// reviewGivenUp ends the word wherever the replica is synced, so that it does not cover a later absence.
+func (rs *receipts) reviewGivenUp() {
+	if len(rs.givenUp) > 0 {
+		s := rs.node.syncing()
+		maps.DeleteFunc(rs.givenUp, func(partition string, _ bool) bool { return s.inOrBeyond(partition) })
+	}
+}
 
 func errAwaited(r receipt.Receipt) error {
 	return fmt.Errorf("%w: this session's write %s in %s is not here; try again, or go on without the session's token", ErrCatchingUp, r.ID, ledger.DescribePartition(r.Partition))

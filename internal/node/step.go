@@ -70,6 +70,7 @@ func (n *Node) step() *transport.Mesh {
 
 	next := plan{began: start, write: gaps.Write, news: start.Add(gaps.News), upkeep: start.Add(gaps.Upkeep)}
 	next.due = notBefore(earlier(n.reviewPeers(now), n.engine.Deadline()), next.upkeep)
+	n.receipts.reviewGivenUp()
 	next.due = earlier(next.due, notBefore(n.saveWhenDue(now), next.news))
 	next.due = earlier(next.due, notBefore(n.unshown.review(now, n.history, n.shown.Position()), next.upkeep))
 	if heard {

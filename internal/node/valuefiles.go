@@ -52,7 +52,7 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 		chosen.Gives = func(h value.Handle, n values.Naming) bool {
 			return file.GivesValues(n.Group) && (file.HasWritten(replica.Pos(n.Written)) || isMissing[h.Tag()])
 		}
-		chosen.Clearance = v.clearanceOf(except)
+		chosen.MayRead = v.clearanceOf(except)
 	}
 	if err := keeper.CheckExport(ctx, chosen); err != nil {
 		return err
@@ -67,8 +67,11 @@ func (v *valueHost) export(ctx context.Context, w io.Writer, file *replica.Expor
 // Withheld counts the confidential values that a file for some holdings lacks, in the groups that the file has.
 func Withheld(ctx context.Context, n *Node, except apitype.Holdings) (int, error) {
 	return call(ctx, n, func(context.Context) (count int, err error) {
+		if except.IsZero() {
+			return 0, nil
+		}
 		file, err := locked(n, func() (*replica.Export, error) { return n.replica.PlanExport(except) })
-		if err != nil || except.IsZero() {
+		if err != nil {
 			return 0, err
 		}
 		err = n.values.use(func(keeper *values.Keeper) error {
@@ -79,12 +82,13 @@ func Withheld(ctx context.Context, n *Node, except apitype.Holdings) (int, error
 	})
 }
 
-// clearanceOf goes by this device's own log. The holdings' credentials cannot show that a grant is still live.
-func (v *valueHost) clearanceOf(except apitype.Holdings) value.Clearance {
+// clearanceOf says which values a file's reader may have. It goes by this device's own log, since the holdings' credentials cannot show
+// that a grant is still live. A file for anyone adds to a backup, and so has all that a backup would.
+func (v *valueHost) clearanceOf(except apitype.Holdings) func(value.Handle) bool {
 	if except.Key == nil {
-		return value.Clearance{}
+		return func(h value.Handle) bool { return except.ForAnyone || !h.IsConfidential() }
 	}
-	return v.Clearance(*except.Key)
+	return v.Clearance(*except.Key).Admits
 }
 
 // importAll stores the values that follow a file's operations. One value that is damaged or beyond a quota fails the import, but keeps out no other.

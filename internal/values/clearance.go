@@ -122,7 +122,7 @@ func (k *Keeper) refuseConfidential(x Export) error {
 		return nil
 	}
 	for h := range k.vault.Confidential() {
-		if x.Gives == nil || x.Clearance.Admits(h) {
+		if x.Gives == nil || x.MayRead(h) {
 			return ErrConfidential
 		}
 	}
@@ -130,9 +130,9 @@ func (k *Keeper) refuseConfidential(x Export) error {
 }
 
 // Withheld counts the confidential values in some groups that a reader may not be given.
-func (k *Keeper) Withheld(reader value.Clearance, hasGroup func(string) bool) (count int) {
+func (k *Keeper) Withheld(mayRead func(value.Handle) bool, hasGroup func(string) bool) (count int) {
 	for h, e := range k.vault.Confidential() {
-		if e.IsWhole && hasGroup(e.Group) && !reader.Admits(h) {
+		if e.IsWhole && hasGroup(e.Group) && !mayRead(h) {
 			count++
 		}
 	}

@@ -21,8 +21,8 @@ var ErrLost = errors.New("this would be no whole backup")
 type Export struct {
 	// Gives chooses among the values, by the write that names each, or else by the first. It is nil for a backup, which has them all.
 	Gives func(value.Handle, Naming) bool
-	// Clearance is that of the device for which the file is made. It does not bear on a backup.
-	Clearance value.Clearance
+	// MayRead says which values the file's reader is cleared for. It does not bear on a backup.
+	MayRead func(value.Handle) bool
 	// IsConfidential is the owner's word that the file may have confidential values.
 	IsConfidential bool
 	// WithoutLost lets the export succeed though the device has lost values.
@@ -59,7 +59,7 @@ func (k *Keeper) CheckExport(ctx context.Context, x Export) error {
 }
 
 // gives is for a file that is no backup.
-func (x Export) gives(h value.Handle, n Naming) bool { return x.Clearance.Admits(h) && x.Gives(h, n) }
+func (x Export) gives(h value.Handle, n Naming) bool { return x.MayRead(h) && x.Gives(h, n) }
 
 func (x Export) refuseLost(absent map[value.Handle]opfile.Absence) error {
 	for h, absence := range absent {

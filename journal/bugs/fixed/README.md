@@ -1325,3 +1325,5 @@ A † marks a fix that has had no independent check yet.
 - [old-recount-replay-blames-decider](old-recount-replay-blames-decider.md): after an upgrade, a replay blamed a decider whose procedure had recounted
 - [restored-work-stays-gone](restored-work-stays-gone.md): a task that a volunteer had taken stayed gone after her revocation was withdrawn
 - [task-has-two-holders](task-has-two-holders.md): two volunteers held one task, and neither was told
+- [added-backup-omits-confidential](added-backup-omits-confidential.md): a file that added to a backup left out confidential values in silence
+- [given-up-word-covers-later-writes](given-up-word-covers-later-writes.md): one `--give-up-lost-work` made later delayed writes `lost_write`

@@ -8,7 +8,7 @@
 
 **Cause.** The hub waited for the write, and could never be synced in a group that it did not list.
 
-**Fix.** A hub that is synced in the root, and lacks no group, is synced in an unknown one. `--give-up-lost-work` ends such waits for the rest of the run, in the groups that were then unsynced. Lost writes are told though others are still awaited.
+**Fix.** A hub that is synced in the root, and lacks no group, is synced in an unknown one. `--give-up-lost-work` ends such waits in each group, until the replica is next synced there or restarts. Lost writes are told though others are still awaited.
 
 **Test.** `TestASyncedHubTellsOfAWriteInAGroupThatItHasNotHeardOf` and `TestTheOwnersWordEndsAClientsWaitForALostDevice` in internal/testing/acceptance/groups.
 

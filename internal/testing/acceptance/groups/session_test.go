@@ -66,3 +66,16 @@ func TestAWriteSaysWhenTheTokenCannotNameAllGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOwnersWordDoesNotCoverALaterAbsence(t *testing.T) {
+	c, client := NewCounty(t), newClient(t)
+	phone, _ := c.Enrol("coordinator", "north")
+	must(0, phone.Pause())
+	must(0, phone.GiveUpLostWork(t.Context()))
+	must(0, phone.Resume())
+	Eventually(t, "the phone is synced again", func() bool { return must(phone.Status()).Synced })
+	Spread(c, must(c.Hub.Write(t.Context(), taskIn("north", "shared"))), phone)
+	must(0, phone.Pause())
+	must(c.Hub.Write(client, taskIn("north", "delayed")))
+	WantCode(t, tidewatch.ErrCatchingUp, phone.CheckSession(client))
+}

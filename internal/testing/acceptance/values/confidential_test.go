@@ -222,12 +222,13 @@ func TestAFileHasConfidentialValuesOnlyAtItsOwnersWord(t *testing.T) {
 	ctx, handle := t.Context(), c.hub.chart("ana", []byte(diagnosis))
 	forVolunteer, forIntern := must(volunteer.Holdings()), must(intern.Holdings())
 	forVolunteer.MissingValues = []string{strings.Split(handle, ".")[2]}
-	forAnyone := forIntern
-	forAnyone.Key, forAnyone.ForAnyone = nil, true
+	keyless := forIntern
+	keyless.Key, keyless.ClaimedKey = nil, nil
+	expectCode(t, "an export for no key", c.hub.ExportConfidential(ctx, new(bytes.Buffer), keyless), tidewatch.ErrBadRequest)
 	for name, x := range map[string]struct {
 		except         tidewatch.Holdings
 		isConfidential bool
-	}{"a volunteer": {forVolunteer, true}, "no key": {forAnyone, true}, "a volunteer, by default": {forVolunteer, false}} {
+	}{"a volunteer": {forVolunteer, true}, "a volunteer, by default": {forVolunteer, false}} {
 		var file bytes.Buffer
 		export := c.hub.Export
 		if x.isConfidential {
