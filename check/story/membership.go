@@ -77,7 +77,7 @@ func unacceptedGrant(s *stage) {
 	vera.write(deliver("still as a volunteer"))
 	founder.take(vera)
 	founder.refuses("409 constraint", "POST /v1/revocations", object{"key": lead.key, "keep_none": true}) // It would cancel work of Vera's.
-	founder.call("POST /v1/revocations", object{"key": lead.key, "tips": []string{}})
+	founder.call("POST /v1/revocations", object{"key": lead.key, "tips": []string{}, "cancel_bystanders": true})
 	s.agree(founder, ann, vera)
 	founder.expect(allItems, "[[as a volunteer] [still as a volunteer] [water]]")
 	founder.expect("SELECT id FROM shelters", "[[hall]]")

@@ -55,3 +55,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 >>>>>>> e9e76bc3 (e2e: try the field bystanders)
 - [first-writes-show-to-other-groups](first-writes-show-to-other-groups.md): a member of another group can see a device's first writes arrive
 - [confirmed-answer-changes](confirmed-answer-changes.md): a device that cannot know of a term can still change a procedure's answer, with no force
+- [drop-makes-the-folder-larger](drop-makes-the-folder-larger.md): dropping a group can take more space than it frees

@@ -159,6 +159,7 @@ func (s *State) ends(c Chain, r reach) []Pos {
 // the log's index once, and walks that meet go on as one.
 func (s *State) walk(walks walkHeap, rank int) {
 	heap.Init(&walks)
+	steps := 0
 	for last := Pos(0); len(walks) > 0 && !s.stopped; {
 		w := &walks[0]
 		if w.at == last || w.at <= w.floor {
@@ -173,8 +174,14 @@ func (s *State) walk(walks walkHeap, rank int) {
 		}
 		last, w.at = w.at, o.Prev
 		heap.Fix(&walks, 0)
+		if steps++; steps%stepsPerGrant == 0 && s.stop != nil {
+			s.stopped = s.stopped || s.stop(1)
+		}
 	}
 }
+
+// stepsPerGrant is how many operations a walk judges in about the time that it takes to make or unmake one grant.
+const stepsPerGrant = 8
 
 func (s *State) judgeOrDefer(o Op, rank int) {
 	lowest := 0

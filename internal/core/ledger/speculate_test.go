@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -163,4 +164,24 @@ func TestWhatWasReadForOnePolicyChangeIsNotUsedForAnother(t *testing.T) {
 	wantCancelled(t, r)
 	r.Add(expected)
 	wantCancelled(t, r, write)
+}
+
+func TestARevocationThatCancelsVeryManyOperationsIsWorkedOutAside(t *testing.T) {
+	g := newGroup()
+	for i := range 200 {
+		g.add(g.volunteer.Next(report("a", fmt.Sprint(i), 1)))
+	}
+	r, revocation := g.replica(t), g.lead.Revoke(g.volunteer)
+	parents, _ := r.Resolve(revocation.Op())
+	valid := must(r.Check(revocation, parents))
+	inPlace, forecast := r.ForeseeWithin(100, valid)
+	if forecast != nil || inPlace.Len() != 200 {
+		t.Fatalf("within the budget, %d operations are foreseen as cancelled", inPlace.Len())
+	}
+	if _, forecast = r.ForeseeWithin(10, valid); forecast == nil {
+		t.Fatal("the operations count for nothing against the budget")
+	}
+	if aside := must(r.Speculate(forecast).Run(t.Context())); aside.Len() != 200 || r.Cancelled().Len() != 0 {
+		t.Errorf("the copy cancels %d operations, and the ledger %d", aside.Len(), r.Cancelled().Len())
+	}
 }

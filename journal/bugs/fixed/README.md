@@ -1327,3 +1327,4 @@ A † marks a fix that has had no independent check yet.
 - [task-has-two-holders](task-has-two-holders.md): two volunteers held one task, and neither was told
 - [added-backup-omits-confidential](added-backup-omits-confidential.md): a file that added to a backup left out confidential values in silence
 - [given-up-word-covers-later-writes](given-up-word-covers-later-writes.md): one `--give-up-lost-work` made later delayed writes `lost_write`
+- [large-revocation-holds-the-lock](large-revocation-holds-the-lock.md): a revocation of millions of operations, and its dry run, stopped all writes for seconds
