@@ -45,17 +45,18 @@ type answers struct{ asked, yes denseSet }
 
 // An outside is the operations in the prefix that are neither among some nor their ancestors.
 type outside struct {
-	seen []Pos // ascending
-	rest bitmap.Set
+	seen  []Pos  // ascending
+	group string // as in knownPast
+	rest  bitmap.Set
 }
 
 // recallOutside is such a set for a log that may have grown. What has come since can be no ancestor.
-func (f *findings) recallOutside(seen []Pos, length Pos) (_ bitmap.Set, known bool) {
+func (f *findings) recallOutside(past knownPast, length Pos) (_ bitmap.Set, known bool) {
 	if f == nil {
 		return bitmap.Set{}, false
 	}
-	seen = slices.Sorted(slices.Values(seen))
-	at := slices.IndexFunc(f.outsides, func(o outside) bool { return slices.Equal(o.seen, seen) })
+	seen := slices.Sorted(slices.Values(past.seen))
+	at := slices.IndexFunc(f.outsides, func(o outside) bool { return o.group == past.group && slices.Equal(o.seen, seen) })
 	if at < 0 {
 		return bitmap.Set{}, false
 	}
@@ -175,8 +176,8 @@ func (t *policyTrial) run(ctx context.Context) (bars, *findings, error) {
 	var err error
 	isActive := t.activate(func(past knownPast) (bitmap.Set, bool) {
 		var rest bitmap.Set
-		rest, err = t.whole.outside(ctx, past.seen)
-		found.outsides = append(found.outsides, outside{slices.Sorted(slices.Values(past.seen)), rest})
+		rest, err = past.outside(ctx, &t.source, t.whole, math.MaxUint64)
+		found.outsides = append(found.outsides, outside{slices.Sorted(slices.Values(past.seen)), past.group, rest})
 		return t.source.inPartitions(rest, past.matters), err == nil
 	})
 	if !isActive {

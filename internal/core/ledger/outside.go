@@ -107,14 +107,48 @@ func (s span) outsideWithin(ctx context.Context, version []Pos, budget uint64) (
 			w.doubts--
 		}
 	}
-	for _, p := range slices.Backward(slices.Collect(s.leftover.All())) {
+	outside := w.withLeftovers(left, s.leftover)
+	return outside, w.err
+}
+
+// outsideInGroup is outsideWithin for a span in which only one group matters. No operation of another partition descends
+// from one of the group's, so it reads only the group's own, however far apart those lie in the log.
+func (s span) outsideInGroup(ctx context.Context, version []Pos, isInGroup func(Pos) bool, budget uint64) (bitmap.Set, error) {
+	w := walk{ctx: ctx, log: s.log, inside: newDenseSet(s.last), reached: newDenseSet(s.last), from: s.last + 1, budget: budget}
+	left, due := newDenseSet(s.last), newDenseSet(s.last)
+	meet := func(ps []Pos, note func([]Pos)) {
+		ps = slices.DeleteFunc(slices.Clone(ps), func(p Pos) bool { return !due.has(p) && !isInGroup(p) })
+		for _, p := range ps {
+			due.set(p)
+		}
+		note(ps)
+	}
+	meet(s.heads, w.reach)
+	meet(version, w.include)
+	for p := due.before(s.last + 1); p != 0 && w.doubts > 0 && w.err == nil; p = due.before(p) {
+		if w.inside.has(p) {
+			meet(w.parents(p), w.include)
+		} else {
+			left.set(p)
+			meet(w.parents(p), w.reach)
+			w.doubts--
+		}
+		w.err = cmp.Or(w.err, ctx.Err())
+	}
+	outside := w.withLeftovers(left, s.leftover)
+	return outside, w.err
+}
+
+// withLeftovers ends a walk. It adds the leftovers that are outside to the other operations that are.
+func (w *walk) withLeftovers(left denseSet, leftover bitmap.Set) bitmap.Set {
+	for _, p := range slices.Backward(slices.Collect(leftover.All())) {
 		if w.inside.has(p) {
 			w.include(w.parents(p))
 		} else {
 			left.set(p)
 		}
 	}
-	return bitmap.FromBits(left), w.err
+	return bitmap.FromBits(left)
 }
 
 type walk struct {

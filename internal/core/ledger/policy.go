@@ -101,6 +101,16 @@ type activation struct {
 type knownPast struct {
 	seen    []Pos
 	matters func(partition string) bool
+	// group is the only partition that matters, or empty if that is the root or there may be several.
+	group string
+}
+
+// outside finds what the past leaves out of a span, and perhaps some operations that do not matter.
+func (past knownPast) outside(ctx context.Context, s *source, whole span, budget uint64) (bitmap.Set, error) {
+	if past.group == "" {
+		return whole.outsideWithin(ctx, past.seen, budget)
+	}
+	return whole.outsideInGroup(ctx, past.seen, func(p Pos) bool { return s.partitionAt(p) == past.group }, budget)
 }
 
 func newPolicyState(b bars, s *schemas) policyState {
@@ -148,7 +158,7 @@ func (l *Ledger) findActivations(e *entrant) {
 		marks := l.source.schemas.all[number].marks[group]
 		others := slices.DeleteFunc(slices.Clone(marks), func(m op.Mark) bool { return m == e.mark })
 		if seen, come := l.locateAll(others); come && len(others) < len(marks) && bar.since[group] == 0 {
-			past := knownPast{e.parents.AppendTo(seen), func(partition string) bool { return partition == group }}
+			past := knownPast{seen: e.parents.AppendTo(seen), matters: func(partition string) bool { return partition == group }, group: group}
 			e.activations = append(e.activations, activation{number: number, partitions: []string{group}, pasts: []knownPast{past}})
 		}
 	}
@@ -156,7 +166,7 @@ func (l *Ledger) findActivations(e *entrant) {
 
 func (l *Ledger) prepareChange(e *entrant) {
 	a := activation{number: len(l.source.schemas.all), partitions: []string{schema.Root}}
-	a.pasts = []knownPast{{e.parents.AppendTo(nil), func(partition string) bool { return partition == schema.Root }}}
+	a.pasts = []knownPast{{seen: e.parents.AppendTo(nil), matters: func(partition string) bool { return partition == schema.Root }}}
 	seen, waiting := e.parents.AppendTo(nil), map[string]bool{}
 	for group, marks := range byGroup(e.act.Marks) {
 		at, come := l.locateAll(marks)
@@ -168,7 +178,7 @@ func (l *Ledger) prepareChange(e *entrant) {
 	}
 	if l.source.schemas.partitioned() {
 		inForce := func(partition string) bool { return partition != schema.Root && !waiting[partition] }
-		a.pasts = append(a.pasts, knownPast{seen, inForce})
+		a.pasts = append(a.pasts, knownPast{seen: seen, matters: inForce})
 	}
 	e.activations = append(e.activations, a)
 }
@@ -197,11 +207,11 @@ func (l *Ledger) locateAll(marks []op.Mark) (at []Pos, come bool) {
 func (l *Ledger) missedWithin(past knownPast, budget uint64) (_ bitmap.Set, done bool) {
 	l.settle()
 	s := &l.source
-	missed, known := l.findings.recallOutside(past.seen, s.length)
+	missed, known := l.findings.recallOutside(past, s.length)
 	if !known {
 		heads := slices.DeleteFunc(l.Heads(), func(p Pos) bool { return !past.matters(s.partitionAt(p)) })
 		var err error
-		missed, err = span{s.log, s.length, heads, l.now.Leftover}.outsideWithin(context.Background(), past.seen, budget)
+		missed, err = past.outside(context.Background(), s, span{s.log, s.length, heads, l.now.Leftover}, budget)
 		if errors.Is(err, errLongWalk) {
 			return bitmap.Set{}, false
 		}
