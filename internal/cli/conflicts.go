@@ -58,7 +58,11 @@ that another device has deleted. Every device lists the same conflicts. Decide e
 with settle.`,
 		Args: takes(0, 0),
 		RunE: g.listing(func(ctx context.Context, c *client.Client, _ []string) error {
-			conflicts, err := readConflicts(ctx, c, "?1 = '' OR table_name = ?1 COLLATE NOCASE", table)
+			condition := "?1 = ''"
+			if table != "" { // By itself, so that the other tables are not examined.
+				condition = "table_name = ?1 COLLATE NOCASE"
+			}
+			conflicts, err := readConflicts(ctx, c, condition, table)
 			if err != nil {
 				return err
 			}

@@ -10,6 +10,6 @@
 
 **Weighed.** A recount to 0 by the app would wipe the other phone's earlier arrivals. Taking the buttons away until someone has recounted would lose arrivals at a busy door. A second column for the missing amount would need a change of every deployed schema, and would still be a guess: -2 may also mean that two people were never counted in.
 
-**What remains.** A count that nobody recounts stays the sum of what was entered, and a phone that never showed it below zero does not ask.
+**What remains.** A count that nobody recounts stays the sum of what was entered. [Every phone now asks](recount-warning-is-wrong.md) until someone has recounted.
 
 **Test.** `TestTwoPhonesAddOnlyWhatArrivedToACountBelowZero` and `TestACountBelowZeroSwallowsNothingThatArrives` in e2e/field.

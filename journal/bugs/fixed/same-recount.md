@@ -53,4 +53,4 @@ We looked again after replacing the netting, and found no flaw in the argument. 
 Rules 3 could give an operation any field, and do not help: the two apps would still sign the same one.
 
 **The remedy.** The statement did recount for every number but the device's own, which is why an app could come to rely on it. [It is now refused for all those](../../saved-rows.md), so such an app fails at its first test.
-An independent check found the argument sound. `TestOnlyAStatementOfItsOwnCanMeanACount` tests the remedy, and `TestAStatementThatSetsOnlyCountersIsARecount` its mirror.
+An independent check found the argument sound. A count now [has words of its own](../../recounts-say-so.md), also beside other columns: `TestOnlyARecountCanMeanACount`.

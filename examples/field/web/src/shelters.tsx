@@ -149,6 +149,8 @@ function Report({ shelter: s, isGone }: ShelterProps) {
         <Recount
           what="The headcount"
           value={s.occupancy}
+          count={layout.headcount}
+          row={[s.org, s.id]}
           most={me.holds("coordinator", s.org) ? undefined : layout.headcount.mostByVolunteer}
           isEntering={isRecounting}
           setEntering={setRecounting}
@@ -232,6 +234,8 @@ function Stock({ shelter: s, isGone }: ShelterProps) {
           key={`${org}/${item}`}
           what={item}
           value={quantity}
+          count={supplies}
+          row={[org, s.org, s.id, item]}
           most={me.holds("coordinator", org) ? undefined : supplies.mostByVolunteer}
           isEntering={recounting === `${org}/${item}`}
           setEntering={(isEntering) => setRecounting(isEntering ? `${org}/${item}` : undefined)}
