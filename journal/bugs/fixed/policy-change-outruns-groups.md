@@ -12,4 +12,4 @@
 
 **Test.** `TestALateMarkCostsOnlyWhatItsPolicyChangeHasMissed`.
 
-**Cost.** None.
+**Cost.** None. With a million operations the 590 writes now took 28 s, twice, on four crowded cores, and a local write waited up to 5 s. That is barely within the promise: each mark is still taken by itself. It was not run again with 12 million.
