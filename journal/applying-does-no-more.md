@@ -25,6 +25,8 @@ Only writers and the list change, so the rule needs no rules number.
 An application is deeper than any write, so it also beats the later writes of its own millisecond. A recount therefore includes those that are here.
 It includes other later additions too if an earlier addition of the same row was applied after them, since the recount must follow that application. One of those that is still on its way is then replaced.
 
+At first a stranded recount could be applied while an earlier count of its row was still listed. [Two settlers then misordered them](bugs/fixed/two-settlers-misorder-stranded-recount.md), so the earlier one must be settled first.
+
 ## The cost
 
 No `RAISE` checks a settlement. A barred value no longer beats a later edit. A barred delete can be refused, and the error says what to do.

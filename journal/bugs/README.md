@@ -56,3 +56,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [first-writes-show-to-other-groups](first-writes-show-to-other-groups.md): a member of another group can see a device's first writes arrive
 - [confirmed-answer-changes](confirmed-answer-changes.md): a device that cannot know of a term can still change a procedure's answer, with no force
 - [drop-makes-the-folder-larger](drop-makes-the-folder-larger.md): dropping a group can take more space than it frees
+- [conflicts-time-out-on-a-long-history](conflicts-time-out-on-a-long-history.md): on a long history the list of conflicts times out many times running
+- [replay-omits-overwrites](replay-omits-overwrites.md): a resumed change stream does not tell of an overwrite in a table or a column that has been dropped since
+- [root-ahead-says-synced](root-ahead-says-synced.md): a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
+- [rowids-change](rowids-change.md): a crash during a rebuild gives the rows that were inserted meanwhile other local rowids

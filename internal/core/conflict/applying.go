@@ -19,6 +19,9 @@ type Placement struct {
 	IsInTarget bool
 	// Sets is the application's. Its recounts include the later counts that cannot follow it at that place.
 	Sets []op.Set
+	// Awaits, unless it is nil, is an earlier write to a recounted counter that must be settled first. Another device
+	// may be applying that write, and the recount can be placed behind an application only once this device has made one too.
+	Awaits *Write
 }
 
 // PlaceApplication places an application to a row that shows, if it has a recount or is of a barred write to its own key. Sets are by present column.
@@ -42,6 +45,9 @@ func (c *Conflict) PlaceApplication(key []op.Value, sets []op.Set) Placement {
 	}
 
 	p := Placement{Behind: w, IsInTarget: isOwnKey, Sets: slices.Clone(sets)}
+	if !isInPlace {
+		p.Awaits = c.earlierListedCount(sets)
+	}
 	placeMs := w.TimeMs + w.Lift
 	if isOwnKey {
 		placeMs = w.OrderMs
@@ -58,6 +64,23 @@ func (c *Conflict) PlaceApplication(key []op.Value, sets []op.Set) Placement {
 		}
 	}
 	return p
+}
+
+// earlierListedCount is the first stranded or barred write that is not settled, precedes the conflict's, and writes a counter which some sets recount.
+func (c *Conflict) earlierListedCount(sets []op.Set) *Write {
+	isRecounted := func(theirs op.Set) bool {
+		return c.Row.Table.Columns[theirs.Column].Counter && (!theirs.Add || theirs.Value.Int() != 0) &&
+			slices.ContainsFunc(sets, func(own op.Set) bool { return own.Column == theirs.Column && !own.Add })
+	}
+	isEarlierCount := func(w *Write) bool {
+		return c.Write.follows(w) && !w.IsInRow() && slices.ContainsFunc(c.Row.SetsOf(w), isRecounted)
+	}
+	for _, other := range c.finder.In(c.Row, isEarlierCount) {
+		if other.Kind == Stranded || other.Kind == Barred {
+			return other.Write
+		}
+	}
+	return nil
 }
 
 // withLaterCounts is a recount's value after those of some writes to its counter that came later than the conflict's write, and are to stay.

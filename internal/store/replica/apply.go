@@ -77,6 +77,10 @@ func (s *settler) placeApplication(application *op.Change) (place func(*op.Chang
 	if err := adjuster.Err(); err != nil {
 		return nil, err
 	}
+	if placement.Awaits != nil {
+		return nil, fmt.Errorf("%w: this write is a recount, and an earlier write to that counter is still listed; first apply or dismiss the conflict %s",
+			schema.ErrConstraint, placement.Awaits.ID)
+	}
 	if !placement.IsInTarget {
 		anchors = nil
 	} else if !hasPlace && slices.ContainsFunc(application.Sets, s.isRecount) {

@@ -1328,3 +1328,6 @@ A † marks a fix that has had no independent check yet.
 - [added-backup-omits-confidential](added-backup-omits-confidential.md): a file that added to a backup left out confidential values in silence
 - [given-up-word-covers-later-writes](given-up-word-covers-later-writes.md): one `--give-up-lost-work` made later delayed writes `lost_write`
 - [large-revocation-holds-the-lock](large-revocation-holds-the-lock.md): a revocation of millions of operations, and its dry run, stopped all writes for seconds
+- [policy-change-outruns-groups](policy-change-outruns-groups.md): a policy change that reached a hub ahead of the groups' writes kept that hub behind for minutes
+- [recount-warning-is-wrong](recount-warning-is-wrong.md): the volunteers' app stopped asking for a recount too soon, and went on asking too long
+- [two-settlers-misorder-stranded-recount](two-settlers-misorder-stranded-recount.md): two settlers who were apart got a wrong count from a stranded recount

@@ -227,3 +227,27 @@ func TestAHiddenRowHasAnAppliedAdditionOnce(t *testing.T) {
 	p.revoke(thief)
 	p.want(`[[16]]`, `SELECT row ->> 'n' FROM tidewatch_hidden`)
 }
+
+func TestTwoSettlersKeepAStrandedRecountAfterTheEarlierCounts(t *testing.T) {
+	for _, earlier := range []string{`UPDATE t SET n = n + 900`, `UPDATE t SET n = recount(70)`} {
+		t.Run(earlier, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, notedStock, `INSERT INTO t VALUES ('watre', '', 40)`)
+			other := p.enrol()
+			p.write(p.member, earlier, `UPDATE t SET n = recount(50)`)
+			p.write(p.founder, `DELETE FROM t; INSERT INTO t VALUES ('water', '', 0); UPDATE t SET n = recount(40)`)
+			Carry(t, p.member, p.founder)
+			Carry(t, p.founder, other)
+			ids := p.listed()
+			apply := func(db *tidewatch.DB, id string) error {
+				return second(db.Settle(t.Context(), tidewatch.Settlement{Conflict: id, Decision: tidewatch.Apply, Row: []any{"water"}}))
+			}
+			p.write(p.founder, slices.Repeat([]string{`UPDATE t SET note = ''`}, 4)...) // so that its settlement is the deepest
+			must(0, apply(p.founder, ids[0]))
+			WantCode(t, tidewatch.ErrConstraint, apply(other, ids[1]))
+			must(0, errors.Join(apply(other, ids[0]), apply(other, ids[1])))
+			Carry(t, other, p.founder)
+			p.want(`[["" 50 0]]`, selectWater)
+		})
+	}
+}
