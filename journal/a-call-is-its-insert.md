@@ -14,5 +14,8 @@ Nothing else changes the queue. Each block must have the last in its past, and e
 | The order of calls that are live again | That of their undoings, or their first | Their first. Undoings run backwards |
 | Whether an undone call was cancelled in the undoing's past | Work the verdicts out for each block | Only if the call is live now, and once for each run of undoings |
 
+**The cost.** `TestALongQueueKeepsEachCallersOrder` saves, decides, witnesses and replays 20,000 calls. Run alternately on four cores of a crowded machine, it took 24.3, 23.5 and 22.5 s of user time at b0b9117f, and 23.2, 24.0 and 20.9 s at 33bc9191.
+That commit had no guarding triggers, which have come back since. The lab's `decisions` was not run.
+
 **The searches.** `TestADocketIsAFunctionOfTheLiveLog` compares the docket with the rule as it is worded. `TestNoFeatureChangesAnAnswerInRandomStories` draws migrations by two founders, raw SQL, settlements, heirs, cuts, withdrawals, moves, restores and handovers,
 and compares the tables with a serial run on plain SQLite.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tidewatch.example/tidewatch/apitype"
@@ -21,29 +22,29 @@ import (
 // An act is the change of verdicts that a revocation, a move or a withdrawal would make.
 type act struct {
 	cancelled, revived []replica.Pos
-	// ended has the ids of the grants that would cease to be live, by key.
-	ended map[op.Key][]op.ID
+	// ended has the grants that would cease to be live, by key.
+	ended map[op.Key][]heldGrant
 }
 
-func (a *act) noteGrant(key op.Key, id op.ID, status authority.Status) {
+func (a *act) noteGrant(key op.Key, g heldGrant, status authority.Status) {
 	if status != "revoked" && status != "cancelled" {
 		return
 	}
 	if a.ended == nil {
-		a.ended = map[op.Key][]op.ID{}
+		a.ended = map[op.Key][]heldGrant{}
 	}
-	a.ended[key] = append(a.ended[key], id)
+	a.ended[key] = append(a.ended[key], g)
 }
 
 func actOf(outcome ledger.Outcome) act {
 	a := act{cancelled: outcome.Cancelled, revived: outcome.Revived}
 	for g := range outcome.After.ChangedGrants(outcome.Before) {
-		a.noteGrant(g.Key, g.Ref.ID(), g.Status)
+		a.noteGrant(g.Key, heldGrant{id: g.Ref.ID(), role: g.Role, scope: g.Scope}, g.Status)
 	}
 	return a
 }
 
-// A harm is what an act would do to the groups that this device follows.
+// A harm is what an act would do to answers.
 type harm struct {
 	// These count witnessed decisions, by group. A decision also counts as cancelled if its witness's signature is.
 	cancelled, revived map[string]int
@@ -51,10 +52,14 @@ type harm struct {
 	halted map[string]int
 	// unseated describes the deciders, witnesses and appointments that would end.
 	unseated []string
+	// unseen has the scopes of grants that would end, and that may be a seat in a group which this device does not follow.
+	unseen []string
 }
 
 // changesAnswers also holds if the act ends a pair, which may have given answers that have not reached this device.
-func (h harm) changesAnswers() bool { return len(h.cancelled)+len(h.revived)+len(h.unseated) > 0 }
+func (h harm) changesAnswers() bool {
+	return len(h.cancelled)+len(h.revived)+len(h.unseated)+len(h.unseen) > 0
+}
 
 // mostNamed bounds a list in a message, since the end of one lead can unseat the deciders of many groups.
 const mostNamed = 3
@@ -79,6 +84,9 @@ func (h harm) String() string {
 	if len(h.unseated) > 0 {
 		clauses = append(clauses, "this unseats "+someOf(h.unseated)+", so calls there stay pending until you appoint another, and answers that have not reached this device may change. "+
 			"Unless the device is stolen, appoint first")
+	}
+	if len(h.unseen) > 0 {
+		clauses = append(clauses, "this ends a role that may decide or witness in "+someOf(h.unseen)+", of which this device does not have all the rows, so answers there may change")
 	}
 	if len(h.cancelled) > 0 {
 		clauses = append(clauses, "this cancels decisions that callers may have been told of ("+counted(h.cancelled)+"), so those calls and all later ones are decided again, perhaps differently")
@@ -125,7 +133,7 @@ func (s *Service) Preview(ctx context.Context, effect apitype.Effect) (warning s
 	}
 	a := act{cancelled: find(effect.CancelledOps), revived: find(effect.RevivedOps)}
 	for _, g := range effect.Grants {
-		a.noteGrant(g.Key, g.ID, authority.Status(g.Status))
+		a.noteGrant(g.Key, heldGrant{id: g.ID, role: g.Role, scope: g.Scope}, authority.Status(g.Status))
 	}
 	h, err := harmOf(ctx, latest, l, a)
 	return h.String(), h.changesAnswers(), err
@@ -162,8 +170,24 @@ func harmOf(ctx context.Context, latest *replica.Snapshot, l *decided.Layout, a 
 			h.halted[b.group] += len(change.turns)
 		}
 	}
+	h.unseen = unseenScopes(latest.View(), l, a.ended)
 	h.unseated, err = unseatedBy(ctx, latest, l, a.ended, cancelled.terms)
 	return h, err
+}
+
+// unseenScopes quotes the scopes of those of some grants that could decide or witness in a group which the device does not follow.
+func unseenScopes(view *ledger.View, l *decided.Layout, ended map[op.Key][]heldGrant) (scopes []string) {
+	deciding, _ := view.Catalog.Role(l.Role)
+	for _, grants := range ended {
+		for _, g := range grants {
+			role, _ := view.Catalog.Role(g.role)
+			if (role == deciding || view.Catalog.Outranks(role, deciding)) && !follows(view, g.scope) { // A device that has left out a group does not follow '*'.
+				scopes = append(scopes, strconv.Quote(g.scope))
+			}
+		}
+	}
+	slices.Sort(scopes)
+	return slices.Compact(scopes)
 }
 
 // A batchName names one batch of one group.
@@ -240,7 +264,7 @@ func showBatch(ctx context.Context, latest *replica.Snapshot, l *decided.Layout,
 }
 
 // unseatedBy describes the seats in the latest terms that would be lost if some grants ended, and some terms were cancelled.
-func unseatedBy(ctx context.Context, latest *replica.Snapshot, l *decided.Layout, ended map[op.Key][]op.ID, cancelledTerms map[string]bool) (lost []string, _ error) {
+func unseatedBy(ctx context.Context, latest *replica.Snapshot, l *decided.Layout, ended map[op.Key][]heldGrant, cancelledTerms map[string]bool) (lost []string, _ error) {
 	const latestTerms = `SELECT {group}, tag, decider, witness FROM terms t WHERE term = (SELECT max(term) FROM terms WHERE {group} = t.{group}) ORDER BY 1`
 	terms, _, err := latest.Query(ctx, statement(l.SQL(latestTerms)))
 	if err != nil {
@@ -258,7 +282,9 @@ func unseatedBy(ctx context.Context, latest *replica.Snapshot, l *decided.Layout
 					return nil, err
 				}
 				isSeated := holdingBy(grants, latest, l, seat.key, group).isEnough()
-				grants = slices.DeleteFunc(grants, func(g heldGrant) bool { return slices.Contains(ended[seat.key], g.id) })
+				grants = slices.DeleteFunc(grants, func(g heldGrant) bool {
+					return slices.ContainsFunc(ended[seat.key], func(each heldGrant) bool { return each.id == g.id })
+				})
 				isLost = isSeated && !holdingBy(grants, latest, l, seat.key, group).isEnough()
 			}
 			if isLost {

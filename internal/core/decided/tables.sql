@@ -7,6 +7,12 @@ CREATE TABLE calls (
   args   TEXT NOT NULL DEFAULT '{}' CHECK (json_valid(args) AND octet_length(args) <= {args}),
   PRIMARY KEY ({group}, caller, id)
 ){partition};
+CREATE TRIGGER keep_calls BEFORE DELETE ON calls BEGIN
+  SELECT RAISE(ABORT, 'a call cannot be taken back');
+END;
+CREATE TRIGGER freeze_calls BEFORE UPDATE ON calls BEGIN
+  SELECT RAISE(ABORT, 'a call cannot change');
+END;
 
 -- The decider records each call that it runs, in the same operation as the effects. A batch is what one save decided.
 CREATE TABLE decisions (
@@ -16,6 +22,12 @@ CREATE TABLE decisions (
 ){partition};
 CREATE INDEX decisions_by_call ON decisions ({group}, caller, id, turn);
 CREATE POLICY decided_by ON decisions FOR INSERT, UPDATE USING {decider} WITH CHECK (outcome IN ('confirmed', 'refused', 'undone', 'kept'));
+CREATE TRIGGER keep_decisions BEFORE DELETE ON decisions BEGIN
+  SELECT RAISE(ABORT, 'a decision cannot be taken back');
+END;
+CREATE TRIGGER freeze_decisions BEFORE UPDATE ON decisions WHEN old.outcome NOT IN ('running', 'undoing') BEGIN
+  SELECT RAISE(ABORT, 'a decision cannot change');
+END;
 
 -- The witness signs for a batch, up to a turn.
 CREATE TABLE witnessed ({group} TEXT, batch TEXT, turn INTEGER, PRIMARY KEY ({group}, batch, turn)){partition};

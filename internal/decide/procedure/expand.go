@@ -60,7 +60,8 @@ func expand(text string) (string, error) {
 		expanded += e.OwnSQL(e.catalog)
 	}
 	for _, clause := range s.clauses {
-		expanded += e.PolicySQL(e.catalog.Table(clause.table.name()).Name)
+		t := e.catalog.Table(clause.table.name())
+		expanded += e.PolicySQL(t.Name) + e.guards(t)
 	}
 	return e.withProcedures(expanded)
 }
@@ -157,6 +158,37 @@ func (e *expansion) refuseTakenNames() error {
 		}
 	}
 	return nil
+}
+
+// guards gives the triggers that refuse a statement which changes a decided table outside a procedure. The gate of package decided
+// would refuse its transaction too. But the triggers are a part of the schema, so they also stop a device whose build has no gate.
+func (e *expansion) guards(t *schema.Table) (text string) {
+	var guarded []string
+	for number, c := range t.Columns {
+		isOpen := slices.ContainsFunc(t.Policies, func(p *schema.Policy) bool { return slices.Contains(p.UpdatesOnly(), number) })
+		if !isOpen && !c.Implicit {
+			guarded = append(guarded, quoted(c.Name))
+		}
+	}
+	groupOf := func(row string) string {
+		if e.IsWhole {
+			return "'*'"
+		}
+		return row + quoted(e.Column)
+	}
+	isOutside := func(row string) string {
+		inGroup := "FROM decisions WHERE " + quoted(e.Column) + " = " + groupOf(row)
+		return fmt.Sprintf("NOT EXISTS (SELECT 1 %s AND turn = (SELECT max(turn) %[1]s) AND outcome IN ('%s', '%s'))", inGroup, decided.Running, decided.Undoing)
+	}
+	refusal := "only a procedure that was called in the row''s group may change " + strings.ReplaceAll(t.Name, "'", "''")
+	guard := func(verb, event, condition string) {
+		text += fmt.Sprintf("CREATE TRIGGER %s BEFORE %s ON %s WHEN %s BEGIN\n  SELECT RAISE(ABORT, '%s');\nEND;\n",
+			quoted("guard_"+verb+"_"+t.Name), event, quoted(t.Name), condition, refusal)
+	}
+	guard("insert", "INSERT", isOutside("new."))
+	guard("update", "UPDATE OF "+strings.Join(guarded, ", "), groupOf("new.")+" <> "+groupOf("old.")+" OR "+isOutside("old."))
+	guard("delete", "DELETE", isOutside("old."))
+	return text
 }
 
 // refuseFaults places the first fault of the expanded schema at the table that has the fault.

@@ -59,10 +59,10 @@ func TestAFolderWithProceduresOpensWholeAndSaysWhatToMend(t *testing.T) {
 		if report := must(hub.VerifyDecisions(t.Context(), "north", nil)); !report.OK || report.Decisions != 6 {
 			t.Errorf("the replay gives %+v", report)
 		}
-		if remedy.advice == "" { // The founder's own file still migrates, and takes the triggers away that the gate has replaced.
+		if remedy.advice == "" { // The founder's own file still migrates, and leaves the triggers that stop a device on the release.
 			own := strings.Replace(released.BedsSchema, "(id TEXT PRIMARY KEY)", "(id TEXT PRIMARY KEY, body TEXT)", 1) + released.BookingSchema
 			acceptance.Await(t, vera.DB, must(hub.Do(t.Context(), tidewatch.Action{Schema: own})))
-			acceptance.WantCode(t, tidewatch.ErrConstraint, func() error { _, err := hub.Exec(t.Context(), `UPDATE beds SET guest = NULL`); return err }())
+			acceptance.WantRows(t, "[[7]]", must(vera.Query(t.Context(), `SELECT count(*) FROM sqlite_master WHERE name GLOB 'guard_*' OR name GLOB 'keep_*' OR name GLOB 'freeze_*'`)))
 		}
 	})
 }

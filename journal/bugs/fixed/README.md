@@ -1331,3 +1331,5 @@ A † marks a fix that has had no independent check yet.
 - [policy-change-outruns-groups](policy-change-outruns-groups.md): a policy change that reached a hub ahead of the groups' writes kept that hub behind for minutes
 - [recount-warning-is-wrong](recount-warning-is-wrong.md): the volunteers' app stopped asking for a recount too soon, and went on asking too long
 - [two-settlers-misorder-stranded-recount](two-settlers-misorder-stranded-recount.md): two settlers who were apart got a wrong count from a stranded recount
+- [migration-unguards-older-build](migration-unguards-older-build.md): a migration took the guard off devices that still ran b0b9117f
+- [partial-revoker-cancels-answers](partial-revoker-cancels-answers.md): a revoker that did not follow the group cancelled answers with no flag

@@ -12,4 +12,4 @@
 
 **Test.** `TestAColumnThatSQLAddsIsDecided` and `TestEveryWayOfChangingASchemaMeetsTheJudge`.
 
-**Cost.** The refusal of a write comes at its commit, and not at its statement.
+**Cost.** Such a write is refused at its commit, and not at its statement.

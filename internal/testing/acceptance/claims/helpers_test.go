@@ -305,6 +305,11 @@ func forgeIn(t *testing.T, dir, group, sql string) error {
 	return second(r.Commit(time.Now()))
 }
 
+// dropGuards takes the triggers off the stock, which a thief's program would skip. The gate is then all that stops an honest device.
+func (w *town) dropGuards(thief *device) {
+	acceptance.Await(w.t, thief.DB, must(w.founder.Write(w.t.Context(), acceptance.TransactionOf(`DROP TRIGGER guard_insert_stock; DROP TRIGGER guard_update_stock`))))
+}
+
 func (w *town) forge(thief *device, sql string) {
 	w.t.Helper()
 	if err := w.tryForge(thief, sql); err != nil {

@@ -63,6 +63,22 @@ func TestAnActThatCouldChangeAnAnswerTakesAFlag(t *testing.T) {
 	})
 }
 
+func TestARevokerThatDoesNotFollowTheGroupNeedsTheFlagToo(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.claim("confirmed", w.vera, "roof")
+		must(w.founder.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "lead", Scope: "south"}))
+		dir := t.TempDir()
+		granted := must(w.founder.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "lead", Scope: "*"}))
+		chief := w.add(dir, tidewatch.Options{Follow: []string{"south"}})
+		w.eventually("the chief has joined", func() bool { return chief.CatchingUp() == nil && second(chief.Op(t.Context(), *granted.Op)) == nil })
+		revocation := tidewatch.Revocation{Key: w.desk.Key(), KeepLive: true, Partial: true}
+		wantError(t, tidewatch.ErrConstraint, `may decide or witness in "north"`, second(chief.Revoke(t.Context(), revocation)))
+		revocation.ChangeAnswers = true
+		must(chief.Revoke(t.Context(), revocation))
+	})
+}
+
 func TestTheAnswersOfACancelledTermStand(t *testing.T) {
 	for _, name := range []string{"the first term", "a later term"} {
 		fakeclock.Run(t, name, func(t *testing.T) {

@@ -37,6 +37,8 @@ func TestOnlyAProcedureChangesADecidedTable(t *testing.T) {
 		} {
 			acceptance.WantCode(t, tidewatch.ErrForbidden, second(w.vera.Exec(t.Context(), sql)))
 		}
+		w.dropGuards(w.vera)
+		wantError(t, tidewatch.ErrConstraint, "only a procedure", second(w.founder.Exec(t.Context(), `UPDATE stock SET free = 500`)))
 		if err := w.tryForge(w.vera, `UPDATE stock SET free = 500`); !errors.Is(err, schema.ErrForbidden) {
 			t.Errorf("a volunteer's own program gets %v", err)
 		}
@@ -53,6 +55,7 @@ func TestTheDeciderDoesNotBuildOnAStrayWrite(t *testing.T) {
 			thief := w.enrol(w.lead, "decider")
 			w.want("confirmed", w.carla, "deliver", args{"item": "water", "n": 10})
 			w.settle()
+			w.dropGuards(thief)
 			w.forge(thief, `UPDATE stock SET free = 1000`)
 			w.awaitHalt(w.desk, "without a procedure")
 			take := w.want("pending", w.vera, "take", args{"item": "water", "n": 500})
@@ -69,6 +72,7 @@ func TestControlAnIgnoredStrayWriteOverdrawsTheStock(t *testing.T) {
 		w := newTown(t)
 		w.want("confirmed", w.carla, "deliver", args{"item": "water", "n": 10})
 		w.settle()
+		w.dropGuards(w.founder)
 		w.forge(w.founder, `UPDATE stock SET free = 1000`)
 		w.settle()
 		w.want("confirmed", w.vera, "take", args{"item": "water", "n": 500})
@@ -79,6 +83,7 @@ func TestAHandoverDoesNotRevokeASuperiorsStrayWrite(t *testing.T) {
 	fakeclock.Test(t, func(t *testing.T) {
 		w := newTown(t)
 		thief := w.enrol(w.founder, "lead")
+		w.dropGuards(thief)
 		w.forge(thief, `INSERT INTO stock VALUES ('north', 'water', 1000)`)
 		w.awaitHalt(w.lead, "without a procedure")
 		w.settle()
