@@ -239,15 +239,15 @@ func (c *catchUp) hasHeardEveryReader(partition string, peers []engine.PeerStatu
 
 // noteAsked takes in the peers from which the log has saved all that they have. A peer that waits may have lost
 // something that it will get back, so it counts only once nobody within reach misses a peer.
-// A stranger that will not let this device read, though a working member does, has none of its writes. A member that refuses
-// may have lost them together with the device's grant, and lets the device read once it has the grant again.
+// A peer that will not let this device read, though a working member does, has none of its writes. But one that is to hear of the
+// device's grant may have lost the writes together with that, and lets the device read once it has the grant again.
 func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 	k, isVouchedFor := c.floor, slices.ContainsFunc(peers, isCaughtUp)
 	for _, p := range peers {
 		isSaved := p.StatedUpTo != 0 && p.StatedUpTo <= c.node.history.Saved()
 		hasGivenAll := isSaved && hasBroughtAll(p, k.following.Groups) && (!p.Waits || c.roll.absence == 0 || c.roll.hasHeardAll)
 		hasGivenAll = hasGivenAll && c.unexplainedDrop(p) == "" && !p.OffersMore && !c.expectsBack(p, peers)
-		hasNothing := !p.Member && p.Refusal != "" && !p.Started && isVouchedFor
+		hasNothing := p.Refusal != "" && !p.Started && isVouchedFor && !c.willHearOfGrant(p)
 		if !hasGivenAll && !hasNothing {
 			continue
 		}
@@ -259,6 +259,13 @@ func (c *catchUp) noteAsked(peers []engine.PeerStatus) {
 			c.asked[p.Key] = true
 		}
 	}
+}
+
+// willHearOfGrant reports whether a peer is a member whose log is to have this device's grant. A grant that was made in a group reaches only that group's readers.
+func (c *catchUp) willHearOfGrant(p engine.PeerStatus) bool {
+	following := c.floor.following
+	mayRead := func(group string) bool { return c.floor.MayRead(p.Key, group) }
+	return p.Member && (following.AreGrantsInRoot || following.IsHub || slices.ContainsFunc(following.Groups, mayRead))
 }
 
 // expectsBack reports whether a peer that answers has lost operations of a followed group, which an old folder lacks too and an absent member may have.
