@@ -110,7 +110,7 @@ func (s *session) takeBack(confirmed []value.Handle) {
 
 func (k *Keeper) syncLabels(handles []value.Handle) {
 	for _, h := range handles {
-		if err := k.vault.SyncLabel(h); err != nil && !errors.Is(err, vault.ErrAbsent) {
+		if err := k.vault.Sync(h); err != nil && !errors.Is(err, vault.ErrAbsent) {
 			k.logger.Warn("cannot save that a value is unshared", "error", err)
 			return
 		}

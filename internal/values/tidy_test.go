@@ -111,3 +111,25 @@ func TestAKeeperAndVerifyReadTheDiskAndNotItsCache(t *testing.T) {
 		}
 	})
 }
+
+// The keeper cannot know that a file which it finds in its folder has ever been fsynced.
+func TestAKeeperConfirmsAnOfferOnlyAfterAnFsyncOfTheFileAndItsName(t *testing.T) {
+	for _, failing := range []disktest.Kind{disktest.Sync, disktest.SyncDir} {
+		inNetwork(t, func(t *testing.T, n *network) {
+			author, hub, _ := n.share()
+			hub.disk.SetHook(func(c disktest.Call) error {
+				if c.Kind == failing {
+					return errors.New("input/output error")
+				}
+				return nil
+			})
+			if left := author.leaveTo(hub); left != 1 {
+				t.Errorf("while each %s fails, %d values are left", failing, left)
+			}
+			hub.disk.SetHook(nil)
+			if left := author.leaveTo(hub); left != 0 {
+				t.Errorf("once the disk works, %d values are left", left)
+			}
+		})
+	}
+}

@@ -282,8 +282,11 @@ func (v *Vault) Relabel(h value.Handle, label Label) error {
 	})
 }
 
-// SyncLabel makes a whole value's label durable.
-func (v *Vault) SyncLabel(h value.Handle) error { return v.withWhole(h, disk.File.Sync) }
+// SyncNames makes the names of all the files durable.
+func (v *Vault) SyncNames() error { return v.folder.Sync() }
+
+// Sync makes a whole value's file durable, with its label.
+func (v *Vault) Sync(h value.Handle) error { return v.withWhole(h, disk.File.Sync) }
 
 // Uncache has the next reads of a whole value show what the disk has, and not the system's copy. A system that cannot do that goes by its copy.
 func (v *Vault) Uncache(h value.Handle) { _ = v.withWhole(h, disk.File.Uncache) }
