@@ -8,7 +8,7 @@ import (
 
 // locks are a node's two locks, as handed to a part that takes them.
 type locks struct {
-	save *sync.Mutex // the saver's, which comes first
+	save save.Mutex  // the saver's, which comes first
 	step *sync.Mutex // Node.mu
 }
 

@@ -260,7 +260,7 @@ func newNode(c Config, r *replica.Replica, snapshot *replica.Snapshot) *Node {
 	n.speculator = new(speculator)
 	n.saver = newSaver(n)
 	n.projector, n.saves = n.saver.Projector, &n.saver.Meter
-	n.locks = locks{save: &n.saver.Mutex, step: &n.mu}
+	n.locks = locks{save: n.saver.Mutex, step: &n.mu}
 	n.querier = querier{locks: n.locks, replica: r, shown: &n.shown, projector: n.projector, coverage: n.coverage, catchingUp: n.CatchingUp, lanes: newLiveLanes()}
 	n.querier.past = &pastViews{life: n.life, busy: &n.busy}
 	n.forecaster.ledger, n.forecaster.shown, n.forecaster.saves = r.Ledger, &n.shown, n.saves

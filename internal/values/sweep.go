@@ -76,11 +76,11 @@ func (k *Keeper) remindPeers(asksTime bool) {
 
 // sweep looks for every value in the rows, and erases those that have been unnamed for long enough. It reports whether any value has a wait.
 func (k *Keeper) sweep(ctx context.Context) (isWaiting bool, err error) {
+	consulted := k.consult(ctx) // This waits for the peers, so it comes before the lock.
 	k.sweeping.Lock()
 	defer k.sweeping.Unlock()
 	k.tidyFiles()
 	k.lapseWords()
-	consulted := k.consult(ctx)
 	s, err := k.look(ctx)
 	if err != nil {
 		return false, err

@@ -69,11 +69,20 @@ type Steps interface {
 // A Stage appends operations to the ledger. It runs under both locks. If it fails, nothing is saved.
 type Stage func(now time.Time) error
 
+// A Mutex is a lock whose holder may sleep. A test's fake clock stands still while anyone waits for a sync.Mutex, but not for a channel.
+type Mutex chan struct{}
+
+// Lock waits for the lock.
+func (m Mutex) Lock() { m <- struct{}{} }
+
+// Unlock lets go of the lock.
+func (m Mutex) Unlock() { <-m }
+
 // A Saver makes one replica's saves, one at a time.
 type Saver struct {
 	Config
 	// The save lock's holder alone may append to the ledger or use the tables.
-	sync.Mutex
+	Mutex
 
 	Projector *Projector
 	Queue     Queue
@@ -90,7 +99,7 @@ type Saver struct {
 
 // New makes a Saver, and restores the engine's accounts of loans. The caller must then call Run.
 func New(c Config) *Saver {
-	s := &Saver{Config: c, Meter: Meter{since: time.Now()}, due: make(chan struct{}, 1)}
+	s := &Saver{Config: c, Mutex: make(Mutex, 1), Meter: Meter{since: time.Now()}, due: make(chan struct{}, 1)}
 	s.Projector = newProjector(s)
 	s.Queue = Queue{saver: s, Turn: make(chan struct{}, 1)}
 	s.loans = loansLog{folder: c.Folder, engine: c.Engine, logger: c.Logger}

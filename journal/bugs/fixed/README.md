@@ -1333,3 +1333,4 @@ A † marks a fix that has had no independent check yet.
 - [two-settlers-misorder-stranded-recount](two-settlers-misorder-stranded-recount.md): two settlers who were apart got a wrong count from a stranded recount
 - [migration-unguards-older-build](migration-unguards-older-build.md): a migration took the guard off devices that still ran b0b9117f
 - [partial-revoker-cancels-answers](partial-revoker-cancels-answers.md): a revoker that did not follow the group cancelled answers with no flag
+- [power-cut-empties-values-put-back](power-cut-empties-values-put-back.md): a keeper confirmed a photo whose file had never been fsynced

@@ -3,6 +3,7 @@ package values_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,7 +54,12 @@ func TestAChangeOfVerdictsEndsOnlyTheWaitsOnWhichItBears(t *testing.T) {
 	revocation := must(c.hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief.Key(), KeepNone: true}))
 	must(c.hub.Do(t.Context(), tidewatch.Action{Withdraw: revocation.Op}))
 	must(author.take(c.hub.export(must(author.Holdings()))))
-	if then := author.waitsBegan(); then[ana] == first[ana] || then[photo] == first[photo] || then[ben] != first[ben] {
+	var then map[string]time.Duration
+	c.eventually("a sweep has seen the file", func() bool {
+		then = author.waitsBegan()
+		return !maps.Equal(then, first)
+	})
+	if then[ana] == first[ana] || then[photo] == first[photo] || then[ben] != first[ben] {
 		t.Errorf("the waits of Ana, her photo and Ben began at %v, %v and %v, and now at %v, %v and %v", first[ana], first[photo], first[ben], then[ana], then[photo], then[ben])
 	}
 }
