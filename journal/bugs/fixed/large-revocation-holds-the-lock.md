@@ -8,7 +8,7 @@
 
 **Cause.** The budget that sends a change of verdicts to a copy counted grants, and not the operations that a walk judges.
 
-**Fix.** A walk is charged one grant's work for each eight operations, so a change of over about 130,000 verdicts is worked out on a copy. That covers withdrawals, recuts and suspensions too.
+**Fix.** A walk is charged one grant's work for each eight operations, so a change of over about 130,000 verdicts is worked out on a copy. That covers withdrawals, recuts and suspensions too. With 6 million operations, the longest write during a dry run that cancels 1.13 million fell from 2.3 and 2.7 s to 0.37 s, in one run on a busy machine.
 
 **Test.** `TestARevocationThatCancelsVeryManyOperationsIsWorkedOutAside` in internal/core/ledger.
 
