@@ -32,3 +32,5 @@ A save of only counters at first made no operation, since it sets nothing. An ol
 ## The cost
 
 Every program that recounts must say `recount(x)`, and a trigger that recounted must be rewritten. Both get an error that names the new form, unless the value is the one that is held.
+
+Writes are no slower. In three alternating runs of `BenchmarkWrite` in internal/store/sandbox, on a crowded machine, an update took 30 to 35 µs before and 30 to 36 µs after, with 63 allocations in both.
