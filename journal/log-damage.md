@@ -29,7 +29,8 @@ an export file. The old index supplies the ids of the lost records, so one bad b
 or one large record. This device's own operations do not depend on that: each has a frame to itself, with its
 key, the database and its parents' ids, at about 90 bytes more and 32 a parent. Storing every operation so would
 cost 3 KB each at peak. If the disk is too full for the whole salvage, only the device's own operations are kept;
-if too full for those, Open fails and cuts nothing.
+if too full for those, Open fails and cuts nothing. (That fallback [lost data](bugs/fixed/repair-on-tight-disk-discards-others-writes.md), and is gone.
+So did [relying on the old index](loose-records.md).)
 
 **Unreadable sectors.** At first an I/O error made Open fail, since the error may pass. One bad sector then kept a replica
 down for good. Now a sector that fails three times reads as zeros, and is damage like any other. If more than 64 do, or all, the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,6 +33,9 @@ func (n *Node) scrub() {
 	isPartial := next > 1
 	for pause := limit.ScrubGap; sleep(n.life, pause); {
 		latest := n.shown.Last()
+		if next == 1 { // Once a pass is enough: whatever is cached after this has been read from the disk since.
+			latest.Log().Uncache()
+		}
 		var err error
 		if next, err = latest.Log().Scrub(next, limit.ScrubOps); err != nil {
 			n.fail(err)
@@ -55,7 +59,8 @@ func scrubStart(length replica.Pos) replica.Pos {
 
 // A repair follows a cut of the log. The floor knows what the log had, and peers bring back what they have of that.
 // The salvage file has the rest, such as this device's writes that had reached nobody. Salvaged operations
-// whose parents are still missing are stranded. They stay in the file, and are tried again as the log grows.
+// whose parents are still missing are stranded. They stay in the file, and are tried again as the log grows. So are the loose
+// records, which lack even the id of a parent.
 //
 // Only the seeker's goroutine changes it.
 type repair struct {
@@ -71,6 +76,7 @@ type repair struct {
 	strandedOwn []op.ID
 	isSpoilt    bool // The file is damaged too, and what it has lost may have been the device's own.
 
+	loose   oplog.Loose
 	tried   chan struct{} // closed once isTried is set
 	trimmed int           // how many operations the file was last cut down to, or -1
 	// isEnding is set once all is back. The salvage file may be gone from then on, even if its removal has failed.
@@ -139,8 +145,10 @@ func (r *repair) importSalvage() error {
 	if isSpoilt && !r.isSpoilt {
 		n.logger.Error("the salvage file is damaged too, and is kept for a person to see", "error", err)
 	}
+	loose, err := r.importLoose(im)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	r.loose = loose
 	r.stranded, r.isSpoilt = im.Stranded(), isSpoilt
 	r.strandedOwn = nil
 	for _, o := range slices.Backward(r.stranded.Ops) {
@@ -148,9 +156,52 @@ func (r *repair) importSalvage() error {
 			r.strandedOwn = append(r.strandedOwn, o.ID)
 		}
 	}
-	n.groups.stranded = r.stranded.Groups
+	n.groups.stranded = slices.Concat(r.stranded.Groups, loose.Groups)
 	n.reviewLingering()
-	return nil
+	return err
+}
+
+// importLoose imports the loose records whose parents are known again, and has the files that are then spent removed.
+func (r *repair) importLoose(im *replica.Importer) (oplog.Loose, error) {
+	n := r.node
+	var batch []*op.Op
+	var batchBytes, taken int
+	flush := func() error {
+		c := transfer.Chunk{Checked: replica.Check(batch), Err: io.EOF}
+		batch, batchBytes = nil, 0
+		return n.importChunk(n.life, im, c)
+	}
+	loose, err := n.fasten(func(o *op.Op) error {
+		batch, batchBytes, taken = append(batch, o), batchBytes+o.Size(), taken+1
+		if len(batch) < limit.ImportBatchOps && batchBytes < limit.ImportBatchBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err == nil && len(batch) > 0 {
+		err = flush()
+	}
+	if err != nil || taken == 0 {
+		return loose, err
+	}
+	_, err = n.fasten(func(*op.Op) error { return nil }) // The count from before the import stands, so that a later round takes whatever is new.
+	return loose, err
+}
+
+// fasten gives take the operations that can be made of loose records, and that the log lacks.
+func (n *Node) fasten(take func(*op.Op) error) (oplog.Loose, error) {
+	log := n.replica.Log
+	f := oplog.Fastener{Take: take}
+	f.Log, _ = locked(n, func() (*oplog.Reader, error) { return log.Snapshot(), nil })
+	f.Find = func(prefix string) (op.ID, error) {
+		return locked(n, func() (id op.ID, _ error) {
+			if found := log.FindPrefix(prefix); len(found) > 0 {
+				id = log.ID(found[0])
+			}
+			return id, log.Err()
+		})
+	}
+	return f.Run(n.folder)
 }
 
 // tidy removes the salvage file once all is back, and reports whether it has. Until then
@@ -163,7 +214,7 @@ func (r *repair) tidy() (isOver bool, err error) {
 	if err := n.floor.save(); err != nil {
 		return false, err
 	}
-	if r.isEnding = r.isEnding || !isMissing && r.stranded.Count == 0 && !r.isSpoilt; r.isEnding {
+	if r.isEnding = r.isEnding || !isMissing && r.stranded.Count+r.loose.Waiting == 0 && !r.isSpoilt; r.isEnding {
 		err := oplog.EndRepair(n.folder)
 		return err == nil, err
 	}

@@ -15,7 +15,7 @@ var (
 		`key|new-key|database-id|api-token|last-contacts|loans|notices|replacing|tables\.db`,
 		`(draft\.)?ops\.((log|index|times)(\.part-\d{6,})?(\.kept)?|ids\.\d+-\d+|checkpoint|latest|damaged|order|held)`,
 		`(draft\.)?journal(\.unread|\.(facts|times)(\.copy)?)?`,
-		`salvage(\.(json|ids|kept|damaged\.\d+|torn\.[0-9a-f]{12}|unread\.\d+\.\d+-\d+(\.before|\.after)?))?`,
+		`salvage(\.(json|ids|kept|loose(\.[0-9a-f]{12})?|damaged\.\d+|torn\.[0-9a-f]{12}|unread\.\d+\.\d+-\d+(\.before|\.after)?))?`,
 		`(dropped|expelled)\.[0-9a-f]{12}\.ops`,
 		`first-received(\.copy)?|requests(\.copy|\.dropped|\.results(\.\d+)?)?`,
 		`(invites|joined|peers|successions|reissue|catching-up|request-warnings)\.json`,

@@ -227,7 +227,7 @@ func (e *Earlier) addWarnings(answers map[RequestKey]earlierAnswer) {
 const earlierTimeBytes = 24
 
 func appendEarlierTime(list []Arrivals, slot []byte) []Arrivals {
-	return appendStamp(list, int64(le.Uint64(slot[stampBytes:])), stamp(slot))
+	return appendStamp(list, int64(le.Uint64(slot[stampBytes:])), Stamp(slot))
 }
 
 func (e *Earlier) appendFirstReceived(b []byte) []byte {

@@ -416,7 +416,7 @@ func FuzzEntries(f *testing.F) {
 		s := newState(4)
 		s.applyCommit(payload)
 		s.applyStored(record{payload: payload})
-		(&FirstReceived{byStamp: map[stamp]int64{}}).take(payload)
+		(&FirstReceived{byStamp: map[Stamp]int64{}}).take(payload)
 		if s.stored.Len() > 4 {
 			t.Fatalf("it remembers %d answers of 4", s.stored.Len())
 		}

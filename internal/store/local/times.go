@@ -26,17 +26,6 @@ func (e timesExtent) appendEntry(b []byte) []byte {
 	return appendEntry(b, timesEndEntry, codec.AppendInt(codec.AppendInt(nil, e.end), e.rewoundEnd))
 }
 
-// A stamp stands for an operation: the start of its author's key, and the start of its id.
-type stamp [stampBytes]byte
-
-const stampBytes, stampKeyBytes = 12, 4
-
-func stampOf(author op.Key, id op.ID) (s stamp) {
-	copy(s[:stampKeyBytes], author[:])
-	copy(s[stampKeyBytes:], id[:])
-	return s
-}
-
 // Arrivals are operations that were received at one time.
 type Arrivals struct {
 	timeMs int64
@@ -45,10 +34,10 @@ type Arrivals struct {
 
 // AppendArrival adds an operation to a list, in which those that came together share an item.
 func AppendArrival(list []Arrivals, timeMs int64, author op.Key, id op.ID) []Arrivals {
-	return appendStamp(list, timeMs, stampOf(author, id))
+	return appendStamp(list, timeMs, StampOf(author, id))
 }
 
-func appendStamp(list []Arrivals, timeMs int64, s stamp) []Arrivals {
+func appendStamp(list []Arrivals, timeMs int64, s Stamp) []Arrivals {
 	if len(list) == 0 || list[len(list)-1].timeMs != timeMs {
 		list = append(list, Arrivals{timeMs: timeMs})
 	}
@@ -76,7 +65,7 @@ func (i Interval) appendEntry(b []byte) []byte {
 // FirstReceived has the times at which one key's operations were received before they were cut or dropped from the log.
 type FirstReceived struct {
 	author  op.Key
-	byStamp map[stamp]int64
+	byStamp map[Stamp]int64
 	gaps    []Interval // Some operations, of any key, were received in each of these, and their times are lost.
 }
 
@@ -87,10 +76,10 @@ func (f *FirstReceived) IsInDoubt(timeMs int64) bool {
 
 // Of is when an operation of that key was first received, given the time in its record.
 func (f *FirstReceived) Of(id op.ID, received int64) int64 {
-	return f.earlier(stampOf(f.author, id), received)
+	return f.earlier(StampOf(f.author, id), received)
 }
 
-func (f *FirstReceived) earlier(s stamp, received int64) int64 {
+func (f *FirstReceived) earlier(s Stamp, received int64) int64 {
 	if first, isKnown := f.byStamp[s]; isKnown {
 		return min(first, received)
 	}
@@ -105,8 +94,8 @@ func (f *FirstReceived) take(payload []byte) {
 			return
 		}
 		for body.Len() >= stampBytes {
-			s := stamp(body.Take(stampBytes))
-			if [stampKeyBytes]byte(s[:]) == [stampKeyBytes]byte(f.author[:]) {
+			s := Stamp(body.Take(stampBytes))
+			if s.FitsKey(f.author) {
 				f.byStamp[s] = f.earlier(s, timeMs)
 			}
 		}
@@ -116,7 +105,7 @@ func (f *FirstReceived) take(payload []byte) {
 // FirstReceived reads the times for one key. They are empty unless the log has been cut, or a group dropped.
 // Its result can be used even after a failure.
 func (j *Journal) FirstReceived(author op.Key) (*FirstReceived, error) {
-	times := &FirstReceived{author: author, byStamp: map[stamp]int64{}}
+	times := &FirstReceived{author: author, byStamp: map[Stamp]int64{}}
 	j.mu.RLock()
 	end := j.state.times.rewoundEnd
 	if j.state.isRewound {

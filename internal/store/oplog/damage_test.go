@@ -136,7 +136,7 @@ func TestOwnOperationsAreSalvagedWithoutTheCaches(t *testing.T) {
 	}
 }
 
-func TestOwnOperationsAreSalvagedOnANearlyFullDisk(t *testing.T) {
+func TestALogIsNotCutUntilAllOfItsSalvageFits(t *testing.T) {
 	t.Parallel()
 	s := newSpecimen(t, 3)
 	folder := s.flipped(3)
@@ -153,14 +153,21 @@ func TestOwnOperationsAreSalvagedOnANearlyFullDisk(t *testing.T) {
 	after, _ := disk.ReadFile(folder, logFile)
 	equal(t, "the log is untouched", "", slices.Equal(before, after), true)
 
-	room := 100 + 200 // for the salvage file's header, and the record of the loss
-	for _, p := range s.where(s.isOwn) {
-		room += s.op(p).Size() + 8
+	for room := int64(1000); ; room += room / 4 {
+		folder.SetLimit(folder.Used() + room)
+		l := mustOpen(t, folder, tiny)
+		if l.Damage().Needs == 0 {
+			equal(t, "the salvage", "", slices.Compact(sortedIDs(salvaged(t, folder))), sortedIDs(s.survivors(l.Len(), all, 3)))
+			return
+		}
+		check(t, l.Close())
+		after, _ := disk.ReadFile(folder, logFile)
+		equal(t, "the log is untouched", room, slices.Equal(before, after), true)
+		equal(t, "the room that it asks for is more", room, l.Damage().Needs-lesserFiles > room, true)
 	}
-	folder.SetLimit(folder.Used() + int64(room))
-	l := mustOpen(t, folder, tiny)
-	equal(t, "the salvage", "", salvaged(t, folder), s.survivors(l.Len(), s.isOwn, 3))
 }
+
+func sortedIDs(ids []op.ID) []op.ID { return slices.SortedFunc(slices.Values(ids), op.ID.Compare) }
 
 func TestSalvageSurvivesCrashesAndMoreDamage(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,7 @@
 //	ops.checkpoint  what is kept in memory, as of some position (checkpoint.go)
 //	ops.damaged     exists from the discovery of damage until its repair
 //	salvage         operations rescued from beyond damage (salvage.go)
+//	salvage.loose.*  records from beyond damage that lack the id of a parent (loose.go)
 //	salvage.unread.*  a file of the log that had an unreadable sector (unread.go)
 //	salvage.torn.*  the device's own operations from a Sync that was dropped as torn (torn.go)
 //	draft.ops.*     a log that is being written to replace this one (replace.go)

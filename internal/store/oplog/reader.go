@@ -372,8 +372,11 @@ func (r *Reader) Skim(from, to Pos) iter.Seq2[Pos, Skimmed] {
 	}
 }
 
+// Uncache has the next reads show what the disk has, and not the system's copy. A system that cannot do that goes by its copy.
+func (r *Reader) Uncache() { _, _ = r.log.Uncache(), r.index.Uncache() }
+
 // Scrub tests the checksums of about budget saved operations, and of their
-// index entries, on the disk. It starts at from and says where to go on, which
+// index entries, in their files: see Uncache. It starts at from and says where to go on, which
 // is past Saved once it has reached the end.
 func (r *Reader) Scrub(from Pos, budget int) (next Pos, err error) {
 	from = max(from, 1)

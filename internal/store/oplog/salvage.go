@@ -44,38 +44,43 @@ func (d *Damage) String() string {
 // Damage is what Open had to cut from the log, or nil.
 func (l *Log) Damage() *Damage { return l.damage }
 
-// salvage durably saves what it can from beyond the end of the replay.
+// salvage durably saves all that is sound beyond the end of the replay. No peer need have any of it, so a full disk is a failure.
 func (r *recovery) salvage() error {
-	s := r.salvagerOfTail()
-	err := s.saveAll()
-	if disk.IsFull(err) {
-		// Full forms are several times larger. Others' operations have another home.
-		s = r.salvagerOfTail()
-		err = s.save()
-	}
-	if err != nil {
+	s := r.newSalvager(r.framesBeyondDamage)
+	s.had = r.damage.Had
+	if err := s.save(); err != nil {
 		return fmt.Errorf("%s is damaged after operation %d, and what follows could not be set aside: %w", logFile, r.saved, err)
 	}
 	r.damage.Salvaged = s.count
 	return nil
 }
 
-// roomToCut is about how many free bytes the least salvage takes, with all else that a cut writes.
+// lesserFiles is room for what a cut writes beside the salvage.
+const lesserFiles = 2 << 20
+
+// roomToCut is a little more than the salvage takes, with all else that a cut writes.
 func (r *recovery) roomToCut() int64 {
-	const lesserFiles = 2 << 20
-	room := byteCounter(lesserFiles)
+	const perRecord = 256 // for the header of its operation, its frame and its place in salvageIDs
+	room := int64(lesserFiles)
 	if r.sectors.hides(r.end) {
-		room += byteCounter(r.end % r.opts.partBytes)
+		room += r.end % r.opts.partBytes
 	}
-	_ = r.salvagerOfTail().fill(&room) // A failure only makes the estimate low.
-	return int64(room)
-}
-
-type byteCounter int64
-
-func (c *byteCounter) Write(b []byte) (int, error) {
-	*c += byteCounter(len(b))
-	return len(b), nil
+	// A failure only makes the estimate low.
+	if found, _ := disk.Exists(r.fs, SalvageFile); found {
+		_ = readSalvage(r.fs, func(earlier *disk.SectorReader) error {
+			size, err := io.Copy(io.Discard, earlier)
+			room += size
+			return err
+		})
+	}
+	_ = r.framesBeyondDamage(func(f frame) error {
+		for p, b := range f.records() {
+			record, _ := skimRecord(b, p, 0)
+			room += int64(len(b) + record.ParentCount*idBytes + perRecord)
+		}
+		return nil
+	})
+	return room
 }
 
 // A salvager rebuilds operations from the good frames beyond damage.
@@ -87,12 +92,13 @@ type salvager struct {
 	db          op.ID
 	newKeys     map[Author]op.Key
 	newContexts map[Context]context
-	idFile      disk.File  // nil if only the device's own operations are salvaged
+	idFile      disk.File  // nil if only the device's own operations are rebuilt
 	idCache     []cachedID // by position, modulo the length
 	idErr       error      // a read of idFile has failed, so operations have been passed over
 
 	out   io.Writer
 	w     *opfile.Writer // made with the first operation, which tells the database
+	loose *looseWriter   // made with the first loose record
 	count int
 	own   CutOwn
 	had   Pos // how long the log has been, at least
@@ -107,12 +113,6 @@ type cachedID struct {
 	pos Pos
 }
 
-func (r *recovery) salvagerOfTail() *salvager {
-	s := r.newSalvager(r.framesBeyondDamage)
-	s.had = r.damage.Had
-	return s
-}
-
 func (r *recovery) newSalvager(frames func(visit func(frame) error) error) *salvager {
 	s := &salvager{recovery: r, frames: frames, newKeys: map[Author]op.Key{}, newContexts: map[Context]context{}}
 	s.had, s.next = r.saved, r.saved+1
@@ -123,8 +123,8 @@ func (r *recovery) newSalvager(frames func(visit func(frame) error) error) *salv
 	return s
 }
 
-// saveAll is save for others' operations too.
-func (s *salvager) saveAll() (err error) {
+// save writes the salvage file, and before that is in place, the loose records and the record of which operations are the device's.
+func (s *salvager) save() (err error) {
 	if s.idFile, err = s.fs.Open(salvageIDs); err != nil {
 		return err
 	}
@@ -134,11 +134,6 @@ func (s *salvager) saveAll() (err error) {
 		return err
 	}
 	s.idCache = make([]cachedID, cachedIDs)
-	return s.save()
-}
-
-// save writes the salvage file, and before that is in place, the record of which operations are the device's.
-func (s *salvager) save() error {
 	return disk.Replace(s.fs, SalvageFile, func(out io.Writer) error {
 		if err := s.fill(out); err != nil {
 			return err
@@ -150,7 +145,8 @@ func (s *salvager) save() error {
 func (s *salvager) fill(out io.Writer) error {
 	s.out = out
 	// What an earlier salvage holds may descend from these, but not the reverse.
-	if err := s.frames(s.rescue); err != nil {
+	err := s.frames(s.rescue)
+	if err := s.endLoose(cmp.Or(err, s.idErr, s.Err())); err != nil {
 		return err
 	}
 	s.noteLost(s.had + 1)
@@ -200,14 +196,15 @@ func (s *salvager) rescue(f frame) error {
 		o := s.rebuild(b, p)
 		if o == nil {
 			s.noteLost(p + 1)
+			if err := s.keepLoose(b, p); err != nil {
+				return err
+			}
 			continue
 		}
 		s.next = max(s.next, p+1)
-		if s.idFile != nil {
-			s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
-			if _, err := s.idFile.WriteAt(o.ID[:], s.idOffset(p)); err != nil {
-				return err
-			}
+		s.idCache[int(p)%len(s.idCache)] = cachedID{o.ID, p}
+		if _, err := s.idFile.WriteAt(o.ID[:], s.idOffset(p)); err != nil {
+			return err
 		}
 		if p < s.from {
 			s.db = cmp.Or(o.DB, o.ID)
@@ -296,7 +293,7 @@ func (s *salvager) keyOf(a Author) op.Key {
 }
 
 // contextOf returns a context, or zero if every mention of it is lost. The id then
-// comes out wrong, and the operation is dropped.
+// comes out wrong, and the record is loose.
 func (s *salvager) contextOf(number Context) context {
 	if c, known := s.newContexts[number]; known {
 		return c

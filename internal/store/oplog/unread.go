@@ -193,7 +193,7 @@ func (r *recovery) rescueFrom(u unreadFile) error {
 		})
 	})
 	s.from = u.from
-	return s.saveAll()
+	return s.save()
 }
 
 // readMargin returns nothing if the part had no such neighbour.

@@ -44,8 +44,11 @@ func CheckAncestors(wanted []op.ID, fullForms [][]byte) Checked {
 		}
 	}
 	slices.Reverse(ops)
-	return Checked{ops, op.VerifyAll(ops)}
+	return Check(ops)
 }
+
+// Check checks the signatures of some operations.
+func Check(ops []*op.Op) Checked { return Checked{ops, op.VerifyAll(ops)} }
 
 // Len is the number of operations.
 func (c Checked) Len() int { return len(c.ops) }

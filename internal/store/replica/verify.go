@@ -33,6 +33,7 @@ func (s *Snapshot) Verify(ctx context.Context, scratch disk.FS, meter *Meter) (a
 }
 
 func (s *Snapshot) verify(ctx context.Context, scratch disk.FS, meter *Meter, report *apitype.VerifyReport) error {
+	s.log.Uncache()
 	for p, err := Pos(1), error(nil); p <= s.Position(); {
 		p, err = s.log.Scrub(p, limit.ScrubOps)
 		if cmp.Or(err, ctx.Err()) != nil {

@@ -72,6 +72,7 @@ func (s *State) Audit(ctx context.Context) error {
 	if err := s.Unready().Err(); err != nil || s.Catalog == nil {
 		return err
 	}
+	s.Snapshot.Store().Uncache()
 	conn, err := s.Snapshot.Store().NewLargerConn(s.Catalog.FullTextHeapBytes())
 	if err != nil {
 		return err
