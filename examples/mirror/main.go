@@ -57,13 +57,15 @@ func main() {
 	}
 }
 
-// retryGap is the pause before the mirror tries again after a failure that may pass.
-const retryGap = time.Second
+// retryGap is the pause before the mirror tries again after a failure. It doubles up to mostRetryGap while
+// PostgreSQL repeats a refusal, since each try may copy a table and hold up reports.
+const retryGap, mostRetryGap = time.Second, 30 * time.Second
 
-// run mirrors until ctx ends, or until a failure that no retry would cure.
+// run mirrors until ctx ends, or until a mistake in what it was given. Whatever else PostgreSQL refuses may pass, or be mended there.
 func (m *mirror) run(ctx context.Context) error {
-	for {
-		err := m.connectAndCopy(ctx)
+	refusing := map[string]bool{}
+	for gap, last := retryGap, ""; ; {
+		err := m.connectAndCopy(ctx, refusing)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -71,9 +73,13 @@ func (m *mirror) run(ctx context.Context) error {
 			return err
 		}
 		log.Printf("%v; trying again", err)
+		if gap = min(2*gap, mostRetryGap); refusalCode(err) == "" || err.Error() != last {
+			gap = retryGap
+		}
+		last = err.Error()
 		select {
 		case <-ctx.Done():
-		case <-time.After(retryGap):
+		case <-time.After(gap):
 		}
 	}
 }
@@ -82,12 +88,12 @@ func isLasting(err error) bool {
 	if refusal, ok := errors.AsType[*refusal](err); ok {
 		return refusal.isLasting()
 	}
-	return errors.Is(err, errUnfit) || isLastingInPostgres(err)
+	return errors.Is(err, errUnfit)
 }
 
 // connectAndCopy goes on from the stored mark until something fails. Closing the connection rolls back what came after the last mark.
-func (m *mirror) connectAndCopy(ctx context.Context) error {
-	w, err := openWarehouse(ctx, m.postgres, m.schema)
+func (m *mirror) connectAndCopy(ctx context.Context, refusing map[string]bool) error {
+	w, err := openWarehouse(ctx, m.postgres, m.schema, refusing)
 	if err != nil {
 		return err
 	}
@@ -96,11 +102,18 @@ func (m *mirror) connectAndCopy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	apply := func(e event) error { return w.apply(ctx, e) }
-	err = m.replica.follow(ctx, m.tables, after, apply)
+	apply := func(e event) error {
+		slow := time.AfterFunc(deadAfter, func() {
+			log.Printf("still waiting for PostgreSQL, perhaps behind a report: %s %s", e.Kind, e.Table.Name)
+		})
+		defer slow.Stop()
+		return w.apply(ctx, e)
+	}
+	ping := func() error { return w.ping(ctx) }
+	err = m.replica.follow(ctx, m.tables, after, apply, ping)
 	if refusal, ok := errors.AsType[*refusal](err); ok && refusal.Code == "not_found" && after != "" {
 		log.Printf("%v; copying every row again", err)
-		return m.replica.follow(ctx, m.tables, "", apply)
+		return m.replica.follow(ctx, m.tables, "", apply, ping)
 	}
 	return err
 }

@@ -54,7 +54,7 @@ func (c contents) add(table, object string) {
 
 func (d *device) contents() (c contents, position int64) {
 	c = contents{}
-	tables := d.query(`SELECT t.name, (SELECT group_concat(quote(name) || ', "' || name || '"') FROM pragma_table_info(t.name))
+	tables := d.query(`SELECT t.name, (SELECT group_concat(quote(iif(name = 'xmin', 'xmin_', name)) || ', "' || name || '"') FROM pragma_table_info(t.name))
 		FROM sqlite_schema t WHERE type = 'table' AND name NOT LIKE 'tidewatch%'`)
 	text := func(value json.RawMessage) (s string) {
 		must(0, json.Unmarshal(value, &s))
@@ -69,6 +69,9 @@ func (d *device) contents() (c contents, position int64) {
 	return c, tables.Position
 }
 
+// beginReport is how docs/warehouse.md has a report begin.
+const beginReport = `LOCK tidewatch.tidewatch_mark IN ACCESS SHARE MODE`
+
 // contents reads the copy and its mark in one snapshot.
 func (p *postgres) contents() (c contents, position int64, err error) {
 	ctx, c := p.t.Context(), contents{}
@@ -77,8 +80,7 @@ func (p *postgres) contents() (c contents, position int64, err error) {
 		return pgx.CollectRows(rows, pgx.RowTo[string])
 	}
 	read := func(tx pgx.Tx) error {
-		// A change of shape does not keep to snapshots, so the mirror's next commit has to wait.
-		if _, err := tx.Exec(ctx, `LOCK tidewatch.tidewatch_tables IN SHARE MODE`); err != nil {
+		if _, err := tx.Exec(ctx, beginReport); err != nil {
 			return err
 		}
 		tables, err := texts(tx, `SELECT tablename FROM pg_tables WHERE schemaname = 'tidewatch' AND tablename NOT LIKE 'tidewatch%'`)
@@ -130,11 +132,13 @@ var (
 		`INSERT INTO evacuees (id, name) VALUES (#, 'name #')`, `INSERT INTO evacuees (id, name) VALUES (#, 'name #')`,
 		`UPDATE evacuees SET name = 'name #' WHERE id >= #`, `DELETE FROM evacuees WHERE id = #`,
 		`INSERT OR IGNORE INTO medical (evacuee, n) SELECT id, # FROM evacuees`, `INSERT INTO later VALUES (#, #)`,
+		`INSERT INTO excluded VALUES (#, #)`, `UPDATE excluded SET target = #`,
 		`INSERT INTO beds (id, evacuee) VALUES (#, (SELECT max(id) FROM evacuees))`, `UPDATE beds SET moves = moves + 1`, `DELETE FROM beds WHERE id = #`,
 	}
 	migrations = []string{
 		`ALTER TABLE evacuees ADD COLUMN added# TEXT DEFAULT 'new'`, `ALTER TABLE evacuees DROP COLUMN added#`, `ALTER TABLE medical RENAME COLUMN n TO number`,
 		`CREATE TABLE later (id INTEGER PRIMARY KEY, item TEXT)`, `CREATE TABLE later (id TEXT, item INTEGER PRIMARY KEY)`, `DROP TABLE later`,
+		`ALTER TABLE evacuees ADD COLUMN xmin INTEGER DEFAULT 7`, `ALTER TABLE excluded RENAME COLUMN xmin TO west`, `ALTER TABLE later RENAME TO renamed#`,
 	}
 )
 
@@ -148,7 +152,7 @@ func TestPostgreSQLEqualsTheTablesAtEveryMark(t *testing.T) {
 }
 
 func tellStory(t *testing.T, random *rand.Rand) {
-	p, hub := startPostgres(t), found(t, shelter)
+	p, hub := startPostgres(t), found(t, shelter+`CREATE TABLE excluded (xmin INTEGER PRIMARY KEY, target INTEGER);`)
 	m := hub.mirrorTo(p)
 	stopMirror := launch(t, m)
 	shown := map[int64]contents{}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -75,8 +77,13 @@ func newReplica(api, token string) (replica, error) {
 // silence is how long a live connection can have no bytes. A resumption may take a minute before the first heartbeat.
 const silence = 2 * time.Minute
 
-// follow passes each event to apply, until either fails.
-func (r replica) follow(ctx context.Context, tables []string, after string, apply func(event) error) error {
+// follow passes the events to apply, as soon as the mark after them has come, and calls rest at each heartbeat. It goes on until something fails.
+func (r replica) follow(ctx context.Context, tables []string, after string, apply func(event) error, rest func() error) error {
+	pending, err := newSpool()
+	if err != nil {
+		return err
+	}
+	defer pending.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	address := r.api.JoinPath("v1/rows")
@@ -94,20 +101,44 @@ func (r replica) follow(ctx context.Context, tables []string, after string, appl
 		return err
 	}
 	defer response.Body.Close()
-	for lines := json.NewDecoder(watchedReader{response.Body, watchdog}); ; {
+	body := watchedReader{response.Body, watchdog}
+	if response.StatusCode != http.StatusOK {
 		var e event
-		switch err := lines.Decode(&e); {
-		case err == nil && e.Error != nil:
+		if json.NewDecoder(body).Decode(&e) == nil && e.Error != nil {
 			return e.Error
-		case response.StatusCode != http.StatusOK:
-			return fmt.Errorf("%s answers %s", r.api.Host, response.Status)
-		case err != nil:
+		}
+		return fmt.Errorf("%s answers %s", r.api.Host, response.Status)
+	}
+	for lines := bufio.NewReader(body); err == nil; {
+		var line []byte
+		if line, err = lines.ReadBytes('\n'); err != nil {
 			return fmt.Errorf("the stream broke off: %w", err)
 		}
-		if err := apply(e); err != nil {
-			return err
+		if len(bytes.TrimSpace(line)) == 0 {
+			err = rest()
+		} else {
+			err = take(line, pending, apply)
 		}
 	}
+	return err
+}
+
+// take deals with one line of the stream.
+func take(line []byte, pending *spool, apply func(event) error) error {
+	var head struct {
+		Kind  string
+		Error *refusal
+	}
+	if err := json.Unmarshal(line, &head); err != nil {
+		return fmt.Errorf("the stream is garbled: %w", err)
+	}
+	if head.Error != nil {
+		return head.Error
+	}
+	if err := pending.add(line); err != nil || head.Kind != "mark" {
+		return err
+	}
+	return pending.drain(apply)
 }
 
 // A watchedReader runs a timer while it waits for bytes.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -26,6 +27,9 @@ type warehouse struct {
 	emptied map[string]bool
 	// atMark has the statements that give new tables their keys. One sort is quicker than an insert into the index for each row.
 	atMark []string
+	// refusing has the tables that have refused a value since the last mark, in any try, and lifted has the indexes that are dropped for that.
+	refusing map[string]bool
+	lifted   []addedIndex
 }
 
 // The app cannot have tables of these names.
@@ -34,12 +38,12 @@ const (
 	shapesTable = "tidewatch_tables"
 )
 
-func openWarehouse(ctx context.Context, config *pgx.ConnConfig, schema string) (*warehouse, error) {
-	conn, err := pgx.ConnectConfig(ctx, config)
+func openWarehouse(ctx context.Context, config *pgx.ConnConfig, schema string, refusing map[string]bool) (*warehouse, error) {
+	conn, err := connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	w := &warehouse{conn: conn, schema: schema, emptied: map[string]bool{}}
+	w := &warehouse{conn: conn, schema: schema, emptied: map[string]bool{}, refusing: refusing}
 	if err := w.prepare(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
@@ -67,10 +71,38 @@ func (w *warehouse) prepare(ctx context.Context) error {
 		w.name(markTable), w.name(shapesTable)))
 }
 
-// isLastingInPostgres reports whether PostgreSQL has refused something, other than for a lost connection, a deadlock, a lack of room or a shutdown.
-func isLastingInPostgres(err error) bool {
-	refused, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && !slices.Contains([]string{"08", "40", "53", "55", "57", "58"}, refused.Code[:2])
+// lockMark comes before any change of shape shows. PostgreSQL's catalog does not keep to a report's snapshot, so the mirror waits
+// for the reports that hold the mark. Later readers queue behind it, so it lets them pass now and then, ever more seldom.
+func (w *warehouse) lockMark(ctx context.Context) error {
+	const lockNotAvailable = "55P03"
+	for patience := time.Second; ; patience *= 2 {
+		err := w.exec(ctx, fmt.Sprintf("SAVEPOINT locking; SET LOCAL lock_timeout = %d; LOCK %s IN ACCESS EXCLUSIVE MODE; SET LOCAL lock_timeout = 0; RELEASE locking",
+			patience.Milliseconds(), w.name(markTable)))
+		if refusalCode(err) != lockNotAvailable {
+			return err
+		}
+		if err := w.exec(ctx, "ROLLBACK TO locking"); err != nil {
+			return err
+		}
+	}
+}
+
+// refusalCode is the SQLSTATE of an error of PostgreSQL's, or empty.
+func refusalCode(err error) string {
+	if refused, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return refused.Code
+	}
+	return ""
+}
+
+// ping finds out, in quiet times, that the server has been restarted or replaced. It may then have an earlier mark.
+func (w *warehouse) ping(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	if err := w.conn.Ping(ctx); err != nil {
+		return fmt.Errorf("ping PostgreSQL: %w", err)
+	}
+	return nil
 }
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
@@ -95,6 +127,7 @@ func (w *warehouse) apply(ctx context.Context, e event) (err error) {
 			return err
 		}
 	}
+	e.Table = e.Table.inPostgres()
 	switch e.Kind {
 	case "resumed":
 	case "reset":
@@ -104,12 +137,16 @@ func (w *warehouse) apply(ctx context.Context, e event) (err error) {
 	case "create":
 		err, w.emptied[e.Table.Name] = w.create(ctx, e.Table), true
 	case "insert", "update":
-		err = w.put(ctx, e.Table, e.Rows)
+		if err = w.put(ctx, e.Table, e.Rows); isUnfitValue(err) {
+			w.refusing[e.Table.Name] = true
+		}
 	case "delete":
 		err = w.delete(ctx, e.Table, e.Keys)
 	case "mark":
-		err = w.commit(ctx, e.Mark)
-		w.emptied, w.atMark = map[string]bool{}, nil
+		if err = w.commit(ctx, e.Mark); err == nil {
+			clear(w.refusing)
+		}
+		w.emptied, w.atMark, w.lifted = map[string]bool{}, nil, nil
 	default:
 		err = fmt.Errorf("%w: the event is of an unknown kind", errUnfit)
 	}
@@ -120,10 +157,18 @@ func (w *warehouse) apply(ctx context.Context, e event) (err error) {
 }
 
 func (w *warehouse) commit(ctx context.Context, m mark) error {
+	if err := w.restoreIndexes(ctx); err != nil {
+		return err
+	}
 	rows, _ := w.conn.Query(ctx, `DELETE FROM `+w.name(shapesTable)+` WHERE is_dropped RETURNING name`) // CollectRows gets the error.
 	dropped, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return err
+	}
+	if len(w.atMark)+len(dropped) > 0 { // Nobody sees a new table before the commit, so its copy has held up no report.
+		if err := w.lockMark(ctx); err != nil {
+			return err
+		}
 	}
 	var batch pgx.Batch
 	for _, statement := range w.atMark {
@@ -140,12 +185,6 @@ func (w *warehouse) commit(ctx context.Context, m mark) error {
 
 // create makes an empty table of a shape, out of the one that the mirror has had under that name, if any.
 func (w *warehouse) create(ctx context.Context, t table) error {
-	const longestName = 63
-	for _, c := range append([]column{{Name: t.Name}}, t.Columns...) {
-		if len(c.Name) > longestName {
-			return fmt.Errorf("%w: PostgreSQL takes names of %d bytes, and %s is longer", errUnfit, longestName, c.Name)
-		}
-	}
 	var old table
 	first := "DELETE FROM " + w.name(t.Name) // Unlike TRUNCATE, this leaves the old rows to those who are reading.
 	err := w.conn.QueryRow(ctx, `SELECT shape FROM `+w.name(shapesTable)+` WHERE name = $1`, t.Name).Scan(&old)
@@ -154,14 +193,23 @@ func (w *warehouse) create(ctx context.Context, t table) error {
 	} else if err != nil {
 		return err
 	}
-	script := []string{first}
-	for _, change := range alterations(old, t) {
+	script, changes := []string{first}, alterations(old, t)
+	if old.Key != nil && len(changes) > 0 {
+		if err := w.lockMark(ctx); err != nil {
+			return err
+		}
+	}
+	for _, change := range changes {
 		script = append(script, "ALTER TABLE "+w.name(t.Name)+" "+change)
 	}
 	if last := len(script) - 1; old.Key == nil {
 		script, w.atMark = script[:last], append(w.atMark, script[last])
 	}
-	if err := w.exec(ctx, strings.Join(script, "; ")); err != nil {
+	err = w.exec(ctx, strings.Join(script, "; "))
+	const duplicateTable = "42P07"
+	if refusalCode(err) == duplicateTable {
+		return fmt.Errorf("%w, as the name is taken: %w", errUnfit, err)
+	} else if err != nil {
 		return err
 	}
 	return w.exec(ctx, `INSERT INTO `+w.name(shapesTable)+` VALUES ($1, $2, false) ON CONFLICT (name) DO UPDATE SET shape = $2, is_dropped = false`, t.Name, t)
@@ -210,6 +258,11 @@ func selectGiven(columns []column) string {
 }
 
 func (w *warehouse) put(ctx context.Context, t table, rows [][]json.RawMessage) error {
+	if w.refusing[t.Name] {
+		if err := w.liftIndexes(ctx, t.Name); err != nil {
+			return err
+		}
+	}
 	if w.emptied[t.Name] {
 		return w.copyIn(ctx, t, rows)
 	}
@@ -217,7 +270,7 @@ func (w *warehouse) put(ctx context.Context, t table, rows [][]json.RawMessage) 
 	if err != nil {
 		return err
 	}
-	return w.exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET %s",
+	return w.exec(ctx, fmt.Sprintf("INSERT INTO %s AS target (%s) %s ON CONFLICT (%s) DO UPDATE SET %s",
 		w.name(t.Name), list(t.Columns, "NAME"), selectGiven(t.Columns), list(t.keyColumns(), "NAME"), list(t.Columns, "NAME = excluded.NAME")), arrays...)
 }
 

@@ -20,6 +20,11 @@ func (s *stream) sendDifference(ctx context.Context, next *replica.Snapshot) err
 	if next == s.copied {
 		return nil
 	}
+	if s.copied != nil {
+		if err := s.chosen.checkRenames(s.copied.View().Catalog, next.View().Catalog); err != nil {
+			return err
+		}
+	}
 	tables := s.chosen.in(next.View().Catalog)
 	kept, err := s.sendDrops(tables)
 	if err != nil {

@@ -206,3 +206,18 @@ func (c choice) check(catalog *schema.Catalog) error {
 	}
 	return nil
 }
+
+// checkRenames fails if a chosen table lives on under a name that is not chosen, and no other has taken its place.
+// A drop would have the reader delete rows that still exist, and wait for ever for more.
+func (c choice) checkRenames(old, next *schema.Catalog) error {
+	if len(c) == 0 || old == next {
+		return nil
+	}
+	chosen := c.in(next)
+	for _, was := range c.in(old) {
+		if now := next.TableByID(was.ID); slices.Contains(next.Tables, now) && !slices.Contains(chosen, now) && next.Table(was.Name) == nil {
+			return fmt.Errorf("%w: the table %.80q is now called %.80q; begin again under that name", replica.ErrNotFound, was.Name, now.Name)
+		}
+	}
+	return nil
+}

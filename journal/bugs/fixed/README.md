@@ -1334,3 +1334,17 @@ A † marks a fix that has had no independent check yet.
 - [migration-unguards-older-build](migration-unguards-older-build.md): a migration took the guard off devices that still ran b0b9117f
 - [partial-revoker-cancels-answers](partial-revoker-cancels-answers.md): a revoker that did not follow the group cancelled answers with no flag
 - [power-cut-empties-values-put-back](power-cut-empties-values-put-back.md): a keeper confirmed a photo whose file had never been fsynced
+- [mirror-exits-at-failover](mirror-exits-at-failover.md): the mirror ended if PostgreSQL was read-only for a moment
+- [mirror-garbles-text](mirror-garbles-text.md): text that is not ASCII was garbled in a database that is not UTF8
+- [mirror-locked-out-after-power-cut](mirror-locked-out-after-power-cut.md): a restarted mirror was locked out for two hours
+- [mirror-loses-renamed-table](mirror-loses-renamed-table.md): the copy of a named table was deleted when the table was renamed
+- [mirror-misses-rolled-back-server](mirror-misses-rolled-back-server.md): the copy stayed old after PostgreSQL had lost its latest commits
+- [mirror-never-recopies-slow-table](mirror-never-recopies-slow-table.md): a copy that PostgreSQL held up for 30 s was begun again for ever
+- [mirror-shows-rows-that-never-were](mirror-shows-rows-that-never-were.md): after a renaming, a report on one snapshot read NULLs or an empty table
+- [mirror-stops-at-excluded](mirror-stops-at-excluded.md): a write to a table called `excluded` stopped the mirror
+- [mirror-stops-at-long-indexed-text](mirror-stops-at-long-indexed-text.md): one long note in an indexed column stopped the mirror
+- [mirror-stops-at-xmin](mirror-stops-at-xmin.md): a column with the name of one of PostgreSQL's own stopped the mirror
+- [mirror-waits-on-dead-server](mirror-waits-on-dead-server.md): the mirror waited 16 minutes for a server that had vanished
+- [repair-on-tight-disk-discards-others-writes](repair-on-tight-disk-discards-others-writes.md): a repair on a tight disk deleted others' undamaged writes
+- [salvage-discards-what-index-lacks](salvage-discards-what-index-lacks.md): after a crash, one bad bit made the repair delete every later write of other devices
+- [verify-reads-the-cache](verify-reads-the-cache.md): `verify` and the background pass read the system's copy of the log, and not the disk

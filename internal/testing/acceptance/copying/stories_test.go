@@ -66,6 +66,7 @@ func TestACopyEqualsTheTablesAtEveryMark(t *testing.T) {
 			s := beginStory(t, seed)
 			for range 250 {
 				s.act()
+				s.followRenaming()
 				s.record()
 				for i := range s.readers {
 					s.read(i)
@@ -105,6 +106,30 @@ func (s *story) record() {
 	for i, r := range s.readers {
 		s.shown[i][s.position()] = queried(s.T, s.hub, r.tables...)
 	}
+}
+
+// followRenaming has the reader of named tables read on until it is told that one has been renamed. It then begins again under the new name.
+func (s *story) followRenaming() {
+	const named = 1
+	r := s.readers[named]
+	was := r.tables[2]
+	now := map[string]string{"notes": "diary", "diary": "notes"}[was]
+	if len(queried(s.T, s.hub, now)) == 0 {
+		return
+	}
+	event, err, _ := r.next()
+	for ; err == nil; event, err, _ = r.next() {
+		if event.Kind == tidewatch.TableDropped && event.Table.Name == was {
+			s.Fatalf("the stream drops %s, which is only renamed", was)
+		}
+		if r.take(event); event.Kind == tidewatch.RowsMarked {
+			r.want(s.shown[named][r.mark.Position])
+		}
+	}
+	acceptance.WantCode(s.T, tidewatch.ErrNotFound, err)
+	r.stop()
+	s.readers[named], s.shown[named] = newReader(s.T, "medical", "beds", now), map[int64]tablesCopy{}
+	s.reopenStreams(s.readers[named])
 }
 
 func (s *story) run(db *tidewatch.DB, choices []string) {

@@ -231,3 +231,17 @@ func TestAStreamGoesOnAndResumesAcrossALargeMigration(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamEndsBeforeItDropsANamedTableThatIsRenamed(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		db := acceptance.Found(t, `CREATE TABLE donations (item TEXT PRIMARY KEY)`)
+		before := following(t, db, "donations")
+		exec(t, db, `ALTER TABLE donations RENAME TO gifts`)
+		for event, err := range db.FollowRows(t.Context(), tidewatch.RowStream{Tables: []string{"donations"}, After: before.mark.Resume}) {
+			if event.Kind != "resumed" {
+				acceptance.WantCode(t, tidewatch.ErrNotFound, err)
+				break
+			}
+		}
+	})
+}
