@@ -51,6 +51,15 @@ The rule now: the outermost call checks the token, unless it says that it must n
 | A long import | No progress unless the client asks | The token in the last line alone leaves every client that reads the header wrong. That was tried first, and the first report's client still lost its rows |
 | More groups than fit | The write warns | A mark in the token could only give `lost_write`, at nearly every call of a client that moves between hubs |
 
+**What it costs.** Nothing that shows. A phone took 2,000 writes over HTTP, each with the token and a request id, and sent them to a hub. The builds ran in turn on four cores of a busy machine.
+
+| processor time, µs | b0b9117f | with these fixes |
+| --- | --- | --- |
+| the phone, for each write | 2,715; 2,130; 2,260 | 2,735; 2,200; 2,245 |
+| the hub, for each write | 210; 150; 160 | 220; 150; 160 |
+| `-bench Token`, one group as text | 59; 60; 35 | 49; 47; 58 |
+| the same with 600 groups | 190; 174; 162 | 159; 152; 180 |
+
 **The other clients.** The command line keeps a token with `--session FILE`, and a phone with `Session`. Neither can choose the place by itself: a file in the user's cache is on the same disk as the folder, and goes back with it. A browser has `markRestored`, since nothing in its storage shows a restore.
 
 ## Limits

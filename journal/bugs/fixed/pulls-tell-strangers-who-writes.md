@@ -12,4 +12,4 @@
 
 **Test.** `TestHistoriesThatDifferOnlyInAHiddenGroupLookAlikeToASender` and `TestAnOutsiderStillHandsOverWhatFollowsTheHiddenOperationsThatAreHeld` in internal/sync/engine.
 
-**Cost.** An outsider that carries others' operations sends those again, and is charged for the copies. A new member's first 4,096 entries may be pulled before its credentials have come. Links between members with the same groups do nothing more. That was not timed.
+**Cost.** An outsider that carries others' operations sends those again, and is charged for the copies. A new member's first 4,096 entries may be pulled before its credentials have come. Links between members with the same groups do nothing more. A hub [takes a phone's writes as cheaply as before](../../the-session-token.md#one-door-and-one-exit).
