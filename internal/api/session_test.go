@@ -207,3 +207,13 @@ func TestALongImportLeavesItsRowsInTheToken(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitInALaterCallEntersTheToken(t *testing.T) {
+	a, client := apitest.Found(t), new(sessionClient)
+	a.AddShelter("gym")
+	client.want(t, a, "POST /v2/pipeline", pipelineOf("", apitest.Arrive, "BEGIN", apitest.Arrive), 200, "")
+	client.want(t, a, "POST /v2/pipeline", pipelineOf(apitest.Parse([]byte(client.last)).At("baton"), "COMMIT"), 200, "")
+	if end := "." + a.OK("GET /v1/status", "").At("position") + "."; strings.Count(client.token, end) != 2 {
+		t.Errorf("the token %s does not name the write and the log at the position %s", client.token, end)
+	}
+}

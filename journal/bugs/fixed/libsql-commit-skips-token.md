@@ -10,6 +10,6 @@
 
 **Fix.** A new receipt is always added, and the old one goes if the new write descends from it. See [the session token](../../the-session-token.md#one-door-and-one-exit).
 
-**Test.** `TestNoStoryAnswersAClientWithoutItsWrites` in internal/api.
+**Test.** `TestACommitInALaterCallEntersTheToken` and `TestNoStoryAnswersAClientWithoutItsWrites` in internal/api.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** A receipt gives way only to a descendant. One that is not on the issuer's own chain has the position 0, which tells a client not to merge it.
 
-**Test.** `TestNoStoryAnswersAClientWithoutItsWrites` in internal/api.
+**Test.** `TestAnOlderProposalLeavesAWriteInTheToken` in internal/testing/acceptance/groups, and `TestNoStoryAnswersAClientWithoutItsWrites` in internal/api.
 
 **Cost.** None.

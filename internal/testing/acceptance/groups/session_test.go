@@ -79,3 +79,16 @@ func TestTheOwnersWordDoesNotCoverALaterAbsence(t *testing.T) {
 	must(c.Hub.Write(client, taskIn("north", "delayed")))
 	WantCode(t, tidewatch.ErrCatchingUp, phone.CheckSession(client))
 }
+
+func TestAnOlderProposalLeavesAWriteInTheToken(t *testing.T) {
+	c, client := NewCounty(t), newClient(t)
+	behind, _ := c.Enrol("coordinator", "north")
+	must(0, behind.Pause())
+	grant := tidewatch.Grant{Key: must(tidewatch.DeviceKey(t.TempDir())), Role: "coordinator", Scope: "north"}
+	proposal := must(c.Hub.Propose(t.Context(), tidewatch.Action{Grants: []tidewatch.Grant{grant}}))
+	Carry(t, c.Hub, behind)
+	must(c.Hub.Exec(client, `UPDATE shelters SET name = 'Evacuated'`))
+	must(behind.Submit(t.Context(), proposal.File))
+	must(c.Hub.Submit(client, proposal.File))
+	WantCode(t, tidewatch.ErrCatchingUp, behind.CheckSession(client))
+}
