@@ -42,8 +42,9 @@ func TestABarePositionMissesNothingAfterAMishap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			hub, member := TwoFounded(t, `CREATE TABLE t (id INTEGER PRIMARY KEY)`, `SELECT 1`)
 			dir, backup := t.TempDir(), t.TempDir()
+			isOld := false // The owner's word counts only once, so it is kept for the mishap.
 			open := func() *tidewatch.DB {
-				db := must(tidewatch.Open(dir, tidewatch.Options{DB: must(hub.Status()).DB, Offline: true, AcceptOldDisk: true}))
+				db := must(tidewatch.Open(dir, tidewatch.Options{DB: must(hub.Status()).DB, Offline: true, AcceptOldDisk: isOld}))
 				t.Cleanup(func() { db.Close() })
 				return db
 			}
@@ -65,7 +66,7 @@ func TestABarePositionMissesNothingAfterAMishap(t *testing.T) {
 			}
 			must(0, device.Close())
 
-			dir = mishap(dir, backup)
+			dir, isOld = mishap(dir, backup), true
 			for range 2 {
 				device = open()
 				Carry(t, member, device)

@@ -97,14 +97,27 @@ func TestALaterBacklogIsNotForgottenWhenItsLinkBreaks(t *testing.T) {
 
 // The hub is fetching a backlog over a slow link. The newcomer's link is quick, so it is level with the hub all the while.
 func TestANewcomerIsNotSyncedThroughAHubThatIsBehind(t *testing.T) {
+	fakeclock.Test(t, testANewcomerIsNotSyncedThroughAHubThatIsBehind)
+}
+
+func testANewcomerIsNotSyncedThroughAHubThatIsBehind(t *testing.T) {
 	const notes = 60
 	c := newHub(t, clerksNotes)
 	hubDir, newDir := newClerk(c, "*"), newClerk(c, "*")
 	hub := c.Open(hubDir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 50_000)}})
 	Eventually(t, "the hub is synced", func() bool { return must(hub.Status()).Synced })
+	// The hub must know of the whole backlog before the newcomer comes. On a real clock only a new link is sure to tell of all at once.
+	if !fakeclock.IsOn() {
+		must(0, hub.Pause())
+	}
 	for i := range notes {
 		addNote(t, c.Hub, i, Noise(10_000))
 	}
+	must(0, hub.Resume())
+	Within(t, 5*time.Minute, "the backlog has begun", func() bool {
+		rows, _ := hub.Query(t.Context(), `SELECT id FROM notes`)
+		return len(rows.Rows) > 0
+	})
 	hasAll := func(db *tidewatch.DB) (hasAll, isSynced bool) {
 		rows, _ := db.Query(t.Context(), `SELECT id FROM notes`)
 		return len(rows.Rows) == notes, rows.Synced
