@@ -37,16 +37,15 @@ func fasten(t *testing.T, folder disk.FS, l *Log) (ops []*op.Op, loose Loose) {
 func (s *specimen) repair(t *testing.T, folder *disktest.FS, l *Log, hit ...Pos) {
 	t.Helper()
 	sound, atHand := s.survivors(0, all, hit...), salvaged(t, folder)
+	latestFirst := s.where(all)
+	slices.Reverse(latestFirst)
 	for l.Len() < s.len() {
 		ops, _ := fasten(t, folder, l)
 		for _, o := range ops {
 			atHand = append(atHand, o.ID)
 		}
 		before := l.Len()
-		for try, p := 0, s.len(); try < 2*int(s.len()); try++ {
-			if p = Pos(try) - s.len() + 1; try < int(s.len()) {
-				p = s.len() - Pos(try)
-			}
+		for _, p := range slices.Concat(latestFirst, s.where(all)) {
 			it, o := s.at(p), s.op(p)
 			var parents []Pos
 			for _, id := range o.Parents {
