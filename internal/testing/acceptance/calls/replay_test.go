@@ -38,11 +38,13 @@ func wantReplayed(t *testing.T, db *tidewatch.DB, after int64, id tidewatch.ID, 
 	}
 }
 
-// A key is suspended while the app's stream is closed.
+// A key is suspended while the app's stream is closed. The app is on the hub, since a folder that has imported its own key's branches opens no stream.
 func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("coordinator", "south")
-	write := *must(AddTask(t, phone, "south", "mine")).Op
+	result := must(AddTask(t, phone, "south", "mine"))
+	Await(t, c.Hub, result)
+	write := *result.Op
 	must(0, phone.Close())
 	var branches [][]byte
 	for range 5 {
@@ -55,15 +57,14 @@ func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 		branches = append(branches, file.Bytes())
 		must(0, twin.Close())
 	}
-	phone = c.Open(dir, tidewatch.Options{Offline: true})
-	seen := must(phone.Status()).Position
+	seen := must(c.Hub.Status()).Position
 	for _, file := range branches {
-		must(phone.Import(t.Context(), bytes.NewReader(file), 0, nil))
+		must(c.Hub.Import(t.Context(), bytes.NewReader(file), 0, nil))
 	}
-	if status := must(phone.StaleOp(t.Context(), write)).Status; status != tidewatch.Cancelled {
+	if status := must(c.Hub.Op(t.Context(), write)).Status; status != tidewatch.Cancelled {
 		t.Fatalf("the write is %s", status)
 	}
-	wantReplayed(t, phone, seen, write, tidewatch.Cancelled)
+	wantReplayed(t, c.Hub, seen, write, tidewatch.Cancelled)
 }
 
 // A stricter policy takes effect in a group only when its marks there have come, which is while the app's stream is closed.
