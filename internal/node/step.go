@@ -64,7 +64,6 @@ func (n *Node) step() *transport.Mesh {
 	strain := n.pacer.Strain(now, more && n.history.Lag(now) > 0)
 	n.engine.SetStrain(strain)
 	n.engine.SetSaturated(n.pacer.IsSaturated())
-	n.engine.SetCoping(n.pacer.IsCoping())
 	n.engine.SetStepDelay(gaps.Delay)
 	tuning.SetShort(strain != engine.Easy)
 

@@ -33,7 +33,6 @@ type Pacer struct {
 	shortEnds, behindEnds time.Time
 	shortMemory           time.Duration // how long being short outlasts its signs
 	tightAt               time.Time     // when steps last took more than roomyShare of the time
-	hasFallenBehind       bool          // since the replica was last easy
 	saturation            saturation
 }
 
@@ -139,7 +138,7 @@ func (p *Pacer) IsStarved() bool { return p.share > starvedShare }
 // is short only once longer gaps can do little more.
 func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 	if isBehind {
-		p.behindEnds, p.hasFallenBehind = now.Add(strainMemory), true
+		p.behindEnds = now.Add(strainMemory)
 	}
 	if p.share > shortShare || p.IsSaturated() {
 		if !now.Before(p.shortEnds) {
@@ -159,7 +158,6 @@ func (p *Pacer) Strain(now time.Time, isBehind bool) engine.Strain {
 	case now.Before(p.shortEnds):
 		return engine.Short
 	}
-	p.hasFallenBehind = false
 	return engine.Easy
 }
 

@@ -13,10 +13,6 @@ type saturation struct {
 // Saves take about half as long as steps. A saturated replica is cheaper by a quarter, so it needs that much room to be as before.
 const saturatedAbove, relievedBelow = 0.65, 0.4
 
-// A replica copes while its steps take no more than copingBelow of the time. A feeder would save it a tenth,
-// and cost it over 100 ms, and its peers their routes. See journal/the-last-third-of-a-second.md.
-const copingBelow = 0.85
-
 // note records a step that should have begun at due, and has just ended.
 func (s *saturation) note(due, now time.Time) {
 	elapsed := now.Sub(s.noted)
@@ -33,7 +29,3 @@ func (p *Pacer) NoteLoad(due, now time.Time) { p.saturation.note(due, now) }
 
 // IsSaturated reports whether the processor is what limits the replica, or nearly so.
 func (p *Pacer) IsSaturated() bool { return p.saturation.isSet }
-
-// IsCoping reports whether the replica has some time left, even if it is saturated. A replica that has fallen behind
-// does not cope until it is easy again, since a tenth of its time may be all that it has for working off a surge.
-func (p *Pacer) IsCoping() bool { return p.saturation.load <= copingBelow && !p.hasFallenBehind }

@@ -14,7 +14,7 @@ func TestAReplicaWhoseStepsAllWorkThroughABacklogIsShortUntilItHasRoom(t *testin
 	for _, phase := range []struct {
 		load float64
 		want engine.Strain
-	}{{0.5, engine.Easy}, {0.8, engine.Short}, {1, engine.Short}, {0.5, engine.Short}, {0.3, engine.Easy}} {
+	}{{0.5, engine.Easy}, {1, engine.Short}, {0.5, engine.Short}, {0.3, engine.Easy}} {
 		var strain engine.Strain
 		for range 2 * strainMemory / gap {
 			now = now.Add(gap)
@@ -23,8 +23,8 @@ func TestAReplicaWhoseStepsAllWorkThroughABacklogIsShortUntilItHasRoom(t *testin
 			p.Skip(began, now)
 			strain = p.Strain(now, false)
 		}
-		if strain != phase.want || p.IsCoping() != (phase.load < 1) {
-			t.Errorf("after %+v, the strain is %v; it copes: %t", phase, strain, p.IsCoping())
+		if strain != phase.want {
+			t.Errorf("after %+v, the strain is %v", phase, strain)
 		}
 	}
 }
@@ -61,17 +61,5 @@ func TestAReplicaThatIsShortAgainAtOnceStaysSoForLonger(t *testing.T) {
 	r.now = r.now.Add(time.Minute)
 	if later := r.spell(relieved); second < 3*first || later > 2*first {
 		t.Errorf("it was short for %v, then at once for %v, and a minute later for %v", first, second, later)
-	}
-}
-
-func TestAReplicaThatHasFallenBehindDoesNotCopeUntilItIsEasy(t *testing.T) {
-	var p Pacer
-	now := time.Unix(1, 0)
-	p.Strain(now, true)
-	if p.Strain(now.Add(strainMemory/2), false); p.IsCoping() {
-		t.Error("it copes, though it was behind a moment ago")
-	}
-	if strain := p.Strain(now.Add(2*strainMemory), false); strain != engine.Easy || !p.IsCoping() {
-		t.Errorf("its strain is %v, and it copes: %t", strain, p.IsCoping())
 	}
 }

@@ -60,25 +60,6 @@ func (n *fedNet) feeder() *replica {
 	return slices.MaxFunc(n.linked, func(a, b *replica) int { return n.pushes[a] - n.pushes[b] })
 }
 
-func TestAShortReplicaThatCopesKeepsItsFeederButTakesNone(t *testing.T) {
-	t.Parallel()
-	n := newFedNet(t)
-	for _, phase := range []struct {
-		strain          engine.Strain
-		isCoping, isFed bool
-	}{
-		{engine.Short, true, true}, {engine.Easy, true, false}, {engine.Short, true, false}, {engine.Short, false, true},
-		{engine.Easy, true, false}, {engine.Behind, true, true},
-	} {
-		n.short.Engine.SetStrain(phase.strain)
-		n.short.Engine.SetCoping(phase.isCoping)
-		n.load(2 * time.Second)
-		if standbys := n.short.Metric("standby_links"); (standbys > 0) != phase.isFed {
-			t.Errorf("after %+v, %d links stand by", phase, standbys)
-		}
-	}
-}
-
 func TestAShortReplicaTakesOneCopyFromOnePeerUntilItHasTimeAgain(t *testing.T) {
 	t.Parallel()
 	n := newFedNet(t)

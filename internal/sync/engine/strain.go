@@ -14,7 +14,7 @@ type Strain uint8
 const (
 	// Easy is the zero Strain.
 	Easy Strain = iota
-	// Short is for a replica that only just keeps up. It follows a feeder, if it must (SetCoping) and any peer has time to be one. Otherwise it
+	// Short is for a replica that only just keeps up. It follows a feeder, if any peer has time to be one. Otherwise it
 	// asks a few links for two copies, and goes on relaying, since no other link would.
 	Short
 	// Behind is Short, for one that also reads only its best lists (choke.go), pushes only its own writes, and lists seldom.
@@ -31,9 +31,6 @@ func (e *Engine) SetSaturated(isSaturated bool) {
 	e.reader.IsSaturated = isSaturated
 	e.uplink.IsStarved = isSaturated && len(e.links) <= limit.StepLinks
 }
-
-// SetCoping says whether the processor has some time left. A replica that is only Short then takes no feeder, though it keeps any that it has.
-func (e *Engine) SetCoping(isCoping bool) { e.reader.IsCoping = isCoping }
 
 // SetStepDelay says how much longer than usual an answer takes because of slow steps, at both ends of a link. On a crowded
 // machine every link would otherwise seem to have a queue, and be pushed less, so that half of the operations were pulled.

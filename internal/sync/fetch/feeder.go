@@ -19,9 +19,6 @@ import (
 
 // feeding is the Reader's part in that.
 type feeding struct {
-	// IsCoping is set by the owner while the processor has some time left.
-	IsCoping bool
-
 	feeder *List // nil unless the other lists stand by
 	// Since the last deal, so many operations have been admitted, and so many have had to be pulled from a standby.
 	fedOps, unfedOps int
@@ -47,8 +44,7 @@ func (r *Reader) dealToFeeder(now time.Time) bool {
 		r.judgeFeeder(now, last)
 	}
 	hasCopies := len(r.lists) > limit.Stripes && !r.HearsAuthors && !r.line.Thrifty && !r.line.Narrow
-	isNeeded := r.line.Short && (last != nil || r.line.Strained || !r.IsCoping)
-	if isNeeded && hasCopies && !now.Before(r.restsUntil) && !r.areMostStrained() {
+	if r.line.Short && hasCopies && !now.Before(r.restsUntil) && !r.areMostStrained() {
 		r.feeder = r.chooseFeeder(now, last)
 	}
 	r.fedOps, r.unfedOps = 0, 0
