@@ -6,7 +6,10 @@ import (
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/core/op"
+	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/missing"
+	"tidewatch.example/tidewatch/internal/sync/wire"
 )
 
 // What one link can make a replica hold is bounded, at a few megabytes. But a hub has thousands of links, and a thief may have
@@ -21,11 +24,33 @@ func (l *link) weigh(queued int) {
 	if l.greeted() {
 		weight += l.feed.Bytes()
 	}
-	for _, v := range l.credentials {
-		weight += v.Op().Size()
-	}
+	weight += l.wordsBytes()
 	l.engine.weight += weight - l.weight
 	l.weight = weight
+}
+
+// wordsBytes is the most memory that the link's copies of the peer's scopes, statements, requests and credentials take.
+func (l *link) wordsBytes() (bytes int) {
+	const nameBytes, idBytes, partBytes = 16 + limit.NameBytes, len(op.ID{}), 80
+	scopes := [...]wire.Scope{
+		l.wants, l.wanted, l.kept, l.listedScope, l.levelWith,
+		l.claimed.WaitsIn, l.claimed.Handed, l.believed.WaitsIn, l.believed.Handed,
+	}
+	for _, scope := range scopes {
+		bytes += nameBytes * len(scope.Groups)
+	}
+	bytes += nameBytes*len(l.unexplainedDrops) + idBytes*(len(l.offered)+len(l.wantLost))
+	for _, parts := range [...][]coverage.Part{l.statement.Parts, l.unheeded} {
+		for i := range parts {
+			bytes += partBytes + len(parts[i].Partition) + idBytes*(len(parts[i].Heads)+len(parts[i].Lacks))
+		}
+	}
+	for _, shown := range [...][]op.Verified{l.credentials, l.unproved, l.recalling.received} {
+		for _, v := range shown {
+			bytes += v.Op().Size()
+		}
+	}
+	return bytes
 }
 
 // mostFreed is the most memory that closing the link could give back.
