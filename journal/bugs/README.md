@@ -60,3 +60,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [replay-omits-overwrites](replay-omits-overwrites.md): a resumed change stream does not tell of an overwrite in a table or a column that has been dropped since
 - [root-ahead-says-synced](root-ahead-says-synced.md): a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
 - [rowids-change](rowids-change.md): a crash during a rebuild gives the rows that were inserted meanwhile other local rowids
+- [restored-hub-waits-for-every-phone](restored-hub-waits-for-every-phone.md): a restored hub does not answer until every phone that it has met is back, or its owner gives up the promise

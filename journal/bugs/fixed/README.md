@@ -1348,3 +1348,4 @@ A † marks a fix that has had no independent check yet.
 - [repair-on-tight-disk-discards-others-writes](repair-on-tight-disk-discards-others-writes.md): a repair on a tight disk deleted others' undamaged writes
 - [salvage-discards-what-index-lacks](salvage-discards-what-index-lacks.md): after a crash, one bad bit made the repair delete every later write of other devices
 - [verify-reads-the-cache](verify-reads-the-cache.md): `verify` and the background pass read the system's copy of the log, and not the disk
+- [puppets-links-exhaust-hubs-memory](puppets-links-exhaust-hubs-memory.md): each of a thief's links held 6 MB of a hub's memory that no bound counted
