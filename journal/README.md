@@ -51,6 +51,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 **Storage and SQL**
 
+- [loose-records.md](loose-records.md): keeping the records that a repair cannot rebuild yet
 - [log-format.md](log-format.md): the log's format and its indexes
 - [failed-reads.md](failed-reads.md): failing or cancelling each read of the log and the tables, and what code does next
 - [log-damage.md](log-damage.md): telling a torn write from damage
@@ -188,6 +189,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 
 **What people use**
 
+- [a-mirror-that-goes-on.md](a-mirror-that-goes-on.md): a mirror that maps every name, and outlasts its server's faults
 - [command-line.md](command-line.md): one path, with or without `serve`
 - [small-switches.md](small-switches.md): why a few switches of the commands and the tests are off
 - [invites.md](invites.md): a ticket that works once

@@ -42,7 +42,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [gone-keeper-counts](gone-keeper-counts.md): for a week after its only keeper has lost its disk, a photo still counts as shared
 - [standing-flag](standing-flag.md): `--accept-old-disk`, if left in a service's file, counts again after the whole disk is restored
 - [dropped-key-stalls-every-replica](dropped-key-stalls-every-replica.md): dropping a foreign key whose cascades have removed many rows holds up other writes
-<<<<<<< HEAD
 - [starved-hub-holds-pushes](starved-hub-holds-pushes.md): a hub that was starved takes up to 800 MB while it catches up, where its bound is 500
 - [granter-poses-as-member](granter-poses-as-member.md): whoever may grant a `REPLACEABLE` role can act as any member in its scope
 - [move-cancels-unsent-work](move-cancels-unsent-work.md): a move, or a leaver's revocation, cancels the saved writes that had not reached the mover
@@ -50,9 +49,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [hubs-read-notes](hubs-read-notes.md): phones behind NAT share a confidential value only through a hub that can read it
 - [synced-too-soon](synced-too-soon.md): a replica says `synced` for a few seconds after a member has told it of a backlog
 - [withholding-hubs-leave-phone-synced](withholding-hubs-leave-phone-synced.md): a phone whose hubs all withhold says `synced`, and does not call an honest hub that it knows of
-=======
 - [restored-retry-has-no-results](restored-retry-has-no-results.md): after a restore, a retry is told that its write is saved, but not its results
->>>>>>> e9e76bc3 (e2e: try the field bystanders)
 - [first-writes-show-to-other-groups](first-writes-show-to-other-groups.md): a member of another group can see a device's first writes arrive
 - [confirmed-answer-changes](confirmed-answer-changes.md): a device that cannot know of a term can still change a procedure's answer, with no force
 - [drop-makes-the-folder-larger](drop-makes-the-folder-larger.md): dropping a group can take more space than it frees
