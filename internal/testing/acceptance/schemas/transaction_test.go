@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -188,6 +189,21 @@ func randomStatement(rng *rand.Rand, forms []string) string {
 	return b.String()
 }
 
+var setOfAddedColumn = regexp.MustCompile(`^UPDATE (\w) SET ([xyz]) = (\d)`)
+
+// withRecount makes a recount of a statement that sets an added column, if that column is a counter in the session's schema.
+func withRecount(t *testing.T, s *tidewatch.Session, sql string) string {
+	set := setOfAddedColumn.FindStringSubmatch(sql)
+	if set == nil {
+		return sql
+	}
+	counter := fmt.Sprintf(`SELECT 1 FROM pragma_table_info('%s') WHERE name = '%s' AND type = 'COUNTER'`, set[1], set[2])
+	if len(must(s.Run(t.Context(), counter)).Rows) == 0 {
+		return sql
+	}
+	return setOfAddedColumn.ReplaceAllString(sql, "UPDATE $1 SET $2 = recount($3)")
+}
+
 // One device runs some statements in one transaction, and another runs each by itself. They, a third that is
 // sent the operation, and the slow model must all show what the transaction saw. Then come the writes of a device that has not heard of it.
 func TestRandomTransactionsThatChangeTheSchemaKeepTheirRows(t *testing.T) {
@@ -202,7 +218,7 @@ func TestRandomTransactionsThatChangeTheSchemaKeepTheirRows(t *testing.T) {
 			together, inTurn, elsewhere := whole.Session(), Found(t, family).Session(), other.Session()
 			defer together.Close()
 			for step := range 45 {
-				sql := randomStatement(rng, randomWrites)
+				sql := withRecount(t, inTurn, randomStatement(rng, randomWrites))
 				if step == 15 {
 					exchange(t, whole, other)
 					exchange(t, whole, apart)
