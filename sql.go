@@ -224,7 +224,7 @@ func (db *DB) Bookmark(ctx context.Context, position int64) (Bookmark, error) {
 // the one that was marked. The reader must then begin again from 0, or it may miss changes.
 func (db *DB) ChangesFrom(ctx context.Context, after Bookmark) iter.Seq2[[]Change, error] {
 	return func(yield func([]Change, error) bool) {
-		if err := node.CheckHistory(ctx, db.node.Load()); err != nil {
+		if err := node.CheckToken(ctx, db.node.Load()); err != nil {
 			yield(nil, db.wrap(err))
 			return
 		}

@@ -77,20 +77,13 @@ func (n *Node) absent(notFound error) error {
 
 // Explain explains an operation. An old or damaged folder may have lost what changed the verdict, and so refuses.
 func (n *Node) Explain(ctx context.Context, id op.ID) (apitype.Explanation, error) {
-	if err := CheckHistory(ctx, n); err != nil {
+	if err := CheckToken(ctx, n); err != nil {
 		return apitype.Explanation{}, err
 	}
+	if s := n.readiness.get(); s.waitsForWhatItHad() && n.life.Err() == nil {
+		return apitype.Explanation{}, s.explain(s.refusal)
+	}
 	return ExplainStale(ctx, n, id)
-}
-
-// CheckHistory fails if the log lacks what the session's token names, or may lack what the folder once had.
-func CheckHistory(ctx context.Context, n *Node) error {
-	return n.do(ctx, func(context.Context) error {
-		if s := n.readiness.get(); s.waitsForWhatItHad() {
-			return s.explain(s.refusal)
-		}
-		return nil
-	})
 }
 
 // ExplainStale is Explain by whatever the replica holds.

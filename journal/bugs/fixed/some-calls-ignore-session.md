@@ -8,7 +8,7 @@
 
 **Cause.** Each call had to remember to check the token.
 
-**Fix.** The outermost call checks it, unless it is on a short list. The HTTP API checks before it looks up a prefix. A stream of changes does not open on an old folder. See [the session token](../../the-session-token.md#one-door-and-one-exit).
+**Fix.** The outermost call checks it, unless it is on a short list. The HTTP API checks before it looks up a prefix. A stream of changes still opens on an old folder, since it tells of each later change too. Refusing it was tried, and kept a device whose key had forked from hearing that its writes were cancelled. See [the session token](../../the-session-token.md#one-door-and-one-exit).
 
 **Test.** `TestEveryRouteTellsOfALostWriteOnceOrIsAnException` in internal/api.
 

@@ -38,13 +38,11 @@ func wantReplayed(t *testing.T, db *tidewatch.DB, after int64, id tidewatch.ID, 
 	}
 }
 
-// A key is suspended while the app's stream is closed. The app is on the hub, since a folder that has imported its own key's branches opens no stream.
+// A key is suspended while the app's stream is closed.
 func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 	c := NewCounty(t)
 	phone, dir := c.Enrol("coordinator", "south")
-	result := must(AddTask(t, phone, "south", "mine"))
-	Await(t, c.Hub, result)
-	write := *result.Op
+	write := *must(AddTask(t, phone, "south", "mine")).Op
 	must(0, phone.Close())
 	var branches [][]byte
 	for range 5 {
@@ -57,14 +55,15 @@ func TestAReplayTellsOfWritesThatASuspensionCancelled(t *testing.T) {
 		branches = append(branches, file.Bytes())
 		must(0, twin.Close())
 	}
-	seen := must(c.Hub.Status()).Position
+	phone = c.Open(dir, tidewatch.Options{Offline: true})
+	seen := must(phone.Status()).Position
 	for _, file := range branches {
-		must(c.Hub.Import(t.Context(), bytes.NewReader(file), 0, nil))
+		must(phone.Import(t.Context(), bytes.NewReader(file), 0, nil))
 	}
-	if status := must(c.Hub.Op(t.Context(), write)).Status; status != tidewatch.Cancelled {
+	if status := must(phone.StaleOp(t.Context(), write)).Status; status != tidewatch.Cancelled {
 		t.Fatalf("the write is %s", status)
 	}
-	wantReplayed(t, c.Hub, seen, write, tidewatch.Cancelled)
+	wantReplayed(t, phone, seen, write, tidewatch.Cancelled)
 }
 
 // A stricter policy takes effect in a group only when its marks there have come, which is while the app's stream is closed.
