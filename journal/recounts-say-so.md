@@ -25,7 +25,7 @@ The first guess was that forbidding recounts in triggers would be enough. But a 
 So a plain value for a view's reading of a counter pins that counter for the whole statement. SQLite cannot say where a computed column comes from, so one counts as a reading if a trigger uses its old value.
 
 The search then found a trigger that adds `new.n - (SELECT n ...)`. The probe that asks SQLite what an expression reads had stopped at the first missing name.
-Such an amount pins the counter too. A trigger can still work out that difference in one statement and add it in another, if the client inserts into the view or sets a computed column. That is then the schema's own addition.
+Such an amount pins the counter too. A trigger can still work out that difference in one statement and add it in another, if the client inserts into the view or sets a computed column. That is then the schema's own addition, and [an open bug](bugs/trigger-difference-erases-additions.md).
 
 A save of only counters at first made no operation, since it sets nothing. An old program that confirmed a count in that way would then have lost its meaning with only a warning. It now adds 0, so that the `saved_back` conflict is listed.
 

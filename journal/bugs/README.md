@@ -58,3 +58,9 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [root-ahead-says-synced](root-ahead-says-synced.md): a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
 - [rowids-change](rowids-change.md): a crash during a rebuild gives the rows that were inserted meanwhile other local rowids
 - [restored-hub-waits-for-every-phone](restored-hub-waits-for-every-phone.md): a restored hub does not answer until every phone that it has met is back, or its owner gives up the promise
+- [constraint-change-closes-table](constraint-change-closes-table.md): some changes of constraints keep a large table closed while every row is judged again
+- [device-gets-two-identities](device-gets-two-identities.md): granters who are apart, or one request with mixed grants, can give a device two identities
+- [dismissed-count-lands-on-recount](dismissed-count-lands-on-recount.md): a stranded count that one device dismisses and another applies lands on top of a later recount
+- [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
+- [trigger-difference-erases-additions](trigger-difference-erases-additions.md): a view's trigger that works out a difference in one statement, and adds it in another, erases other devices' additions
+- [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high

@@ -8,7 +8,7 @@
 
 **Cause.** Such a table was emptied and filled again, since the rows that read NULL would show other values.
 
-**Fix.** Those rows are all suspects, so they are updated in place, and the table keeps the rest. The table is still judged whole if a `UNIQUE` includes the dropped key, if a `UNIQUE` is added later than its column, or after a restart during the rebuild.
+**Fix.** Those rows are all suspects, so they are updated in place, and the table keeps the rest. The table is still judged whole if a `UNIQUE` includes the dropped key, if a `UNIQUE` is added later than its column, or after a restart during the rebuild. That is [an open bug](../constraint-change-closes-table.md).
 
 **Test.** `TestDroppingAKeyThatSetsNullVisitsOnlyTheRowsThatReadNull`. On real processes a read of the million rows no longer waited.
 
