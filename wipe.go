@@ -14,6 +14,7 @@ import (
 	"tidewatch.example/tidewatch/internal/node"
 	"tidewatch.example/tidewatch/internal/store/crypt"
 	"tidewatch.example/tidewatch/internal/store/disk"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
@@ -39,13 +40,14 @@ func (db *DB) Wipe(ctx context.Context, w Wipe) error {
 // Wiped is closed once [DB.Wipe] has closed the DB.
 func (db *DB) Wiped() <-chan struct{} { return db.wiped }
 
-// wipeMark is the file that says that a folder may be deleted. It has the hash of the file of the key, so that it condemns no other replica.
+// wipeMark is the file that says that a folder may be deleted. It has the hash and the identity of the key's file,
+// so that it condemns no other replica, and no backup of this one.
 const wipeMark = "wiping"
 
-func markOf(folder disk.FS) ([]byte, error) {
+func markOf(dir string, folder disk.FS) ([]byte, error) {
 	key, err := disk.ReadFile(folder, "key")
 	sum := sha256.Sum256(key)
-	return sum[:], err
+	return append(sum[:], local.Identity(filepath.Join(dir, "key"))...), err
 }
 
 // FinishWipe deletes what is left in dir if a [DB.Wipe] was cut off after it had been allowed, and reports whether that was so.
@@ -69,11 +71,18 @@ func FinishWipe(dir string) (wasCut bool, err error) {
 	if err != nil {
 		return false, wrap(lock.Close())
 	}
-	switch present, err := markOf(folder); {
-	case errors.Is(err, fs.ErrNotExist), err == nil && bytes.Equal(mark, present):
-		return true, wrap(deleteFolder(dir, lock))
+	present, err := markOf(dir, folder)
+	isCondemned := bytes.Equal(mark, present)
+	if errors.Is(err, fs.ErrNotExist) { // A wipe deletes the log before the key, so a log without a key has been put here since.
+		var hasLog bool
+		hasLog, err = disk.Exists(folder, "ops.log")
+		isCondemned = !hasLog
+	}
+	switch {
 	case err != nil:
 		return false, wrap(errors.Join(err, lock.Close()))
+	case isCondemned:
+		return true, wrap(deleteFolder(dir, lock))
 	}
 	return false, wrap(errors.Join(folder.Remove(wipeMark), lock.Close()))
 }
@@ -81,7 +90,7 @@ func FinishWipe(dir string) (wasCut bool, err error) {
 // markAndDelete is the end of a wipe. A full disk does not stop it, since the mark serves only a wipe that is cut off.
 func markAndDelete(dir string, lock io.Closer) error {
 	if folder, err := disk.Dir(dir); err == nil {
-		if mark, err := markOf(folder); err == nil {
+		if mark, err := markOf(dir, folder); err == nil {
 			_ = disk.WriteFile(folder, wipeMark, mark)
 		}
 	}

@@ -161,3 +161,12 @@ func rewrite(folder disk.FS, name, contents string) error {
 	}
 	return file.Sync()
 }
+
+// Identity tells a file from any copy of it, even one that has taken its place. It is empty where the system cannot tell.
+func Identity(path string) []byte {
+	facts, ok := factsOf(path)
+	if !ok {
+		return nil
+	}
+	return fmt.Append(nil, facts)
+}

@@ -8,7 +8,7 @@
 
 **Cause.** Nothing recorded that the wipe had been allowed.
 
-**Fix.** The file `wiping` is written first and removed last. `wipe`, and whatever opens the folder, finishes the deletion. The mark has the hash of the key's file, so that it condemns no other replica that is put there later.
+**Fix.** The file `wiping` is written first and removed last. `wipe`, and whatever opens the folder, finishes the deletion. The mark has the hash [and the identity](wipe-mark-deletes-restored-backup.md) of the key's file, so that it condemns no other replica that is put there later.
 
 **Test.** `TestAStartFinishesAWipeThatWasCutOff` in internal/testing/acceptance/values.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/testing/acceptance"
 )
 
@@ -116,13 +117,29 @@ func TestAStartFinishesAWipeThatWasCutOff(t *testing.T) {
 		} else {
 			mark[0]++
 		}
-		must(0, os.WriteFile(filepath.Join(dir, "wiping"), mark[:], 0o600))
+		must(0, os.WriteFile(filepath.Join(dir, "wiping"), append(mark[:], local.Identity(key)...), 0o600))
 		db, err := tidewatch.Open(dir, tidewatch.Options{Offline: true})
 		if err == nil {
 			must(0, db.Close())
 		}
 		if isGone := second(os.Stat(dir)) != nil; isGone != isOfThisKey || isGone != (err != nil) {
 			t.Errorf("with %s, the start gives %v, and the folder is gone: %t", name, err, isGone)
+		}
+	}
+}
+
+func TestTheMarkOfAWipeThatWasCutOffDeletesNoBackup(t *testing.T) {
+	for _, restored := range [][]string{{"key"}, {"ops.log"}, {"key", "ops.log"}} {
+		original, dir := t.TempDir(), t.TempDir()
+		must(tidewatch.Init(original, schema))
+		key := filepath.Join(original, "key")
+		mark := sha256.Sum256(must(os.ReadFile(key)))
+		must(0, os.WriteFile(filepath.Join(dir, "wiping"), append(mark[:], local.Identity(key)...), 0o600))
+		for _, name := range restored {
+			must(0, os.WriteFile(filepath.Join(dir, name), must(os.ReadFile(filepath.Join(original, name))), 0o600))
+		}
+		if must(tidewatch.FinishWipe(dir)) || second(os.Stat(filepath.Join(dir, restored[0]))) != nil {
+			t.Errorf("the restored files %q are deleted", restored)
 		}
 	}
 }
