@@ -238,6 +238,11 @@ func (g *globals) attachWith(ctx context.Context, o tidewatch.Options) (*client.
 	if c.Local == nil && o.Values != (tidewatch.ValueOptions{}) {
 		return nil, errors.Join(errValueFlagsWhileServing, c.Close())
 	}
+	return g.prepared(ctx, c)
+}
+
+// prepared gives a new client the session's file, and passes on the owner's words. It closes the client if that fails.
+func (g *globals) prepared(ctx context.Context, c *client.Client) (_ *client.Client, err error) {
 	if g.sessionFile != "" {
 		if c.Session, err = client.OpenSession(g.sessionFile); err != nil {
 			return nil, errors.Join(err, c.Close())

@@ -219,7 +219,7 @@ func (g *globals) attachListening(ctx context.Context) (*client.Client, error) {
 	}
 	if c, err := client.AwaitServe(ctx, g.dir, min(startingTime, g.wait)); err == nil {
 		c.Patience = g.wait
-		return c, nil
+		return g.prepared(ctx, c)
 	}
 	options := tidewatch.Options{Offline: true, NoDialling: true}
 	listenAsUsual(g.dir, &options)
