@@ -22,7 +22,7 @@ func TestARecutOfOneScopeLeavesTheOtherRevokedWithItsOwnCut(t *testing.T) {
 		must(d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), KeepThrough: []tidewatch.ID{*honest.Op}, CancelUnordered: true}))
 		acceptance.WantRows(t, `[["north" 1] ["south" 2]]`, acceptance.TasksOf(t, d.Hub))
 
-		acceptance.Spread(d.County, must(d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), Scope: "north", KeepAll: true, Move: true})), d.lead)
+		awaitShown(t, d.lead, must(d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: phone.Key(), Scope: "north", KeepAll: true, Move: true})))
 		acceptance.WantRows(t, `[["north" 2] ["south" 2]]`, acceptance.TasksOf(t, d.Hub))
 		d.wantLive(phone.Key(), `[]`)
 	})
@@ -35,7 +35,7 @@ func TestARecutOfOneRoleRevivesNoGrantThatTheThiefGaveItself(t *testing.T) {
 		acceptance.Spread(d.County, must(d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief, KeepNone: true})), d.lead)
 		_, err := d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief, Role: "coordinator", KeepAll: true, Move: true})
 		acceptance.WantCode(t, tidewatch.ErrConstraint, err)
-		acceptance.Spread(d.County, must(d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief, KeepAll: true, Move: true})), d.lead)
+		awaitShown(t, d.lead, must(d.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: thief, KeepAll: true, Move: true})))
 		d.wantLive(thief, `[]`)
 	})
 }

@@ -34,6 +34,15 @@ func (d district) grant(by *tidewatch.DB, g tidewatch.Grant) tidewatch.Key {
 	return g.Key
 }
 
+// awaitShown waits until a replica's tables show all of an act. Spread waits only until the replica holds one operation.
+func awaitShown(t *testing.T, db *tidewatch.DB, r tidewatch.Result) {
+	t.Helper()
+	acceptance.Eventually(t, "the tables show the act", func() bool {
+		_, err := db.Read(t.Context(), tidewatch.Query{SQL: `SELECT 1`, After: append([]tidewatch.ID{*r.Op}, r.Ops...)})
+		return err == nil
+	})
+}
+
 func (d district) wantLive(key tidewatch.Key, want string) {
 	d.T.Helper()
 	const sql = `SELECT DISTINCT role, scope, acts_as <> key FROM tidewatch_grants WHERE key = ? AND status = 'live' ORDER BY 1, 2`
@@ -114,6 +123,7 @@ func TestAPersonCanBeMovedBackAndForth(t *testing.T) {
 				t.Errorf("a retry gives %v, after %v", again.Ops, moved.Ops)
 			}
 			acceptance.Spread(d.County, moved, d.Hub, d.lead, other, phone)
+			awaitShown(t, d.lead, moved)
 			d.wantLive(laptop, `[["volunteer" "`+to+`" 1]]`)
 			must(0, phone.Accept(t.Context(), grantOpOf(t, phone, vera, to)))
 			from, to = to, from

@@ -79,8 +79,7 @@ func (c *career) spread(r tidewatch.Result, err error) tidewatch.Result {
 	}
 	everyone := slices.AppendSeq(append([]*tidewatch.DB{c.Hub}, c.leads...), maps.Values(c.coordinators))
 	acceptance.Spread(c.County, r, everyone...)
-	// A replica holds an operation before its tables show it, and check reads the hub's tables.
-	must(c.Hub.Read(c.T.Context(), tidewatch.Query{SQL: `SELECT 1`, After: append([]tidewatch.ID{*r.Op}, r.Ops...)}))
+	awaitShown(c.T, c.Hub, r)
 	return r
 }
 
