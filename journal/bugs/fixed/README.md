@@ -1351,3 +1351,4 @@ A † marks a fix that has had no independent check yet.
 - [puppets-links-exhaust-hubs-memory](puppets-links-exhaust-hubs-memory.md): each of a thief's links held 6 MB of a hub's memory that no bound counted
 - [wipe-mark-deletes-restored-backup](wipe-mark-deletes-restored-backup.md): the mark of a wipe that was cut off deleted a backup that was restored into its folder
 - [replace-skips-session](replace-skips-session.md): `replace` and `invite` ignored `--session` while `serve` ran
+- [starved-hub-chokes-on-its-phones](starved-hub-chokes-on-its-phones.md): a starved hub fetched from its phones, seven times slower than after a crash

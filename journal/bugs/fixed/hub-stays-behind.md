@@ -11,7 +11,7 @@ It counted one missing operation once for each link that listed the operation, a
 **Fix.** A hub defers its phones whenever it trails most hubs and has no time to spare. A deferred phone owes only its latest name. A missing operation counts once. A hub's backlog has a window of its own.
 
 **Tests.** In internal/sync/engine/deferral_test.go: `TestAHubThatFallsBehindCatchesUpFromAHubAndThenServesItsPhones`, `TestAHubThatFallsBehindClosesNoHonestLink`, `TestAHubThatIsBehindWaitsInLineWithNoPhone`, and for liars `TestAClaimOfABacklogDefersNoPhoneOnceTheHubHasTime`.
-The first replaces the test that was expected to fail. That test had a backlog of 3,072 and a hub with time to spare, which the rule does not defer for, and it allowed a phone fewer entries than the credit that the phone already has.
+The first was meant to replace the test that was expected to fail, but an independent check found it less strict. So that test stays, as [hub-trades-short-backlog](../hub-trades-short-backlog.md).
 
 **Cost.** A deferred phone is told of nothing until its hub has caught up. Hubs that lie can keep it so for as long as they are most of the hub's fellows, and keep the hub's processor full.
 
