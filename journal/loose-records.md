@@ -23,3 +23,4 @@ counted from the end, which is right for all that was saved since the last cut.
 
 **What is left.** The file is kept, and cannot be used, if both copies of `journal.times` are lost too. A peer cannot be asked for a prefix, so a lost parent that
 is cancelled, and that no peer's live work needs, comes back only by an import.
+After an earlier cut, the count from the end can [misname older records](bugs/second-cut-misnames-loose-records.md).

@@ -65,3 +65,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [trigger-difference-erases-additions](trigger-difference-erases-additions.md): a view's trigger that works out a difference in one statement, and adds it in another, erases other devices' additions
 - [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone
+- [second-cut-misnames-loose-records](second-cut-misnames-loose-records.md): after a second cut of the log, others' sound writes may never come back

@@ -91,6 +91,16 @@ func (c *cache) evict(slot uint32) {
 	}
 }
 
+// evictAll forgets every page.
+func (c *cache) evictAll() {
+	for i := range c.sets {
+		set := &c.sets[i]
+		set.Lock()
+		clear(set.places[:])
+		set.Unlock()
+	}
+}
+
 // A caching says which of the pages that a reader takes from the file are cached.
 type caching uint8
 

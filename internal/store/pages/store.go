@@ -135,8 +135,12 @@ func (s *Store) Close() error {
 // SQLite reports only an I/O error, so ask after any failure of the writer.
 func (s *Store) Err() error { return s.slots.err() }
 
-// Uncache has the next reads of the file show what the disk has, and not the system's copy. A system that cannot do that goes by its copy.
-func (s *Store) Uncache() { _ = s.slots.file.Uncache() }
+// Uncache has the next reads of the file show what the disk has, and not the store's copy or the system's.
+// A system that cannot forget its copy goes by that.
+func (s *Store) Uncache() {
+	_ = s.slots.file.Uncache()
+	s.slots.cache.evictAll()
+}
 
 // Writer is the one connection whose commits can be published. Like every Conn
 // it has no journal.

@@ -1352,3 +1352,4 @@ A † marks a fix that has had no independent check yet.
 - [wipe-mark-deletes-restored-backup](wipe-mark-deletes-restored-backup.md): the mark of a wipe that was cut off deleted a backup that was restored into its folder
 - [replace-skips-session](replace-skips-session.md): `replace` and `invite` ignored `--session` while `serve` ran
 - [starved-hub-chokes-on-its-phones](starved-hub-chokes-on-its-phones.md): a starved hub fetched from its phones, seven times slower than after a crash
+- [verify-reads-tables-own-cache](verify-reads-tables-own-cache.md): `verify` passed a damaged page of the tables that the process had cached
