@@ -62,6 +62,7 @@ func TestAFolderWithProceduresOpensWholeAndSaysWhatToMend(t *testing.T) {
 		if remedy.advice == "" { // The founder's own file still migrates, and leaves the triggers that stop a device on the release.
 			own := strings.Replace(released.BedsSchema, "(id TEXT PRIMARY KEY)", "(id TEXT PRIMARY KEY, body TEXT)", 1) + released.BookingSchema
 			acceptance.Await(t, vera.DB, must(hub.Do(t.Context(), tidewatch.Action{Schema: own})))
+			acceptance.WantCode(t, tidewatch.ErrConstraint, func() error { _, err := hub.Exec(t.Context(), `UPDATE beds SET guest = NULL`); return err }())
 			acceptance.WantRows(t, "[[7]]", must(vera.Query(t.Context(), `SELECT count(*) FROM sqlite_master WHERE name GLOB 'guard_*' OR name GLOB 'keep_*' OR name GLOB 'freeze_*'`)))
 		}
 	})
