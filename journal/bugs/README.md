@@ -66,3 +66,4 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone
 - [second-cut-misnames-loose-records](second-cut-misnames-loose-records.md): after a second cut of the log, others' sound writes may never come back
+- [second-large-revocation-stalls](second-large-revocation-stalls.md): revoking, withdrawing and revoking again stops all writes for minutes
