@@ -10,7 +10,7 @@
 | values | every copy that has been whole, but for a cache's | `--abandon-values` |
 | the key | the founders after a probe of the peers; or an empty log with a used key | `--abandon-key` |
 
-The last check, the farewell to the peers and the stop all happen under the save lock. So nothing is saved or acknowledged after the check, and a wipe that is refused has taken nothing back.
+The last check, the confirmation of what came during the wipe, the farewell to the peers and the stop all happen under the save lock. So nothing is saved or acknowledged after the check, and a wipe that is refused has taken nothing back.
 
 | option | why not |
 | --- | --- |

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tidewatch.example/tidewatch/apitype"
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/history"
@@ -133,8 +134,8 @@ func (v *valueHost) refuseUnopened(terms values.Terms) error {
 }
 
 // stopOnceConfirmed has some keepers confirm the operations that the log has now, and asks the peers what has become of the key and of those keepers.
-// It stops the node unless that, or a write of the device's, has changed the answer. Others' later operations are not waited for, since a busy
-// network would never let the device go. The farewell takes back the device's acknowledgements of those.
+// It stops the node unless that, or a write of the device's, has changed the answer. Others' later operations are confirmed last, while
+// nothing more is saved, since a busy network would otherwise never let the device go.
 func stopOnceConfirmed(ctx context.Context, n *Node, w apitype.Wipe, keepers []op.Key) error {
 	ownTips := func() []op.ID { return n.history.AppendIDs(nil, slices.Collect(n.peers.acks.ownTips)) }
 	isTrusted := func(key op.Key) bool { return slices.Contains(keepers, key) }
@@ -167,6 +168,11 @@ func stopOnceConfirmed(ctx context.Context, n *Node, w apitype.Wipe, keepers []o
 		case !w.AbandonWrites && !slices.Equal(written, ownTips()):
 			return nil, cmp.Or(n.history.Err(), refuseWipe("this device has written meanwhile; stop its apps, and try again"))
 		}
+		if !w.AbandonWrites {
+			if err := confirmLaterEnds(ctx, n, ends, isTrusted); err != nil {
+				return nil, err
+			}
+		}
 		tellAll(ctx, n, engine.Farewell()) // Nothing is saved meanwhile, since the save lock stays held.
 		n.stop(ErrStopped)
 		return nil, nil
@@ -198,14 +204,46 @@ func confirmEnds(ctx context.Context, n *Node, ends map[string][]op.ID, isTruste
 				return slices.DeleteFunc(slices.Clone(some), func(id op.ID) bool { return drop.confirmed[id] }), nil
 			}
 			if err := drop.awaitConfirmations(ctx, n, list, nil); errors.Is(err, schema.ErrConstraint) {
-				return fmt.Errorf("%w. Nothing was wiped. Link this device to a member that you trust, and name that member with to (--to KEY) unless it is a founder "+
-					"who can act alone. Cancelled work reaches it only in an export. To give the writes up, add abandon_writes (--abandon-writes)", err)
+				return adviseOnWrites(err)
 			} else if err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// confirmLaterEnds is confirmEnds for the ends that the log has gained since some were confirmed. The device may have acknowledged those
+// to a peer that has left, and so hears no farewell. The caller holds both locks. The save lock stays held, so the log grows no further.
+func confirmLaterEnds(ctx context.Context, n *Node, confirmed map[string][]op.ID, isTrusted func(op.Key) bool) error {
+	for partition, ends := range listEnds(n.history) {
+		later := slices.DeleteFunc(ends, func(id op.ID) bool { return slices.Contains(confirmed[partition], id) })
+		for some := range slices.Chunk(later, wire.MaxWanted) {
+			headers, err := signedHeaders(n.history, some)
+			if err != nil {
+				return err
+			}
+			q, drop := engine.Confirmation(partition, headers), newGroupDrop(n, partition)
+			q.IsTrusted, drop.isTrusted = isTrusted, isTrusted
+			n.aside(func() {
+				patience, cancel := context.WithTimeout(ctx, limit.CatchUpPatience)
+				defer cancel()
+				if !n.confirm(patience, q) {
+					err = cmp.Or(ctx.Err(), adviseOnWrites(drop.refusal(n)))
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return n.history.Err()
+}
+
+// adviseOnWrites adds the ways forward to a refusal for operations that no keeper has confirmed.
+func adviseOnWrites(err error) error {
+	return fmt.Errorf("%w. Nothing was wiped. Link this device to a member that you trust, and name that member with to (--to KEY) unless it is a founder "+
+		"who can act alone. Cancelled work reaches it only in an export. To give the writes up, add abandon_writes (--abandon-writes)", err)
 }
 
 // hearFarewell forgets what a peer that is being wiped has said that it keeps. The caller holds the step's lock, and is counted in Node.busy.

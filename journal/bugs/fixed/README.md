@@ -1353,3 +1353,4 @@ A † marks a fix that has had no independent check yet.
 - [replace-skips-session](replace-skips-session.md): `replace` and `invite` ignored `--session` while `serve` ran
 - [starved-hub-chokes-on-its-phones](starved-hub-chokes-on-its-phones.md): a starved hub fetched from its phones, seven times slower than after a crash
 - [verify-reads-tables-own-cache](verify-reads-tables-own-cache.md): `verify` passed a damaged page of the tables that the process had cached
+- [leaving-hub-acknowledges-and-deletes](leaving-hub-acknowledges-and-deletes.md): a hub acknowledged a write during its wipe, and deleted that write
