@@ -58,18 +58,23 @@ type switchboard struct {
 	err   error
 	// stolen has the devices whose calls a revocation has cancelled, and whether that revocation still stands.
 	stolen map[string]bool
+	// reinstated has those of them whose revocation has ever been withdrawn.
+	reinstated map[string]bool
 	// An answer that was asked for before trustedFrom is not recorded, since a stolen decider may have given it.
 	trustedFrom time.Time
 }
 
 func newSwitchboard(s *stage) *switchboard {
-	return &switchboard{stage: s, began: time.Now(), calls: map[string]*call{}, apis: map[string]*replica.API{}, stolen: map[string]bool{}}
+	return &switchboard{stage: s, began: time.Now(), calls: map[string]*call{}, apis: map[string]*replica.API{}, stolen: map[string]bool{}, reinstated: map[string]bool{}}
 }
 
 func (b *switchboard) setStolen(d *device, isRevoked bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.stolen[d.name] = isRevoked
+	if !isRevoked {
+		b.reinstated[d.name] = true
+	}
 }
 
 func (b *switchboard) trustFrom(t time.Time) {
@@ -134,8 +139,12 @@ func (b *switchboard) note(id, state, toldBy string, asked time.Time) {
 	}
 	c := b.calls[id]
 	require(c != nil, "%s has an answer to %q, which nobody made", toldBy, id)
-	// A call that has been undone is decided again once it is live again. The judge checks that second answer against the turns.
-	if _, wasStolen := b.stolen[c.Device]; wasStolen && (state == "undone" || c.State != "refused" && state == "refused") {
+	if _, wasStolen := b.stolen[c.Device]; wasStolen && state == "undone" {
+		state = "confirmed" // Only a confirmed call is undone.
+	}
+	// An undone call is decided again once its revocation is withdrawn, so only then can a refusal be a second answer.
+	// The judge checks that answer against the turns.
+	if b.reinstated[c.Device] && state == "refused" {
 		return
 	}
 	if c.State == "" {
