@@ -44,3 +44,20 @@ That has 1,000 replicas and 111 liars, with kills, and a cut that lasts until th
 | 1 | 1,912 | 0 | 4.02 |
 | 2 | 1,954 | 0 | 3.85 |
 | 3 | 1,943 | 0 | 4.23 |
+
+## The fixes since b0b9117f
+
+These cover all the changes up to 3d2e3fb5 together, among them the lease of `synced`, the check of tokens, the earlier feeder and the save lock's becoming a channel. None was timed by itself here.
+On 32 cores of a busy host, three runs each, in turn, with random seeds, all `ok`.
+
+| run | | b0b9117f | 3d2e3fb5 |
+| --- | --- | --- | --- |
+| `field --nodes 100 --seconds 20` | median, ms | 780; 326; 274 | 541; 434; 233 |
+| | p99, ms | 3,568; 716; 598 | 1,502; 972; 484 |
+| | µs an operation | 128; 118; 118 | 117; 121; 115 |
+| | memory, MB | 185; 163; 156 | 173; 159; 143 |
+| `field --nodes 10 --rate 200 --link none --seconds 8` | median, ms | 7.0; 7.0; 6.3 | 6.8; 6.8; 7.0 |
+| | a commit's p99, ms | 4.7; 4.8; 4.3 | 4.6; 5.0; 4.8 |
+| | µs an operation | 854; 883; 805 | 862; 869; 866 |
+
+No cost shows. But the delays among 100 replicas follow the host more than the build, so those runs could not show a cost of 30 ms.
