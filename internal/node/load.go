@@ -18,6 +18,7 @@ const (
 // The step's lock guards it.
 type loadMeter struct {
 	steps uint64
+	times stepTimes
 	// overran is when a step last ended with operations that were ready to be verified, or steps were starved.
 	overran time.Time
 }

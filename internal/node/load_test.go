@@ -24,3 +24,16 @@ func TestTheStatusAnswersWhileTheTablesAreBehind(t *testing.T) {
 		t.Errorf("the snapshot is at %d, want %d", snapshot.Position(), shown)
 	}
 }
+
+func TestTheMetricsTellHowLongEachPartOfTheStepsTook(t *testing.T) {
+	_, middle, _ := line(t)
+	seconds := map[string]float64{}
+	for _, m := range middle.Metrics() {
+		seconds[m.Name] = m.Value
+	}
+	for _, part := range []string{"step", "step_receive", "step_admit", "step_send"} {
+		if seconds[part+"_seconds_total"] <= 0 {
+			t.Errorf("a replica that has relayed has no time under %s", part)
+		}
+	}
+}

@@ -176,6 +176,7 @@ func (n *Node) Metrics() []apitype.Metric {
 	gauge("queued_writes", n.saver.Queue.Len(), "Local writes that are waiting for their turn.")
 	gauge("streams", int(n.shown.streams.Load()), "Live queries and change streams that are open.")
 	count("steps", float64(n.load.steps), "Steps taken.")
+	metrics = append(metrics, n.load.times.metrics()...)
 	count("commits", float64(n.saves.Commits), "Saves of operations.")
 	count("commit_failures", float64(n.saves.Failures), "Saves that failed.")
 	count("commit_seconds", n.saves.Time.Seconds(), "Time spent saving operations.")

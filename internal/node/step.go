@@ -36,27 +36,33 @@ func (n *Node) step() *transport.Mesh {
 	start := time.Now()
 	wasDue := earlier(start, n.inbox.dueAt())
 	n.history.NoteRunning(start)
+	times := &n.load.times
+	times.late += start.Sub(wasDue)
+	defer lap(&times.whole, start)
 	heard := n.receive(start)
+	received := lap(&times.receiving, start)
 	n.giveWay()
 	admitting := start
 	if n.pacer.IsSlow() && n.engine.HasUnsentWrite() { // The whole network waits for the write, and only this replica for the rest.
 		n.send(time.Now())
-		admitting = time.Now()
+		admitting = lap(&times.sending, received)
+		received = admitting
 	}
 	more := n.admit(admitting, admitting.Add(n.pacer.AdmitTime(len(n.links))))
 	n.giveWay()
 	n.speculator.reviewCostly()
-	now := time.Now()
+	now := lap(&times.admitting, received)
 	n.send(now)
+	sent := lap(&times.sending, now)
 	if err := n.history.Err(); err != nil {
 		n.fail(err)
 		return nil
 	}
-	n.pacer.NoteLoad(wasDue, time.Now())
+	n.pacer.NoteLoad(wasDue, sent)
 	if more {
 		n.pacer.Skip(start, now)
 	} else {
-		n.pacer.NoteStep(wasDue, time.Now())
+		n.pacer.NoteStep(wasDue, sent)
 	}
 	gaps := n.pacer.Gaps(n.attention.apply(pace.Conditions{Cadence: n.engine.Cadence(), MachineLoad: tuning.MachineLoad(), DiskTakes: n.saves.DiskTook}, len(n.links)))
 	n.history.ShowEvery = gaps.Save

@@ -127,7 +127,7 @@ func (s *Summary) reportHubs(r *Result) {
 	if s.HubPlan == (HubPlan{}) {
 		return
 	}
-	hubs, mostLinks, leaves, leafLinks, unlinked := s.LyingHubs, 0, 0, 0, 0
+	hubs, mostLinks, leaves, leafLinks, unlinked, silent := s.LyingHubs, 0, 0, 0, 0, 0
 	admitted, duplicates, fewestLinks := 0, 0, math.MaxInt
 	var moved, days float64
 	for _, replica := range s.replicas {
@@ -138,9 +138,11 @@ func (s *Summary) reportHubs(r *Result) {
 		switch {
 		case replica.State.Follows == flood.AllGroups:
 			hubs, mostLinks = hubs+1, max(mostLinks, replica.Links)
-			if steady(replica) {
+			if steady(replica) && !replica.Silent {
 				fewestLinks = min(fewestLinks, replica.Links)
 			}
+		case replica.Unreachable && replica.Silent:
+			leaves, silent = leaves+1, silent+1
 		case replica.Unreachable && replica.Links == 0:
 			leaves, unlinked = leaves+1, unlinked+1
 		case replica.Unreachable:
@@ -154,11 +156,12 @@ func (s *Summary) reportHubs(r *Result) {
 	r.Set("most_peers_of_a_hub", mostLinks)
 	r.Set("fewest_peers_of_a_hub", min(fewestLinks, mostLinks))
 	r.Set("unreachable", leaves)
-	r.Set("unreachable_mean_peers", figure(float64(leafLinks)/float64(max(leaves, 1))))
+	r.Set("unreachable_mean_peers", figure(float64(leafLinks)/float64(max(leaves-silent, 1))))
 	if s.Rate == 0 {
 		r.Set("unreachable_mb_per_day", moved/1e6/days)
 	} else {
 		r.Set("unreachable_copies", float64(admitted+duplicates)/float64(admitted))
 	}
 	r.Set("unreachable_without_peers", unlinked)
+	r.Set("unreachable_silent", silent)
 }
