@@ -29,6 +29,9 @@ type Conn struct {
 	vfs    string
 	total  *total.Functions
 	schema uint64 // the one that SQLite has parsed; 0 if unknown
+
+	panicked any          // see Guard
+	abandon  func() error // closes SQLite's files and frees its memory, without running any of its code
 }
 
 type tuning struct {
@@ -62,7 +65,7 @@ func (s *Store) connect(t tuning) (*Conn, error) {
 			PRAGMA cache_size=%d`, Size, t.cacheBytes/Size))
 	}
 	if err == nil {
-		err = errors.Join(c.Enforce(false), c.file.halter.findMemory(c.Conn), fts5.Register(c.Conn), portable.Register(c.Conn), wordroom.Register(c.Conn))
+		err = errors.Join(c.Enforce(false), c.findMemory(), fts5.Register(c.Conn), portable.Register(c.Conn), wordroom.Register(c.Conn))
 	}
 	if err == nil {
 		c.total, err = total.Register(c.Conn)
@@ -165,9 +168,11 @@ func (c *Conn) ReadSet() ReadSet {
 
 // Close closes the connection and its statements. It may be called after a
 // call into SQLite has panicked, as one does that runs out of memory.
-func (c *Conn) Close() error {
-	err := c.Conn.Close()
-	if errors.Is(err, sqlite3.BUSY) {
+func (c *Conn) Close() (err error) {
+	if c.panicked != nil {
+		// The driver skips SQLite only if a panic has left the stack pointer astray, and many of SQLite's functions never move that.
+		err = c.abandon()
+	} else if err = c.Conn.Close(); errors.Is(err, sqlite3.BUSY) {
 		for _, stmt := range slices.Collect(c.Stmts()) {
 			finalize(stmt)
 		}

@@ -371,3 +371,23 @@ func TestSplitAndIsWrite(t *testing.T) {
 		t.Error("a query counts as a write")
 	}
 }
+
+func TestAPanicWhileDescribingAbortsTheTransaction(t *testing.T) {
+	f := newFixture(t)
+	s, err := f.Scratch(f.version())
+	must(t, err)
+	defer s.Close()
+	must(t, s.Begin())
+	s.conn.onRead = func(string, string) { panic("SQLite is unwound in the middle of compiling") }
+	if _, err := s.Describe(t.Context(), `SELECT body FROM notes`); err == nil {
+		t.Fatal("the statement was described")
+	}
+	s.conn.onRead = nil
+	insert := Statement{SQL: `INSERT INTO notes VALUES (2, 'two')`}
+	if _, err := s.Run(t.Context(), insert); !errors.Is(err, ErrAborted) {
+		t.Errorf("the next statement: %v", err)
+	}
+	must(t, s.Begin())
+	_, err = s.Run(t.Context(), insert)
+	must(t, err)
+}

@@ -109,25 +109,22 @@ func dial(store *pages.Store, writes bool, moreHeap int64) (*conn, error) {
 	return c, nil
 }
 
-// guarded runs work, which may run a client's SQL, and explains its error. The
-// driver panics when SQLite runs out of heap or of stack, or is halted.
+// guarded runs work, which may run a client's SQL, and explains its error.
 func (c *conn) guarded(ctx context.Context, work func() error) (err error) {
 	start := time.Now()
 	c.trusted, c.stop, c.raised = false, stopper{Context: ctx}, nil
 	defer func() {
-		if r := recover(); r != nil {
-			c.broken = true
-			err = fmt.Errorf("%w: the statement needs more memory than it may have, so simplify it (%v)", op.ErrTooLarge, r)
-			if ctx.Err() != nil {
-				err = interrupted(ctx)
-			}
-		}
 		c.closeCursors()
 		c.trusted, c.stop = true, stopper{Context: context.Background()}
 		c.swollen = c.swollen || time.Since(start) > swellTime
 	}()
-	defer c.db.Watch(ctx)()
-	err = work()
+	if panicked := c.db.Guard(ctx, func() { err = work() }); panicked != nil {
+		c.broken = true
+		if ctx.Err() != nil {
+			return interrupted(ctx)
+		}
+		return fmt.Errorf("%w: the statement needs more memory than it may have, so simplify it (%v)", op.ErrTooLarge, panicked)
+	}
 	if c.stop.reason != nil {
 		return c.stop.reason
 	}
