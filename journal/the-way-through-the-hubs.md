@@ -1,0 +1,6 @@
+# The way through the hubs
+
+## The first question
+
+The median of 40,000 phones was 507 ms, and that of a tenth of them 339. How full are the steps of a hub that has as many links as in the whole network, and at which stage does a write wait?
+One machine has no tunnels, and cannot hold 2,500 real phones for each hub. This takes 7 hubs and 4,700 phones, on 34 machines.
