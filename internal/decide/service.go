@@ -319,7 +319,8 @@ func (s *Service) findUnseated(ctx context.Context, latest *replica.Snapshot) er
 			if err != nil {
 				return err
 			}
-			if !held.isEnough() {
+			// A device that has been revoked may no longer see the other's grant, so its own loss comes first.
+			if !held.isEnough() && (seat.key == s.key || s.unseated[g.name] == "") {
 				s.unseated[g.name] = fmt.Sprintf("its %s, key %s, has been revoked", seat.title, seat.key.Short())
 			}
 		}
