@@ -94,7 +94,7 @@ func (g *globals) printStatus(s tidewatch.Status, names roster, served bool) {
 	}
 	g.printPartitions(s.Partitions)
 	if len(s.Writers) > 0 {
-		g.printf("writing most\n")
+		g.printf("writing most, with the allowances that each has handed on\n")
 		writers := terminal.NewTable("key", "in the last minutes", "in all")
 		for _, w := range s.Writers {
 			writers.Add(who(w.Key, w.Name), terminal.Bytes(w.Recent), terminal.Bytes(w.Spent))
