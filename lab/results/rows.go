@@ -55,17 +55,17 @@ var (
 // Rows are the table's, in order.
 var Rows = []Row{
 	{Name: "field-1000", Title: "1,000 replicas on 80 machines, at peak", Bars: []Bar{
-		report("p50_ms"), most("p99_ms", 1000), report("commit_p99_ms"), report("cpu_us_per_op"), most("net_bytes_per_op", 1000)}},
+		report("p50_ms"), most("p99_ms", 1000), most("worst_minute_p99_ms", 600), report("commit_p99_ms"), report("cpu_us_per_op"), most("net_bytes_per_op", 1000)}},
 	{Name: "field-1000-limited", Title: "The same, where each replica on a tenth of the machines has 0.16 cores", Bars: []Bar{
 		report("p50_ms"), most("p99_ms", 1000), report("unlimited_p99_ms"), report("cpu_us_per_op")}},
-	{Name: "field-1000-faults", Title: "The same, with a partition of 30 s", Bars: []Bar{most("partition_recover_s", 30), most("converge_s", 30)}},
+	{Name: "field-1000-faults", Title: "The same, with a partition of 30 s", Bars: []Bar{most("partition_recover_s", 30), most("converge_s", 10)}},
 	{Name: "hubs-2000", Title: "2,000 phones behind NAT on 3 hubs of 2 cores, at peak, on several machines", Bars: []Bar{
 		report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
 	{Name: "groups-largest", Title: "The whole network behind NAT, with hubs that lie and lose power, for two minutes", Bars: []Bar{
 		{Field: "nodes", Limit: 40_000, AtLeast: true}, {Field: "rate", Limit: 2000, AtLeast: true},
 		report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
 	{Name: "groups-rehearsal", Title: "A tenth of it, at the same rate, on 7 hubs", Bars: []Bar{
-		report("nodes"), report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
+		report("nodes"), most("p50_ms", 300), most("p99_ms", 700), most("converge_s", 30)}},
 
 	{Name: "field", Title: "100 replicas on one machine, at peak", Args: "field --seconds 30", Bars: []Bar{
 		report("p50_ms"), most("p99_ms", 550), most("commit_p99_ms", 50), report("cpu_us_per_op"), most("net_bytes_per_op", 1000)}},

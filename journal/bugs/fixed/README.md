@@ -1355,3 +1355,4 @@ A † marks a fix that has had no independent check yet.
 - [verify-reads-tables-own-cache](verify-reads-tables-own-cache.md): `verify` passed a damaged page of the tables that the process had cached
 - [leaving-hub-acknowledges-and-deletes](leaving-hub-acknowledges-and-deletes.md): a hub acknowledged a write during its wipe, and deleted that write
 - [close-after-halt](close-after-halt.md): closing a halted connection ran SQLite on a half-changed heap
+- [revoked-decider-blames-witness](revoked-decider-blames-witness.md): a revoked decider's alert said that its witness had been revoked
