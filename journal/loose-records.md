@@ -17,10 +17,9 @@ The other options were reasoned about, and not built.
 | Try each operation that comes back as the lost parent, and let the signature decide | One frame can hold ten concurrent operations that the next record all names, so the search is over subsets |
 | Keep the cut tail by renaming the file | The good beginning must then be copied, and the positions still need their stamps |
 
-**Matching stamps to positions.** `journal.times` has no positions, and an earlier cut leaves stamps in it twice. The list therefore begins after the last stamp of
-the last operation that is kept, and has only the last arrival of each. If that gives as many as were cut, it is exact. Otherwise it is
-counted from the end, which is right for all that was saved since the last cut.
+**Matching stamps to positions.** The list begins after the last stamp of the last operation that is kept. At first `journal.times` had no positions, so a list that an earlier cut had made too long
+was counted from the end, which [misnamed older records](bugs/fixed/second-cut-misnames-loose-records.md). Each cut now records its lengths there. The entry takes effect only with the next stamp, since a crash
+can have the same cut made again. A position in every entry would do as well, but would cost each save, and need a new version of the log. The count from the end remains for cuts by earlier builds.
 
 **What is left.** The file is kept, and cannot be used, if both copies of `journal.times` are lost too. A peer cannot be asked for a prefix, so a lost parent that
 is cancelled, and that no peer's live work needs, comes back only by an import.
-After an earlier cut, the count from the end can [misname older records](bugs/second-cut-misnames-loose-records.md).

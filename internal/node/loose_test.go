@@ -9,7 +9,6 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/disk"
 	"tidewatch.example/tidewatch/internal/store/replica"
-	"tidewatch.example/tidewatch/internal/testing/knownbug"
 )
 
 // The hub has the only copy of a phone's writes, and is killed before any index names the older operation that then decays.
@@ -42,8 +41,7 @@ func TestOthersWritesOutlastDamageToAParentThatNoIndexNames(t *testing.T) {
 }
 
 // The first cut takes the phone's last write for good, and its stamp stays in the journal. The second cut is at an older operation.
-func TestBugOthersWritesOutlastASecondCut(t *testing.T) {
-	knownbug.Expect(t, "second-cut-misnames-loose-records")
+func TestOthersWritesOutlastASecondCut(t *testing.T) {
 	founder := foundHost(t)
 	hub, phone := founder.enrol(), founder.enrol()
 	older := founder.note("decays")

@@ -291,6 +291,7 @@ type Rewind struct {
 func (j *Journal) Rewind(r Rewind) error {
 	payload := Extent{Length: min(r.Length, j.Extent().Length)}.appendEntry(j.appendMissing(nil, r.Missing))
 	payload = j.appendRenumbered(payload, r.Length, j.Extent().Length)
+	payload = appendCut(payload, j.Extent().Length, r.Length)
 	if r.LostTimes != nil {
 		payload = r.LostTimes.appendEntry(payload)
 	}

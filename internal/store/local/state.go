@@ -20,7 +20,7 @@ const (
 	framesEntry              // an offset in the log, and the bytes that belong there
 	syncedEntry              // the log needs none of the earlier framesEntry
 	rewoundEntry             // the log may lack operations whose times came before
-	timesEntry               // an Arrivals
+	timesEntry               // an Arrivals, or a cut of the log (appendCut)
 	gapEntry                 // an interval in which operations were received, whose own times are lost
 	timesEndEntry            // a timesExtent
 	hadEntry                 // a Had

@@ -108,7 +108,7 @@ func (s *salvager) beginLoose() (err error) {
 	w := &looseWriter{contents: sha256.New()}
 	if s.from == 0 { // The journal no longer knows the positions in a part that was set aside.
 		last := s.Entry(s.saved)
-		w.stamps, w.isExact, err = s.journal.StampsAfter(local.StampOf(s.KeyOf(last.Author), last.ID), int(s.had-s.saved))
+		w.stamps, w.isExact, err = s.journal.StampsAfter(uint64(s.saved), local.StampOf(s.KeyOf(last.Author), last.ID), int(s.had-s.saved))
 	}
 	if err == nil {
 		w.file, err = s.fs.Open(looseTemp)
