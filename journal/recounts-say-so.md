@@ -25,7 +25,16 @@ The first guess was that forbidding recounts in triggers would be enough. But a 
 So a plain value for a view's reading of a counter pins that counter for the whole statement. SQLite cannot say where a computed column comes from, so one counts as a reading if a trigger uses its old value.
 
 The search then found a trigger that adds `new.n - (SELECT n ...)`. The probe that asks SQLite what an expression reads had stopped at the first missing name.
-Such an amount pins the counter too. A trigger can still work out that difference in one statement and add it in another, if the client inserts into the view or sets a computed column. That is then the schema's own addition, and [an open bug](bugs/trigger-difference-erases-additions.md).
+Such an amount pins the counter too. A trigger could still [work out that difference in one statement and add it in another](bugs/fixed/trigger-difference-erases-additions.md), if the client inserted into the view or set a computed column.
+So the plan now follows values from column to column, and pins a counter if both its count and a plain value of the client's can reach an amount. Three simpler rules were reasoned about, and lost:
+
+| option | why it lost |
+| --- | --- |
+| Pin a counter that any of the triggers reads | It refuses a trigger that logs the count beside an amount, and any audit of the table |
+| Pin it if the count alone reaches an amount | It refuses `n = n - old.n` in a delete, where the client gives no total |
+| Apply the rule to tables' triggers too | It refuses a trigger that moves one row's count to another. And nobody reads a count from such a table, to save it back |
+
+The first version missed the tables in an update's `FROM`, which the search found on 2 of its 60 seeds.
 
 A save of only counters at first made no operation, since it sets nothing. An old program that confirmed a count in that way would then have lost its meaning with only a warning. It now adds 0, so that the `saved_back` conflict is listed.
 

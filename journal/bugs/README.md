@@ -62,8 +62,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [device-gets-two-identities](device-gets-two-identities.md): granters who are apart, or one request with mixed grants, can give a device two identities
 - [dismissed-count-lands-on-recount](dismissed-count-lands-on-recount.md): a stranded count that one device dismisses and another applies lands on top of a later recount
 - [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
-- [trigger-difference-erases-additions](trigger-difference-erases-additions.md): a view's trigger that works out a difference in one statement, and adds it in another, erases other devices' additions
 - [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone
-- [second-cut-misnames-loose-records](second-cut-misnames-loose-records.md): after a second cut of the log, others' sound writes may never come back
 - [second-large-revocation-stalls](second-large-revocation-stalls.md): revoking, withdrawing and revoking again stops all writes for minutes

@@ -10,14 +10,15 @@ import (
 
 // A trigger cannot recount, but it can add the difference between a count that a client saves and the present count.
 // That would erase additions just as well. So an update that gives a plain value to a view's reading of a
-// counter may not change that counter at all, whatever the triggers do.
+// counter may not change that counter at all, whatever the triggers do. Nor may any write to a view that
+// reads the counter, if its triggers could work out such a difference (amounts.go).
 
 type counterSet map[counter]bool
 
 // A viewWrite is what a client's statement, with its triggers, does with the counters of views.
 type viewWrite struct {
 	shown counterSet // those that the client's target reads, if that is a view
-	saved counterSet // those whose readings an update of some view gives a plain value
+	saved counterSet // those that the statement saves back, and so may not change
 }
 
 // planViewWrite looks at a client's write, and at the statements of the triggers that it may fire.
@@ -27,7 +28,11 @@ func (c *conn) planViewWrite(client *write, inTriggers []*write) (planned viewWr
 		planned.shown, _ = c.countersIn(view, "*")
 	}
 	planned.saved = counterSet{}
-	for _, w := range append(slices.Clip(inTriggers), client) {
+	all := append(slices.Clip(inTriggers), client)
+	for n := range planned.shown {
+		planned.saved[n] = c.addsDifference(n, all)
+	}
+	for _, w := range all {
 		view := catalog.View(w.table)
 		if view == nil {
 			continue

@@ -18,7 +18,9 @@ func (r racer) savingSchema() string {
 	key := r.pick("item TEXT PRIMARY KEY", "item TEXT COLLATE NOCASE PRIMARY KEY", "id INTEGER PRIMARY KEY, item TEXT UNIQUE",
 		"item TEXT UNIQUE", "item TEXT UNIQUE ON CONFLICT REPLACE")
 	shown := r.pick("n", "n", "coalesce(n, 0) AS n", "copy AS n", "(SELECT n FROM a AS other WHERE other.item = a.item) AS n")
-	text := fmt.Sprintf(`CREATE TABLE a (%s, note TEXT, n COUNTER, copy AS (n + 0));
+	text := fmt.Sprintf(`CREATE TABLE a (%s, note TEXT, n COUNTER, copy AS (n + 0), gap INTEGER);
+		CREATE TABLE c (total INTEGER, held INTEGER, gap AS (total - held));
+		CREATE VIEW gaps AS SELECT gap AS amount FROM c;
 		CREATE TABLE b (item TEXT, amount INTEGER);
 		CREATE TRIGGER moved AFTER INSERT ON b BEGIN UPDATE a SET n = n + new.amount WHERE item = new.item; END;
 		CREATE VIEW inner_view AS SELECT item, note, %s FROM a;
@@ -44,6 +46,13 @@ func (r racer) savingBody(hasOld bool) string {
 		"UPDATE a SET note = new.note, n = new.n",
 		"UPDATE a SET n = x.c FROM (SELECT new.n AS c) AS x",
 		"UPDATE a SET n = n + new.n - (SELECT other.n FROM a AS other)",
+		"UPDATE a SET gap = new.n - n; UPDATE a SET n = n + gap",
+		"UPDATE a SET gap = copy; UPDATE a SET n = n - gap; UPDATE a SET n = n + new.n",
+		"INSERT INTO b SELECT item, new.n - n FROM a",
+		"INSERT INTO b (amount, item) VALUES (new.n - (SELECT n FROM inner_view), new.item)",
+		"DELETE FROM c; INSERT INTO c SELECT new.n, n FROM a; UPDATE a SET n = n + (SELECT amount FROM gaps)",
+		"DELETE FROM c; INSERT INTO c (total) VALUES (new.n); UPDATE c SET held = a.n FROM a; UPDATE a SET n = n + c.gap FROM c",
+		fmt.Sprintf(insert, "new.n") + " ON CONFLICT DO UPDATE SET gap = excluded.n - n; UPDATE a SET n = n + gap",
 		fmt.Sprintf(insert, "new.n") + " ON CONFLICT DO UPDATE SET n = excluded.n",
 		"REPLACE INTO a (item, note, n) VALUES (new.item, new.note, new.n)",
 		"DELETE FROM a; " + fmt.Sprintf(insert, "new.n"),

@@ -1356,3 +1356,5 @@ A † marks a fix that has had no independent check yet.
 - [leaving-hub-acknowledges-and-deletes](leaving-hub-acknowledges-and-deletes.md): a hub acknowledged a write during its wipe, and deleted that write
 - [close-after-halt](close-after-halt.md): closing a halted connection ran SQLite on a half-changed heap
 - [revoked-decider-blames-witness](revoked-decider-blames-witness.md): a revoked decider's alert said that its witness had been revoked
+- [second-cut-misnames-loose-records](second-cut-misnames-loose-records.md): after a second cut of the log, others' sound writes never came back
+- [trigger-difference-erases-additions](trigger-difference-erases-additions.md): a view's trigger that worked out a difference in one statement, and added it in another, erased other devices' additions

@@ -136,3 +136,65 @@ func TestATotalThatIsTypedInAgainIsStatedByARecount(t *testing.T) {
 		})
 	}
 }
+
+// ledgeredStock has a view that shows the counter, and a table whose rows add to the counter.
+const ledgeredStock = `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT, gap INTEGER, n COUNTER);
+	CREATE TABLE moves (id TEXT, before INTEGER, amount INTEGER);
+	CREATE TRIGGER moved AFTER INSERT ON moves BEGIN UPDATE t SET n = n + new.amount WHERE id = new.id; END;
+	CREATE TABLE audit (was INTEGER, now INTEGER);
+	CREATE POLICY anyone ON audit USING (has_role('member'));
+	CREATE TRIGGER audited AFTER UPDATE OF n ON t BEGIN INSERT INTO audit VALUES (old.n, new.n); END;
+	CREATE VIEW base AS SELECT id, note, n, n + 0 AS shown, 0 AS given, 0 AS taken FROM t;
+	CREATE VIEW v AS SELECT * FROM base;`
+
+// writeThroughTrigger gives the view a trigger with that body, and the value to the view's column "given". Another device's 4 have arrived by then.
+func writeThroughTrigger(t *testing.T, event, body, value string) (pair, error) {
+	p := newPair(t, ledgeredStock+"CREATE TRIGGER save INSTEAD OF "+event+" ON v BEGIN "+body+"; END;", `INSERT INTO t VALUES ('cots', '', 0, 40)`)
+	p.write(p.member, `UPDATE t SET n = n + 4`)
+	Carry(t, p.member, p.founder)
+	sql := map[string]string{"INSERT": `INSERT INTO v (id, note, given) VALUES ('cots', 'new', VALUE_)`, "UPDATE": `UPDATE v SET note = 'new', given = VALUE_`}[event]
+	_, err := p.founder.Exec(t.Context(), strings.ReplaceAll(sql, "VALUE_", value))
+	return p, err
+}
+
+func TestATriggerCannotTurnASavedTotalIntoAnAddition(t *testing.T) {
+	for body, event := range map[string]string{
+		`UPDATE t SET gap = new.given - n; UPDATE t SET n = n + gap`:                            "INSERT",
+		`UPDATE t SET gap = n; UPDATE t SET n = n + new.given - gap`:                            "INSERT",
+		`INSERT INTO moves SELECT id, n, new.given - n FROM t`:                                  "INSERT",
+		`INSERT INTO moves SELECT * FROM (SELECT id, n, new.given - n FROM base)`:               "INSERT",
+		`UPDATE t SET n = n + 0; UPDATE t SET n = n + new.given - (SELECT max(now) FROM audit)`: "INSERT",
+		`UPDATE t SET n = n + new.given - old.n`:                                                "UPDATE",
+		`UPDATE t SET n = n + new.given - new.n`:                                                "UPDATE",
+		`UPDATE t SET n = n + new.given - new.shown`:                                            "UPDATE",
+		`UPDATE t SET n = n - old.n; UPDATE t SET n = n + new.given`:                            "UPDATE",
+		`INSERT INTO moves VALUES (old.id, old.n, new.given - old.n)`:                           "UPDATE",
+	} {
+		t.Run(body, func(t *testing.T) {
+			t.Parallel()
+			p, err := writeThroughTrigger(t, event, body, "40")
+			WantCode(t, tidewatch.ErrConstraint, err)
+			p.want(`[[44]]`, `SELECT n FROM t`)
+		})
+	}
+}
+
+func TestATriggerThatReadsTheCountMayStillAddAnAmount(t *testing.T) {
+	for body, event := range map[string]string{
+		`UPDATE t SET gap = n, n = n + new.given`:                                                       "INSERT",
+		`UPDATE t SET gap = new.given; UPDATE t SET n = n + gap WHERE n >= 0`:                           "INSERT",
+		`INSERT INTO moves SELECT id, n, new.given FROM t WHERE n >= new.given`:                         "INSERT",
+		`INSERT INTO moves VALUES (new.id, (SELECT n FROM t), new.given)`:                               "INSERT",
+		`INSERT INTO t (id, n) VALUES (new.id, new.given) ON CONFLICT DO UPDATE SET n = n + excluded.n`: "INSERT",
+		`UPDATE t SET note = new.note, n = n + new.given - new.taken`:                                   "UPDATE",
+		`UPDATE t SET n = t.n + (new.n - old.n) + new.given`:                                            "UPDATE",
+		`INSERT INTO moves VALUES (old.id, old.n, new.given)`:                                           "UPDATE",
+	} {
+		t.Run(body, func(t *testing.T) {
+			t.Parallel()
+			p, err := writeThroughTrigger(t, event, body, "2")
+			must(0, err)
+			p.want(`[[46]]`, `SELECT n FROM t`)
+		})
+	}
+}
