@@ -72,6 +72,7 @@ func (n *Node) step() *transport.Mesh {
 	n.engine.SetSaturated(n.pacer.IsSaturated())
 	n.engine.SetStepDelay(gaps.Delay)
 	tuning.SetShort(strain != engine.Easy)
+	tuning.SetLastHop(n.engine.Cadence().IsLastHop)
 
 	next := plan{began: start, write: gaps.Write, news: start.Add(gaps.News), upkeep: start.Add(gaps.Upkeep)}
 	next.due = notBefore(earlier(n.reviewPeers(now), n.engine.Deadline()), next.upkeep)

@@ -1,8 +1,11 @@
 package tuning
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestTheMachinesLoadCountsStolenTimeAndNotWaitsForTheDisk(t *testing.T) {
@@ -13,5 +16,23 @@ func TestTheMachinesLoadCountsStolenTimeAndNotWaitsForTheDisk(t *testing.T) {
 	}
 	if load := m.read(strings.NewReader("")); load != 0 {
 		t.Errorf("with no counters the load is %v", load)
+	}
+}
+
+func TestWhoeverAsksForTheLoadGetsAFreshFigure(t *testing.T) {
+	var busy, idle, readings int
+	m := machineMeter{open: func() (io.ReadCloser, error) {
+		readings++
+		return io.NopCloser(strings.NewReader(fmt.Sprintf("cpu  %d 0 0 %d 0 0 0 0 0 0\n", busy, idle))), nil
+	}}
+	began := time.Now()
+	busy, idle = 100, 900
+	m.loadAt(began)
+	busy += 100
+	if load := m.loadAt(began.Add(machineLookGap / 2)); load != 0.1 || readings != 1 {
+		t.Errorf("soon after a reading the load is %v, from %d readings", load, readings)
+	}
+	if load := m.loadAt(began.Add(machineLookGap)); load != 1 {
+		t.Errorf("once the machine is full the load is %v", load)
 	}
 }

@@ -79,7 +79,7 @@ func ExpectBurst() {
 	}
 }
 
-// govern sets GOMAXPROCS and GOGC if asked to, and measures the machine, for as long as the process runs. It returns at once on a
+// govern sets GOMAXPROCS and GOGC if asked to, and reviews the timer slack, for as long as the process runs. It returns at once on a
 // system that does not say how much processor time a process has used.
 func govern(tunesThreads, tunesGarbage bool) {
 	used, known := processorTime()
@@ -91,8 +91,6 @@ func govern(tunesThreads, tunesGarbage bool) {
 		runtime.GOMAXPROCS(int(g.width))
 	}
 	var retired time.Time
-	var machine machineMeter
-	machine.look(looked)
 	garbage := collector{percent: leastGCPercent}
 	for ticks := looks(); ; {
 		isBurst := false
@@ -110,7 +108,7 @@ func govern(tunesThreads, tunesGarbage bool) {
 		if tunesGarbage {
 			garbage.look(usedNow-used, now.Sub(looked))
 		}
-		machine.look(now)
+		reviewSlack(func(c *slackChooser) { c.isQuiet = g.width == oneThread })
 		looked, used = now, usedNow
 		switch {
 		case g.width == was || !tunesThreads:

@@ -18,7 +18,7 @@ var once sync.Once
 
 func apply() {
 	isApplied.Store(true)
-	loosenTimers()
+	SetLastHop(false)
 	tunesGarbage := os.Getenv("GOGC") == ""
 	if tunesGarbage {
 		debug.SetGCPercent(leastGCPercent)
