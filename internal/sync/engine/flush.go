@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -55,6 +56,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	// A write that is late at a hub is late for all its readers, so a hub has other hubs push it too.
 	e.reader.IsHub = len(e.links) > limit.StepLinks
 	e.reader.HearsAuthors = e.young.IsSmallNetwork() && !e.reader.IsHub
+	e.reader.Unread, e.admittingSince = now.Sub(cmp.Or(e.admittingSince, now)), time.Time{}
 	e.reader.Pull(now)
 	if e.written != 0 {
 		e.chooseLeafPushes(now, e.written)

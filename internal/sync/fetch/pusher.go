@@ -15,9 +15,16 @@ import (
 // it lists. The others stand by: they push nothing, the better one lists seldom, and the rest, the reserves, more seldom still. What a standby has listed and the pusher has not brought
 // within a grace is pulled, and counts as a lapse of the pusher's. The hub with the fewest lapses is the pusher.
 // While writes are few, second copies cost nothing, and every hub pushes. See journal/a-hub-at-peak.md.
+//
+// A reader that is short of time lags behind all its hubs alike. It keeps its pusher then, or it would pull everything just
+// when it can least afford to. The standbys' grace does not grow with the lag. See journal/crowded-phones.md.
 
 // hubChoice is the Reader's part in that.
 type hubChoice struct {
+	// Unread is set by the owner, before each Pull, to how long the step has left the links unread. The pusher's frames
+	// may have been waiting for so long, so that time is no part of the grace.
+	Unread time.Duration
+
 	pusher *List // nil unless the other hubs stand by
 	// doAllHubsPush is set if the last deal had hubs, and chose no pusher among them.
 	doAllHubsPush bool
@@ -90,6 +97,25 @@ func (l *List) IsStandby() bool { return l.pushes.Standby }
 
 // awaitsPusher reports whether what the link lists should come from another, which is the pusher.
 func (l *List) awaitsPusher() bool { return l.reader.pusher != nil && l.pushes.Stripe.Width == 0 }
+
+// sharesLag reports whether the list is a hub's, and would be as far behind whichever hub pushed: the hub has listed
+// nearly all that it has, and another hub, if there is one, has listed the head too. So a hub cannot
+// hold its place with a flood or a phantom of its own, and whatever it keeps waiting can be pulled elsewhere.
+func (l *List) sharesLag() bool {
+	head := l.HeadOp()
+	if !l.IsToHub || !l.CaughtUp() || l.backlog > limit.LiveEntries || head == nil {
+		return false
+	}
+	isOtherHub := func(other *List) bool { return other != l && other.IsToHub }
+	isWitness := func(other *List) bool { return isOtherHub(other) && head.Listed.Has(other.link) }
+	return slices.ContainsFunc(l.reader.lists, isWitness) || !slices.ContainsFunc(l.reader.lists, isOtherHub)
+}
+
+// mayQueuePushes reports whether the link is the pusher, and may go on though many of its records wait for the reader.
+// Half of its memory is left for the pushes that are on their way, and for pulls.
+func (l *List) mayQueuePushes() bool {
+	return l == l.reader.pusher && l.held < l.quota/2 && l.sharesLag()
+}
 
 // noteFirstCopy takes in the first copy of an operation, which the link has pushed or has been asked for.
 func (l *List) noteFirstCopy(d Delivery, isPushed bool) {

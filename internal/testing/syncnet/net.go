@@ -2,10 +2,12 @@ package syncnet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"testing"
 	"time"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/coverage"
 	"tidewatch.example/tidewatch/internal/sync/engine"
@@ -45,6 +47,8 @@ type Replica struct {
 	Author    *Author
 	// Cost is the processor time that each operation takes to verify.
 	Cost time.Duration
+	// Slice, if set, is about the most operations that one step admits, as on a device whose steps run out of time.
+	Slice int
 	// Tamper, if set, makes the replica a liar. It returns what to send in place of each message.
 	Tamper func(to *Replica, m wire.Message) []wire.Message
 	// Filter, if set, makes it a liar too. It returns what to send in place of all that a step has given, and when it wants the next step.
@@ -231,7 +235,7 @@ func (r *Replica) stepBy(t time.Time) {
 func (r *Replica) step() {
 	r.began, r.due = r.net.Now(), time.Time{}
 	r.Steps++
-	more := r.Engine.Admit(r.began)
+	more := r.Engine.AdmitUpTo(r.began, cmp.Or(r.Slice, limit.AdmitBatch))
 	r.Loans = append(r.Loans, r.Engine.TakeLoans()...)
 	r.Do(func() {
 		r.flush()
