@@ -168,6 +168,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [outside-the-heap.md](outside-the-heap.md): large arrays in mappings that the collector frees, what makes peaks, and signatures in assembly
 - [step-and-threads.md](step-and-threads.md): the length of a step, and the number of threads
 - [a-light-load.md](a-light-load.md): fewer steps, one thread and smaller caches when little comes, and what a hub does for its groups
+- [what-a-wake-up-costs.md](what-a-wake-up-costs.md): batches in a small mesh, and the fixed costs of a phone's step and save
 - [a-quiet-member.md](a-quiet-member.md): steps by the square root of the rate, and fewer frames on many links
 - [links-at-peak.md](links-at-peak.md): entries and records made once for all links, and a hundred replicas on one machine
 - [a-hundred-on-one-machine.md](a-hundred-on-one-machine.md): what a commit waited for on a full machine, and why one thread is quicker than two

@@ -112,6 +112,7 @@ type attention struct{ waiters atomic.Int32 }
 func (a *attention) apply(c pace.Conditions, links int) pace.Conditions {
 	if a.waiters.Load() > 0 && links <= limit.StepLinks {
 		c.Cadence.IsThrifty, c.Cadence.IsLastHop, c.MachineLoad = false, false, 0
+		c.Cadence.Batch = 0
 	}
 	return c
 }

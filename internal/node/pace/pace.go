@@ -11,8 +11,8 @@
 //   - A phone whose only peers are hubs relays nothing, so it takes a step only as often as it would save, and saves at each.
 //     Its share is small even on a machine that is full, so its gap grows with the share from the start, with the crowding, and with a slow disk.
 //
-// So a replica with time to spare acts within a millisecond, and one that is short gets cheaper before it falls behind. Beyond
-// shortShare it also does less for its peers (engine.Strain). See journal/one-rule-of-pacing.md.
+// So a replica with time to spare acts within a millisecond, unless it relays nothing and a batch is soon gathered (engine.Cadence.Batch).
+// One that is short gets cheaper before it falls behind. Beyond shortShare it also does less for its peers (engine.Strain). See journal/one-rule-of-pacing.md.
 package pace
 
 import (
@@ -107,7 +107,7 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 	}
 	own := min(scale(evenGap, p.share/max(1-p.share, 0.01)), limit.LongestStep)
 	busy := max(own, scale(limit.Step, crowding), limit.QuickestStep)
-	news := max(busy, scale(c.Cadence.Step, min(crowding, 1)))
+	news := max(busy, scale(c.Cadence.Step, min(crowding, 1)), c.Cadence.Batch)
 
 	ownSave := min(scale(own, savesPerShare*p.share), limit.LongestShowEvery)
 	crowdedSave := max(scale(2*limit.Step, crowding), scale(c.Cadence.Save, min(crowding, 1)))

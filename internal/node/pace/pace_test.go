@@ -92,6 +92,15 @@ func TestOnlyNewsIsActedOnAtOnce(t *testing.T) {
 	}
 }
 
+func TestABatchIsWaitedForButALocalWriteIsNot(t *testing.T) {
+	var p Pacer
+	gathering := quiet
+	gathering.Batch = limit.ShowEvery
+	if got := p.Gaps(Conditions{Cadence: gathering}); got.News != gathering.Batch || got.Write > limit.QuickestStep || got.Save > limit.QuickestStep {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestASlowDiskIsMostlyLeftToLocalWrites(t *testing.T) {
 	var p Pacer
 	const diskTakes = 10 * time.Millisecond

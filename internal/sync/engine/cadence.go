@@ -19,6 +19,8 @@ type Cadence struct {
 	Step time.Duration // from the start of one step to the start of the next, while frames keep coming
 	Save time.Duration // between two saves of what the peers have sent
 	List time.Duration // between two frames on a link that have only entries or credit, unless the peer waits for those
+	// Batch is the gap between steps that is worth taking even with time to spare, or zero.
+	Batch time.Duration
 	// IsThrifty is set for a leaf or a hub, whose frames are too dear for steps to be any closer, even with time to spare.
 	IsThrifty bool
 	// IsLastHop is set for a device whose only peers are the hubs on which it relies. No peer waits for what its steps admit.
@@ -48,6 +50,8 @@ type traffic struct {
 	admitted uint64    // the operations admitted in this step
 	bytes    int       // the bytes of this step's frames, both ways
 	served   uint64    // the records served before this step
+	pushRate float64   // records sent unasked, a second
+	pushed   uint64    // those before this step
 	endedAt  time.Time // when the last step ended
 }
 
@@ -56,15 +60,28 @@ type traffic struct {
 func (t *traffic) endStep(now time.Time, served uint64) {
 	ops := float64(max(t.admitted, served-t.served, uint64(t.bytes/bytesPerOp)))
 	elapsed := max(now.Sub(t.endedAt), 0)
-	t.rate = (t.rate*trafficMemory.Seconds() + ops) / (trafficMemory.Seconds() + elapsed.Seconds())
+	t.rate = averaged(t.rate, ops, elapsed)
 	t.admitted, t.bytes, t.served, t.endedAt = 0, 0, served, now
+}
+
+// notePushes takes the number of records that have ever been pushed. It comes before endStep.
+func (t *traffic) notePushes(now time.Time, pushed uint64) {
+	t.pushRate = averaged(t.pushRate, float64(pushed-t.pushed), max(now.Sub(t.endedAt), 0))
+	t.pushed = pushed
+}
+
+// averaged is a rate once so many more have been counted in some time.
+func averaged(rate, count float64, elapsed time.Duration) float64 {
+	return (rate*trafficMemory.Seconds() + count) / (trafficMemory.Seconds() + elapsed.Seconds())
 }
 
 // reviewCadence ends a step.
 func (e *Engine) reviewCadence(now time.Time) {
+	e.traffic.notePushes(now, e.feeds.Pushed)
 	e.traffic.endStep(now, e.feeds.Served)
 	longest := e.longestStep(now)
 	e.cadence = e.traffic.cadence(len(e.links), longest, e.isLeaf(now))
+	e.cadence.Batch = e.batchTime()
 	if longest > limit.Step && len(e.links) > 0 && !slices.ContainsFunc(e.links, func(l *link) bool { return !l.isToHub() }) {
 		e.cadence.IsLastHop, e.cadence.IsThrifty = true, true
 	}
