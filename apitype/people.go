@@ -13,10 +13,13 @@ type Person struct {
 }
 
 // A Move gives each of a person's devices its roles in another scope, and ends its grants in the old scope.
-// The work that has reached this device stays, and any other in the old scope is cancelled.
+// That cancels any work in the old scope that has not reached this device. So a move is refused unless each device is linked, and says that all its work is here.
 type Move struct {
 	Key      op.Key // any of the person's devices
 	From, To string
 	// Role, if set, moves only that role.
 	Role string
+	// CancelUnsent moves a device that is not linked, or that does not answer. It is off because that cancels any writes which the device has
+	// saved and not sent. Set it once the device has synced, and its owner has stopped working in the old scope. See journal/people.md.
+	CancelUnsent bool
 }

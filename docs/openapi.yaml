@@ -352,7 +352,7 @@ paths:
       operationId: move
       summary: Move a person's devices to another scope.
       description: |
-        [Grants each device its roles there, and ends its grants in the old scope](members.md#moving-to-another-group), wholly or not at all. The `warning` says how far each device's work has arrived. A dry run lists the new grants as `renewed`, with no `id` or `op` yet.
+        [Grants each device its roles there, and ends its grants in the old scope](members.md#moving-to-another-group), wholly or not at all. That takes `cancel_unsent` unless each device is linked and has sent all its work, and the `warning` then says how far that has arrived. A dry run lists the new grants as `renewed`, with no `id` or `op` yet.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}
@@ -1768,6 +1768,7 @@ components:
         from: {type: string}
         to: {type: string}
         role: {type: string, description: Move only this role.}
+        cancel_unsent: {type: boolean, description: 'Go ahead although a device is not linked, and cancel any work in the old scope that it has not sent. Without it, that is refused.'}
         change_answers: {type: boolean, description: 'Go ahead although this unseats a decider or a witness. Without it, that is refused.'}
         dry_run: {type: boolean, description: 'Say what would happen, and write nothing.'}
         after: {allOf: [{$ref: '#/components/schemas/Prefixes'}], description: The call waits up to 10 seconds until these operations are visible here.}

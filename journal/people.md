@@ -26,7 +26,6 @@ Among 40,000 members, on a busy machine, `invite --as` takes 0.2 s, the dry run 
 
 - A person cannot link a second device by themselves, since a device grants only roles below its own.
 - After a move by someone new, each device must `accept`. Otherwise a thief could move a phone under a grant that falls later, with all its work.
-- A move cancels the old group's work that has not reached the mover, as any revocation does. A grant that ends in the future would spare that, and needs a rule.
+- A move cancels the old group's work that has not reached the mover, as any revocation does. So it [is refused](bugs/move-cancels-unsent-work.md) for a device that is not linked, unless `cancel_unsent` is given.
 - A later grant to one device is not given to the others. In a new scope, a second device needs `--replaces` to keep its identity.
-- A move warns how far a device's work has arrived even if the device is linked and level, so the warning does not single out one that has unsent work.
 - The console and the volunteers' app offer none of this, and list a person once for each device.

@@ -21,6 +21,10 @@ It **releases** the copy when its owner says so: it first stops vouching for the
 3. **Nor can it wait for ever on a member that tells of operations and does not bring them.** An honest member that has gone sends the same bytes as a liar, and one liar would stop erasure everywhere.
 4. **A device without a group's log cannot tell a true "the row is gone" from a lie.**
 
+The guarantees once said that no peer can have a photo deleted. By the first two points no product that erases can keep that sentence: a member who may delete the row has its photo erased, and so has that member's thief, if no revocation arrives within the wait.
+Setting erased values aside on hubs would only be a longer wait under another name, and would break the promise of erasure. Asking only a founder or a superior before an erasure would stop a liar that is a device's only peer, but not a stale superior, and a phone that meets only hubs would never erase.
+So the guarantee now states the rule, which is unchanged.
+
 ## Who may be trusted with the last copy
 
 | option | result |

@@ -76,10 +76,10 @@ func peopleUnderFaults(s *stage) {
 		laptop.setPaused(true)
 		laptop.write(addHours("shifts", "north", 100))
 
-		lead.killDuring(commandTime, "move", phone.key, "north", "south", "--yes")
+		lead.killDuring(commandTime, "move", phone.key, "north", "south", "--yes", "--cancel-unsent")
 		restartLead()
 		if lead.rows(scopes) == "[[north,north]]" {
-			lead.run("move", phone.key, "north", "south", "--yes")
+			lead.run("move", phone.key, "north", "south", "--yes", "--cancel-unsent")
 		}
 		lead.expect(scopes, "[[south,south]]")
 		secret := fmt.Sprint("after move ", round)

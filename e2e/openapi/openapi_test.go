@@ -327,7 +327,7 @@ func (c *contract) tourAuthority(a *apitest.Replica, key, keep string) {
 	c.call(a, 200, "POST /v1/grants", `{"key": %q, "role": "volunteer", "scope": "south", "replaces": %q, "dry_run": true}`, apitest.NewDevice(c.t).Key, mover)
 	c.call(a, 200, "POST /v1/invites", `{"as": %q}`, mover)
 	c.call(a, 200, "GET /v1/people/"+mover, "").Want(c.t, "devices.0", mover)
-	act("POST /v1/moves", `"key": %q, "from": "south", "to": "north", "role": "volunteer", "change_answers": true`, mover)
+	act("POST /v1/moves", `"key": %q, "from": "south", "to": "north", "role": "volunteer", "cancel_unsent": true, "change_answers": true`, mover)
 	act("POST /v1/names", `"key": %q, "name": "Vera Lind"`, lost)
 	c.call(a, 200, "GET /v1/names?keys="+lost+","+a.Key, "").Want(c.t, "devices.len", "1")
 	c.call(a, 200, "GET /v1/names?name=vera", "").Want(c.t, "devices.0.named_by", a.Key)

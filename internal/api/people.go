@@ -22,6 +22,10 @@ type moveRequest struct {
 	To   string `json:"to" jsonschema:"required"`
 	// Move only this role.
 	Role string `json:"role"`
+	// Go ahead although a device is not linked, and cancel any work in the old scope that it has not sent. Without it, that is refused.
+	//
+	// tidewatch.Move.CancelUnsent says what this gains, why it is off and when to turn it on. See journal/people.md.
+	CancelUnsent bool `json:"cancel_unsent"`
 	// Go ahead although this unseats a decider or a witness. Without it, that is refused.
 	//
 	// tidewatch.Revocation.ChangeAnswers says what this gains, why it is off and when to turn it on. See journal/answers-stand.md.
@@ -34,5 +38,6 @@ func (s *server) move(r *http.Request, in moveRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.act(r, tidewatch.Action{Move: &tidewatch.Move{Key: key, From: in.From, To: in.To, Role: in.Role}, ChangeAnswers: in.ChangeAnswers}, in.actionOptions)
+	move := tidewatch.Move{Key: key, From: in.From, To: in.To, Role: in.Role, CancelUnsent: in.CancelUnsent}
+	return s.act(r, tidewatch.Action{Move: &move, ChangeAnswers: in.ChangeAnswers}, in.actionOptions)
 }

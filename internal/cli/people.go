@@ -22,17 +22,23 @@ func moveAction() action {
 		Long: `Give each of a person's devices its name and roles in the scope TO, and end its grants in
 FROM. Name any of the devices. This device must be above the person in both scopes.
 
-Their work in FROM stays if it has reached this device, so have them sync first. Unless this
-device is a founder or has given them a grant before, each must then run accept.`,
+A move cancels work in FROM that has not reached this device. So each device must be linked
+to a serve here, and say that it has sent all. Or else have them sync and stop working in
+FROM, and add --cancel-unsent.
+
+Unless this device is a founder or has given them a grant before, each must then run accept.`,
 		Example: "  tidewatch move Vera north south\n  tidewatch move Carla north south --role coordinator",
 		Args:    takes(3, 3),
 	}
 	role := cmd.Flags().String("role", "", "move only this `role`")
+	// tidewatch.Move.CancelUnsent says what this gains, why it is off and when to turn it on. See journal/people.md.
+	cancelUnsent := cmd.Flags().Bool("cancel-unsent", false, "go ahead although a device is not linked, and cancel any work in FROM that it has not sent")
 	return action{
 		cmd:      cmd,
 		onDevice: true,
 		request: func(args []string) (request, error) {
-			return request{http.MethodPost, "/v1/moves", client.Object{"key": args[0], "from": args[1], "to": args[2], "role": *role}, nil}, nil
+			body := client.Object{"key": args[0], "from": args[1], "to": args[2], "role": *role, "cancel_unsent": *cancelUnsent}
+			return request{http.MethodPost, "/v1/moves", body, nil}, nil
 		},
 		caution: askIfAble,
 		done:    "Moved, by operations up to %s. A device that shows the alert unaccepted_grant must run the accept that it names.",

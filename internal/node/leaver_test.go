@@ -119,7 +119,11 @@ func TestAMoveFirstFetchesWhatALinkedDeviceHasSaved(t *testing.T) {
 	a.eventually("the move has nothing to warn of", func() bool { return must(a.DryRun(a.ctx(), move)).Warning == "" })
 	must(0, phone.WaitReady(a.ctx()))
 	must(phone.noteOnce("", `INSERT INTO notes VALUES ('a', randomblob(500000))`))
-	if result := must(a.Do(a.ctx(), move)); result.Warning == "" && must(a.notes()) != "a" {
-		t.Error("a saved write is cancelled, with no warning")
+	a.eventually("the move is taken", func() bool {
+		_, err := a.Do(a.ctx(), move)
+		return err == nil
+	})
+	if must(a.notes()) != "a" {
+		t.Error("a saved write is cancelled")
 	}
 }

@@ -44,7 +44,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [dropped-key-stalls-every-replica](dropped-key-stalls-every-replica.md): dropping a foreign key whose cascades have removed many rows holds up other writes
 - [starved-hub-holds-pushes](starved-hub-holds-pushes.md): a hub that was starved takes up to 800 MB while it catches up, where its bound is 500
 - [granter-poses-as-member](granter-poses-as-member.md): whoever may grant a `REPLACEABLE` role can act as any member in its scope
-- [move-cancels-unsent-work](move-cancels-unsent-work.md): a move, or a leaver's revocation, cancels the saved writes that had not reached the mover
+- [move-cancels-unsent-work](move-cancels-unsent-work.md): a leaver's revocation, or a move that is told to go ahead, cancels the saved writes that had not reached its signer
 - [old-top-up-readmits](old-top-up-readmits.md): a top-up that one of the first two releases signed can keep a revoked key a member
 - [hubs-read-notes](hubs-read-notes.md): phones behind NAT share a confidential value only through a hub that can read it
 - [synced-too-soon](synced-too-soon.md): a replica says `synced` for a few seconds after a member has told it of a backlog

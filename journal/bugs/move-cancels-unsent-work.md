@@ -1,20 +1,24 @@
-# move-cancels-unsent-work: a move, or a leaver's revocation, cancels the saved writes that had not reached the mover
+# move-cancels-unsent-work: a leaver's revocation, or a move that is told to go ahead, cancels the saved writes that had not reached its signer
 
 **Status:** open.
 
 **Found by.** A trial of moves: see [people](../people.md).
 
-**How it showed.** A volunteer writes offline, and is moved to another group meanwhile. The write is cancelled, and no peer takes it. It stays on her device, which raises `cancelled_work`, and [a file and a `recut`](../../docs/members.md#a-device-that-is-leaving) bring it back.
+**How it shows.** A volunteer writes offline, and is revoked with `keep_all` meanwhile. The write is cancelled, and no peer takes it. It stays on her device, which raises `cancelled_work`, fails `sync` and refuses `wipe`. [A file and a `recut`](../../docs/members.md#a-device-that-is-leaving) bring it back.
 
 **Cause.** A revocation names what it keeps, and cannot name what its signer has not seen.
 
-**What was done.** A move, and a revocation with `keep_all`, now first ask each linked device for all that it has, and wait up to 5 s for that. Only a dry run did so, and never for a move. A move warns only of the devices that have not answered.
-`TestAMoveFirstFetchesWhatALinkedDeviceHasSaved` in internal/node shows that.
+**What is fixed.** A move did the same, with only a warning. A move, and a revocation with `keep_all`, first ask each linked device for all that it has, and wait up to 5 s for that. A move is now refused unless every device has answered, and all its work is here. `cancel_unsent` goes ahead.
+`TestAMoveIsRefusedWhileADeviceMayHaveUnsentWork` in internal/testing/acceptance/members and `TestAMoveFirstFetchesWhatALinkedDeviceHasSaved` in internal/node show that. The cost is a flag for each move of a device that is not linked to its mover.
 
-**What was only reasoned.**
+**What is left.** A revocation of a device that is offline, a move with that flag, and a write that is saved between a device's answer and the arrival of its revocation.
 
-- *Refuse unless every device is linked and level.* A phone is seldom linked to its mover, so the flag that goes ahead would become a habit. A write that is made while the revocation is on its way would still be cancelled.
-- *Grant now, and revoke once the device has heard of that.* It loses nothing, and is what `grant` and then `revoke --scope` do. But a device that never returns keeps the old group, and the mover's device would have to sign later what nobody has seen.
-- *A revocation that keeps whatever does not descend from it.* Liveness would then ask whether one operation is in another's past, and a device that lies could go on writing for ever. It takes a new rule of liveness, with a bound on that.
+**Why no rule can close that.** Take a key that signs a write which does not descend from its revocation. An honest device that was offline signs just the same bytes as a liar that has heard of the revocation, and any replica may get those bytes at any later time. So a rule that keeps the first keeps the second, and the revocation then ends nothing. Only a person can tell the two apart, and `recut` is how she says so.
 
-**Test.** `TestBugAMoveCancelsWhatAnOfflineDeviceHadSaved` in internal/testing/acceptance/members is expected to fail.
+| option | why it was not built |
+| --- | --- |
+| Refuse `keep_all` too, unless the device has answered | That is the cut for a phone that is lost or broken, which never answers. Unlike a move, a revocation must not wait |
+| Grant now, and revoke once the device has heard of that | `grant` and a later `revoke --scope` do so. As one command, it would leave the old group to a device that never returns, and would sign later what nobody has seen |
+| A revocation that keeps whatever does not descend from it | By the argument above, a liar could go on writing in a group that it has left |
+
+**Test.** `TestBugALeaversRevocationCancelsWhatAnOfflineDeviceHadSaved` in internal/testing/acceptance/members is expected to fail.

@@ -261,7 +261,7 @@ export class Tidewatch {
     return this.#get(`/v1/people/${segment(key)}`, options);
   }
 
-  /** Moves a person's devices to another scope, wholly or not at all. Their work in the old scope stays if it has reached this replica. */
+  /** Moves a person's devices to another scope, wholly or not at all. Unless each is linked to this replica and has sent all its work, that takes `cancel_unsent`. */
   move(move: T.Move, options?: T.ActionOptions): Promise<T.Written> {
     return this.#act({ move }, options);
   }

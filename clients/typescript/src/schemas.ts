@@ -685,6 +685,8 @@ export interface components {
             to: string;
             /** Move only this role. */
             role?: string;
+            /** Go ahead although a device is not linked, and cancel any work in the old scope that it has not sent. Without it, that is refused. */
+            cancel_unsent?: boolean;
             /** Go ahead although this unseats a decider or a witness. Without it, that is refused. */
             change_answers?: boolean;
             /** Say what would happen, and write nothing. */

@@ -11,7 +11,7 @@ test("a person is found, invited again and moved, and has been in touch", async 
   assert.deepEqual(await hub.db.person(key), { acts_as: key, devices: [key], doubtful: [] });
   assert.ok((await hub.db.invite({ as: key, name: "laptop" })).ticket);
 
-  const move = { key, from: "north", to: "south" };
+  const move = { key, from: "north", to: "south", cancel_unsent: true };
   assert.deepEqual((await hub.db.dryRun({ move })).grants.map((g) => `${g.scope} ${g.status}`), ["north revoked", "south live"]);
   await hub.db.move(move);
   assert.equal((await failureOf(hub.db.move(move))).code, "not_found");

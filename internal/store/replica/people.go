@@ -83,8 +83,14 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 		p.bodies, p.groups = append(p.bodies, leaving.bodies...), p.groups+len(leaving.bodies)
 		p.unconfirmed = cmp.Or(p.unconfirmed, leaving.unconfirmed)
 		warnings = append(warnings, device.Warning, leaving.warning)
-		if !m.HasSentAll[device.Key] {
-			warnings = append(warnings, warnOfUnsentWork(device.Key, m.From, leaving.cut.LatestMs))
+		if m.HasSentAll[device.Key] {
+			continue
+		}
+		unsent := warnOfUnsentWork(device.Key, m.From, leaving.cut.LatestMs)
+		warnings = append(warnings, unsent)
+		if !m.CancelUnsent {
+			p.unconfirmed = cmp.Or(p.unconfirmed, fmt.Errorf("%w: nobody was moved, since a device has not confirmed that it has sent all its work. As things stand, %s by a move. "+
+				"Link that device to this one, and try again. Or else have it sync and stop working there, and add cancel_unsent (--cancel-unsent)", schema.ErrConstraint, unsent))
 		}
 	}
 	for _, k := range person.Doubtful {

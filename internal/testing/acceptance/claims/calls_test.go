@@ -171,7 +171,7 @@ func TestACallerThatIsMovedWhileItWaitsIsNotToldOfACancellation(t *testing.T) {
 			}()
 		}
 		w.await(w.founder, "[[2]]", `SELECT count(*) FROM calls`)
-		must(w.founder.Do(t.Context(), tidewatch.Action{Move: &tidewatch.Move{Key: w.vera.Key(), From: "north", To: "south"}}))
+		must(w.founder.Do(t.Context(), tidewatch.Action{Move: &tidewatch.Move{Key: w.vera.Key(), From: "north", To: "south", CancelUnsent: true}}))
 		w.revoke(w.founder, w.sam, tidewatch.Revocation{KeepNone: true})
 		if sams, veras := <-answers, <-answers; !strings.Contains(sams, "has been cancelled") || veras != "pending" {
 			t.Errorf("the revoked caller reads %q, and the moved one %q", sams, veras)

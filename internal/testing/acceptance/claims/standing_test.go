@@ -45,7 +45,7 @@ func TestAnActThatCouldChangeAnAnswerTakesAFlag(t *testing.T) {
 		}
 		refuse("unseats the decider", tidewatch.Action{Revoke: &tidewatch.Revocation{Key: w.desk.Key(), KeepAll: true}})
 		refuse("unseats the witness", tidewatch.Action{Revoke: &tidewatch.Revocation{Key: w.office.Key(), KeepAll: true}})
-		refuse("unseats the decider", tidewatch.Action{Move: &tidewatch.Move{Key: w.desk.Key(), From: "north", To: "south"}})
+		refuse("unseats the decider", tidewatch.Action{Move: &tidewatch.Move{Key: w.desk.Key(), From: "north", To: "south", CancelUnsent: true}})
 		refuse("unseats the decider", tidewatch.Action{Revoke: &tidewatch.Revocation{Key: w.lead.Key(), KeepNone: true, CancelBystanders: true}})
 
 		// A former decider and a former witness have no seat, but their work must stay.

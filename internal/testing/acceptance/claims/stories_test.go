@@ -115,7 +115,7 @@ func (s *saga) endAWorker() {
 	key := pick(s.r, s.workers...).Key()
 	action := pick(s.r,
 		tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key, KeepNone: true}}, tidewatch.Action{Revoke: &tidewatch.Revocation{Key: key, KeepLive: true}},
-		tidewatch.Action{Move: &tidewatch.Move{Key: key, From: "north", To: "south"}})
+		tidewatch.Action{Move: &tidewatch.Move{Key: key, From: "north", To: "south", CancelUnsent: true}})
 	if _, err := s.founder.Do(s.t.Context(), action); err == nil {
 		must(s.founder.Grant(s.t.Context(), tidewatch.Grant{Key: key, Role: "volunteer", Scope: s.group}))
 	}

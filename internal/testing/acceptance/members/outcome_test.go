@@ -77,7 +77,7 @@ func TestAThiefCannotLaunderAPlantedRoleByMovingIt(t *testing.T) {
 		other, _ := d.Enrol("lead", "*")
 		watcher := d.grant(d.north, tidewatch.Grant{Role: "observer", Scope: "north"})
 		d.grant(d.lead, tidewatch.Grant{Key: watcher, Role: "volunteer", Scope: "north"})
-		acceptance.Spread(d.County, must(d.lead.Move(t.Context(), tidewatch.Move{Key: watcher, From: "north", To: "south", Role: "volunteer"})), other)
+		acceptance.Spread(d.County, must(d.lead.Move(t.Context(), tidewatch.Move{Key: watcher, From: "north", To: "south", Role: "volunteer", CancelUnsent: true})), other)
 		if topUp := must(other.Do(t.Context(), tidewatch.Action{TopUp: &watcher})); !strings.Contains(topUp.Warning, "leaves out the role volunteer") {
 			t.Errorf("the warning is %q", topUp.Warning)
 		}

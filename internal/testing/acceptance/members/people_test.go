@@ -67,7 +67,7 @@ func TestAThiefCannotMakeAnHonestDeviceSomeoneElses(t *testing.T) {
 		if p := must(d.lead.Person(t.Context(), honest)); p.ActsAs != honest || len(p.Devices) != 1 {
 			t.Errorf("got %+v", p)
 		}
-		moved := must(d.lead.Move(t.Context(), tidewatch.Move{Key: vera, From: "north", To: "south"}))
+		moved := must(d.lead.Move(t.Context(), tidewatch.Move{Key: vera, From: "north", To: "south", CancelUnsent: true}))
 		if !strings.Contains(moved.Warning, honest.Short()+" is not moved") {
 			t.Errorf("the warning is %q", moved.Warning)
 		}
@@ -81,7 +81,7 @@ func TestAMoveBringsNoAccompliceInAsAMemberOfTheNewGroup(t *testing.T) {
 		d := newDistrict(t)
 		southerner := d.grant(d.lead, tidewatch.Grant{Role: "volunteer", Scope: "south"})
 		accomplice := d.grant(d.north, tidewatch.Grant{Role: "volunteer", Scope: "north", Replaces: southerner})
-		_, err := d.lead.Move(t.Context(), tidewatch.Move{Key: accomplice, From: "north", To: "south"})
+		_, err := d.lead.Move(t.Context(), tidewatch.Move{Key: accomplice, From: "north", To: "south", CancelUnsent: true})
 		acceptance.WantCode(t, tidewatch.ErrForbidden, err)
 		d.wantLive(accomplice, `[["volunteer" "north" 1]]`)
 	})
@@ -92,7 +92,7 @@ func TestAMoveTakesNoRoleThatAThiefHasAdded(t *testing.T) {
 		d := newDistrict(t)
 		watcher := d.grant(d.lead, tidewatch.Grant{Role: "observer", Scope: "north"})
 		d.grant(d.north, tidewatch.Grant{Key: watcher, Role: "volunteer", Scope: "north"})
-		if moved := must(d.lead.Move(t.Context(), tidewatch.Move{Key: watcher, From: "north", To: "south"})); !strings.Contains(moved.Warning, "leaves out the role volunteer") {
+		if moved := must(d.lead.Move(t.Context(), tidewatch.Move{Key: watcher, From: "north", To: "south", CancelUnsent: true})); !strings.Contains(moved.Warning, "leaves out the role volunteer") {
 			t.Errorf("the warning is %q", moved.Warning)
 		}
 		d.wantLive(watcher, `[["observer" "south" 0]]`)
@@ -114,7 +114,7 @@ func TestAPersonCanBeMovedBackAndForth(t *testing.T) {
 			const stock = `INSERT INTO supplies (org, shelter_org, shelter, item) VALUES (?, 'north', 'gym', ?)`
 			acceptance.Spread(d.County, must(phone.Exec(t.Context(), stock, from, i)), mover)
 
-			action := tidewatch.Action{Move: &tidewatch.Move{Key: vera, From: from, To: to}, RequestID: "move"}
+			action := tidewatch.Action{Move: &tidewatch.Move{Key: vera, From: from, To: to, CancelUnsent: true}, RequestID: "move"}
 			if effect := must(mover.DryRun(t.Context(), action)); effect.Cancelled != 0 || len(effect.Grants) != 4 {
 				t.Errorf("the dry run gives %+v", effect)
 			}
@@ -151,7 +151,7 @@ func TestAMoveThatCannotBeFinishedSavesNothing(t *testing.T) {
 		south, _ := d.Enrol("coordinator", "south")
 		for _, mover := range []*tidewatch.DB{d.north, south} {
 			before := must(mover.Status()).Position
-			_, err := mover.Move(t.Context(), tidewatch.Move{Key: vera, From: "north", To: "south"})
+			_, err := mover.Move(t.Context(), tidewatch.Move{Key: vera, From: "north", To: "south", CancelUnsent: true})
 			acceptance.WantCode(t, tidewatch.ErrForbidden, err)
 			if log := must(mover.Log(t.Context(), tidewatch.LogFilter{Author: new(mover.Key())})); len(log.Ops) > 0 && log.Ops[0].Position > before {
 				t.Errorf("it has saved %+v", log.Ops[0])
@@ -170,4 +170,14 @@ func TestOnlyAFounderSharesARoleThatIsNotReplaceable(t *testing.T) {
 	laptop := d.Open(t.TempDir(), tidewatch.Options{})
 	must(laptop.Join(t.Context(), ticket))
 	acceptance.Eventually(t, "the laptop acts as the first device", func() bool { return must(laptop.Status()).ActsAs == watcher })
+}
+
+func TestAMoveIsRefusedWhileADeviceMayHaveUnsentWork(t *testing.T) {
+	o := newOffice(t, "REPLACEABLE")
+	must(0, o.lost.Pause())
+	must(0, o.addToLost(o.lost))
+	_, err := o.Hub.Move(t.Context(), tidewatch.Move{Key: o.lost.Key(), From: "north", To: "south"})
+	acceptance.WantCode(t, tidewatch.ErrConstraint, err)
+	acceptance.Carry(t, o.lost, o.Hub)
+	acceptance.Play(t, o.Hub, `SELECT hours FROM totals => [[5]]`)
 }

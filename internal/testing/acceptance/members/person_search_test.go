@@ -138,7 +138,7 @@ func (c *career) move() {
 	}
 	to := map[string]string{"north": "south", "south": "north"}[c.scope]
 	c.T.Log("a move to the", to)
-	c.spread(anyOf(c, c.leads).Move(c.T.Context(), tidewatch.Move{Key: anyOf(c, c.devices), From: c.scope, To: to}))
+	c.spread(anyOf(c, c.leads).Move(c.T.Context(), tidewatch.Move{Key: anyOf(c, c.devices), From: c.scope, To: to, CancelUnsent: true}))
 	c.scope = to
 	c.voidTickets(nil)
 }
