@@ -18,7 +18,8 @@ import (
 // A member names all that it tells of: by a statement when a list opens, and then by the list's entries and heads. The floor hears
 // a new link's statement at once, and all that a list owes as soon as its link ends or the replica stops. While the link lasts, what the list
 // has named is on its way for arrearsAfter. If any of that is still missing then, the floor hears all that the list owes, and goes on
-// doing so until the list has kept up again.
+// doing so until the list has kept up again. That allowance is for live traffic. A backlog has none, and a lesser debt that
+// the present traffic does not explain has half. See journal/no-allowance-for-a-backlog.md.
 type arrears struct {
 	lists lists
 	// links has the members' links that are new, or that owe something.
@@ -29,6 +30,8 @@ type arrears struct {
 	dueAt time.Time
 	// delivering has the members with a backlog that has begun or moved within limit.CatchUpOvertime, and those in leftAt, ascending, as of the last review.
 	delivering []op.Key
+	// reckoning counts the reviews, and says by which of them all that was then owed has come or been heard by the floor.
+	reckoning engine.Reckoning
 }
 
 // lists is what arrears needs of the engine.
@@ -40,9 +43,11 @@ type lists interface {
 
 // An arrear is how far the replica has come with one member's list.
 type arrear struct {
-	// debt is what the list owed at owedAt.
-	debt   []coverage.Part
-	owedAt time.Time
+	debt
+	// next is what the list owed one look later, if the debt was still open then. So no operation's time begins later than a look after it is named.
+	next debt
+	// settled is the last review at which all that the list owed has since come, or been heard by the floor.
+	settled uint64
 	// isOverdue is set from when a debt has taken too long to come, until another has not.
 	isOverdue bool
 	// followsLate is set if the debt has replaced a late one. It may have some of that, so to pay it is not yet to have kept up.
@@ -54,8 +59,15 @@ type arrear struct {
 	heard uint64
 }
 
+// A debt is what a list owed at one review.
+type debt struct {
+	parts  []coverage.Part
+	owedAt time.Time
+	review uint64
+}
+
 const (
-	arrearsAfter = 2 * limit.BehindAfter
+	arrearsAfter = limit.ArrearsAfter
 	arrearsGap   = limit.BehindAfter // between two looks at the debts
 )
 
@@ -65,6 +77,8 @@ func (a *arrears) review(now time.Time, peers []engine.PeerStatus) (heard []engi
 	if isDue {
 		a.dueAt = now.Add(arrearsGap)
 	}
+	a.reckoning.Looks++
+	a.reckoning.Settled = a.reckoning.Looks
 	heard = a.lists.TakeOwed()
 	before, left := a.links, a.reviewLeavers(now, heard)
 	a.links, a.delivering = map[engine.LinkID]arrear{}, left
@@ -74,19 +88,29 @@ func (a *arrears) review(now time.Time, peers []engine.PeerStatus) (heard []engi
 			continue
 		}
 		r, isKnown := before[p.Link]
+		if !isKnown {
+			r.settled = a.reckoning.Looks - 1
+		}
 		if !isKnown || p.Fetched > r.fetched {
 			r.fetched, r.movedAt = p.Fetched, now
 		}
 		if !p.CaughtUp && p.StatedUpTo == 0 && r.heard != p.Statements {
 			r.heard, heard = p.Statements, append(heard, engine.Heard{Source: p.Key, Parts: p.Statement.Parts})
 		}
-		if a.renew(now, isDue, p.Link, &r) {
+		if a.renew(now, isDue, p, &r) {
 			if r.isOverdue {
-				heard = append(heard, engine.Heard{Source: p.Key, Parts: r.debt})
+				heard = append(heard, engine.Heard{Source: p.Key, Parts: r.parts})
 			} else if p.CaughtUp {
 				r.movedAt = now
 			}
 		}
+		switch {
+		case len(r.parts) == 0:
+			r.settled = a.reckoning.Looks
+		case r.isOverdue:
+			r.settled = r.review
+		}
+		a.reckoning.Settled = min(a.reckoning.Settled, r.settled)
 		if (!p.CaughtUp || r.isOverdue) && now.Sub(r.movedAt) < limit.CatchUpOvertime {
 			a.delivering = append(a.delivering, p.Key)
 		}
@@ -99,27 +123,42 @@ func (a *arrears) review(now time.Time, peers []engine.PeerStatus) (heard []engi
 }
 
 // renew replaces a link's debt by what the list owes now, if the debt is paid or late. It reports whether it has.
-func (a *arrears) renew(now time.Time, isDue bool, link engine.LinkID, r *arrear) bool {
-	isOld := now.Sub(r.owedAt) >= arrearsAfter
+func (a *arrears) renew(now time.Time, isDue bool, p *engine.PeerStatus, r *arrear) bool {
+	owed := func() debt { return debt{a.lists.Owed(p.Link), now, a.reckoning.Looks} }
+	hasBacklog := p.IsOutpaced && p.Behind > limit.LiveEntries
+	isPaid := len(r.parts) > 0 && (isDue || r.isOverdue) && a.isPaid(r.parts)
+	if isPaid && !r.isOverdue && len(r.next.parts) > 0 {
+		r.settled, r.debt, r.next = r.review, r.next, debt{}
+		isPaid = a.isPaid(r.parts)
+	}
+	age := now.Sub(r.owedAt)
 	switch {
-	case len(r.debt) == 0 && r.isOverdue && !isOld: // More entries may have queued behind the last operation.
-		r.debt, r.followsLate = a.lists.Owed(link), false
-		return len(r.debt) > 0
-	case len(r.debt) == 0:
+	case hasBacklog && !r.isOverdue:
+		r.debt, r.next = owed(), debt{}
+		r.isOverdue = len(r.parts) > 0 // A bare count proves nothing.
+		r.followsLate = r.isOverdue
+		return true
+	case len(r.parts) == 0 && r.isOverdue && age < arrearsAfter: // More entries may have queued behind the last operation.
+		r.parts, r.review, r.followsLate = a.lists.Owed(p.Link), a.reckoning.Looks, false
+		return len(r.parts) > 0
+	case len(r.parts) == 0:
 		r.isOverdue, r.followsLate = false, false
-	case (isDue || r.isOverdue) && a.isPaid(r.debt):
-		r.isOverdue, r.followsLate = r.followsLate, false
-	case isDue && isOld:
+	case isPaid:
+		r.isOverdue, r.followsLate, r.settled = r.followsLate || hasBacklog, false, r.review
+	case isDue && (age >= arrearsAfter || p.IsOutpaced && !r.isOverdue && age >= arrearsAfter/2):
 		r.isOverdue, r.followsLate = true, true
 	default:
+		if isDue && !r.isOverdue && len(r.next.parts) == 0 {
+			r.next = owed()
+		}
 		return false
 	}
-	r.debt, r.owedAt = a.lists.Owed(link), now
+	r.debt, r.next = owed(), debt{}
 	return true
 }
 
 // isOpen reports whether time alone can change anything.
-func (r *arrear) isOpen() bool { return len(r.debt) > 0 || r.isOverdue }
+func (r *arrear) isOpen() bool { return len(r.parts) > 0 || r.isOverdue }
 
 // reviewLeavers takes in the debts of the links that have just ended, and returns the members that still count as delivering.
 // So a busy link that closes raises no alert, and starts no search.

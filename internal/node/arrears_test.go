@@ -127,3 +127,19 @@ func TestAListThatIsOverdueGetsNoTimeForItsNextOperation(t *testing.T) {
 		t.Error("a list that owes nothing stays overdue")
 	}
 }
+
+// The first operation takes just under two seconds. The second is named meanwhile, and never comes.
+func TestPayingOneDebtGivesTheNextNoMoreTime(t *testing.T) {
+	peers, lists := []engine.PeerStatus{{Link: 1, Member: true, CaughtUp: true}}, &playedLists{owed: map[engine.LinkID][]op.ID{1: {{1}}}}
+	a := arrears{lists: lists}
+	a.review(after(0), peers)
+	lists.owed[1] = append(lists.owed[1], op.ID{2})
+	a.review(after(1), peers)
+	lists.held = []op.ID{{1}}
+	if heard := a.review(after(2), peers); len(heard) > 0 || a.reckoning.Settled != 1 {
+		t.Fatalf("after two seconds the floor hears %v, and the reckoning is %+v", heard, a.reckoning)
+	}
+	if heard := headsIn(a.review(after(3), peers)); !slices.Equal(heard, []op.ID{{2}}) || a.reckoning.Settled != 4 {
+		t.Errorf("after three seconds the floor hears %v, and the reckoning is %+v", heard, a.reckoning)
+	}
+}

@@ -406,13 +406,22 @@ func (c *catchUp) open(now time.Time, peers []engine.PeerStatus, mayGiveWay bool
 		c.carriersBy = now.Add(limit.CatchUpPatience)
 		c.deliveries.beginOvertime(now)
 	}
-	if n.mesh != nil && !c.isAlone && now.Before(c.carriersBy) && n.following.Load().lacksCarrier(peers) {
+	lacksCarrier := n.mesh != nil && !c.isAlone && n.following.Load().lacksCarrier(peers)
+	if now.Before(c.carriersBy) && (lacksCarrier || c.awaitsBacking(peers)) {
 		return c.carriersBy
 	}
 	if mayGiveWay {
 		k.Open()
 	}
 	return time.Time{}
+}
+
+// awaitsBacking reports whether a level member would fill the root, and has yet to back its statement. A busy member takes a few seconds
+// for that (engine.Reckoning), and a device that stopped as soon as it answered would otherwise stay unfilled.
+func (c *catchUp) awaitsBacking(peers []engine.PeerStatus) bool {
+	return !c.floor.IsWhole(schema.Root) && slices.ContainsFunc(peers, func(p engine.PeerStatus) bool {
+		return isCaughtUp(p) && p.StatedUpTo == 0 && p.Statement.Part(schema.Root).IsWhole
+	})
 }
 
 // answers reports whether the floor, the start and a repair all let the replica answer.
@@ -512,7 +521,7 @@ func (c *catchUp) tellPeers(isLagging bool) (changed bool) {
 	waitsIn := slices.DeleteFunc(slices.Clone(k.following.Groups), func(group string) bool { return k.ToSyncing(group).Cause == coverage.None })
 	changes := []bool{
 		e.SetRollCall(isBusy, absence), e.SetWaiting(c.waits(), waitsIn), c.listen(),
-		e.Restate(2*k.Revision() + uint64(oneIf(c.canSave()))),
+		e.Restate(2*k.Revision() + uint64(oneIf(c.canSave()))), e.SetReckoning(c.arrears.reckoning),
 	}
 	return slices.Contains(changes, true)
 }

@@ -74,6 +74,19 @@ func TestAnUnprovedClaimConcernsOnlyItsOwnPartition(t *testing.T) {
 	}
 }
 
+func TestAReplicaIsNotSyncedOnceAMemberHasToldOfABacklog(t *testing.T) {
+	for behind, within := range map[int]int{100: 1, 2000: 0} {
+		s, member, _ := playHubOfTwoGroups(t)
+		level, late := s.whole(1, "north", "south"), s.whole(2, "south")
+		late.Key, late.Behind, late.IsOutpaced = member, behind, true
+		s.catchUp.arrears.lists = &playedLists{partition: "south", owed: map[engine.LinkID][]op.ID{late.Link: {{9}}}}
+		s.review(10, level, late)
+		if s.review(10+within, level, late); len(s.unsynced()) == 0 {
+			t.Errorf("%d s after it was told of %d operations that have not come, the replica is synced", within, behind)
+		}
+	}
+}
+
 func TestABacklogThatBeginsOnALevelLinkOutlastsThatLink(t *testing.T) {
 	short := wire.Name{Prefix: 9 << 56, Length: wire.MinPrefix, Seq: 1}.AsID()
 	for _, head := range []op.ID{{9}, short} {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/core/schema"
 	"tidewatch.example/tidewatch/internal/coverage"
@@ -25,6 +26,18 @@ func (e *Engine) Owed(id LinkID) []coverage.Part {
 		return l.owedParts(l.list.LastLacking())
 	}
 	return l.owedParts(l.list.Lacking())
+}
+
+// isOutpaced reports whether a list that has been level has more to bring than the replica admits in limit.ArrearsAfter, beside one frame of entries.
+func (l *link) isOutpaced() bool {
+	return l.caughtUp && !l.list.Choked() && float64(l.list.Behind()) > limit.ListBatch+l.engine.traffic.rate*limit.ArrearsAfter.Seconds()
+}
+
+// noteBacklog tells the owner at once when a list begins to have a backlog.
+func (l *link) noteBacklog() {
+	had := l.hasBacklog
+	l.hasBacklog = l.list.HasBacklog() && l.isOutpaced()
+	l.engine.news = l.engine.news || l.hasBacklog && !had
 }
 
 // TakeOwed is Owed for the members' links that have ended since the last call, unless for a lie.

@@ -50,6 +50,8 @@ type reading struct {
 	resuming bool // it has been unchoked, and is being opened afresh
 	// isJoining says that the list has had a long backlog, and has yet to catch up with that.
 	isJoining bool
+	// hasBacklog is what noteBacklog last found.
+	hasBacklog bool
 
 	chokedAt dag.Index // the history's length when the list was choked, plus one; zero if it is not
 	heardAt  time.Time // when the list last started, or brought entries
@@ -231,6 +233,7 @@ func (l *link) isPeers(name wire.Name) bool {
 // reviewList decides whether the list must be opened again.
 func (l *link) reviewList(now time.Time) {
 	l.reviewStanding()
+	l.noteBacklog()
 	l.reviewScope()
 	if l.source.WrongStart {
 		l.opener.OpenExactly()

@@ -220,6 +220,7 @@ func (l *link) answerOpening(now time.Time) {
 	start.Yours, latest = l.tipsOfPeer(terms)
 	l.warn()
 	l.sendStatement(now)
+	l.beginReckoning()
 	l.out.set(l.feed.AppendHeads(start.Append(l.out.bytes)))
 	for _, tip := range latest {
 		l.sendSigned(tip)

@@ -90,7 +90,7 @@ func worseOf(s, later wire.Standing) wire.Standing {
 // standing is this replica's at present. It names no group that the reader may not read.
 func (l *link) standing() wire.Standing {
 	e := l.engine
-	s := wire.Standing{Probe: l.probe, Statements: l.statementsSent, IsBusy: e.isBusy, Absence: e.absence, Waits: e.waits, Handed: l.handed}
+	s := wire.Standing{Probe: l.probe, Statements: l.backedStatements(), IsBusy: e.isBusy, Absence: e.absence, Waits: e.waits, Handed: l.handed}
 	if l.permit.until == 0 {
 		s.WaitsIn = bounded(l.permit.scope.Intersect(e.waitsIn))
 	}

@@ -40,6 +40,8 @@ type telling struct {
 	// Other doubts are no news until doubtsGap after toldAt.
 	toldAt    time.Time
 	doubtsGap time.Duration
+	// awaitedLook is zero unless the reader waits for the Engine's Reckoning, since the floor had openedAtRevision.
+	awaitedLook, openedAtRevision uint64
 }
 
 // listening is a reader's part.
@@ -154,6 +156,7 @@ func (l *link) reviewStatement() {
 // restate sends another statement if the reader has asked anew, or this replica's floor has news for the reader.
 func (l *link) restate(now time.Time, queued int) {
 	e := l.engine
+	l.reviewReckoning(now)
 	if !l.isAsked && l.statedRevision == e.revision || !l.getsStatements() {
 		return
 	}

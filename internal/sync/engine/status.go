@@ -36,6 +36,9 @@ type PeerStatus struct {
 	HasOwn   bool   // the peer had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
 
+	// IsOutpaced is set if the list is being read, and is further behind than the present traffic explains.
+	IsOutpaced bool
+
 	// ProvedOwn is set if the peer has shown this device's signature of an operation that we still lack. Proof is that operation's header.
 	ProvedOwn bool
 	Proof     op.SignedHeader
@@ -109,7 +112,7 @@ func (l *link) status() PeerStatus {
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member, IsAwaited: l.permit.isAwaited, Credentials: l.credentials,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Settled: l.list.Head(), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
-		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
+		IsOutpaced: l.isOutpaced(), Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
 		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
 		Statement: l.statement, Statements: l.statementsSeen, StatedUpTo: l.statedUpTo, DroppedOwn: l.droppedOwn, UnexplainedDrops: l.unexplainedDrops,

@@ -136,6 +136,33 @@ func testANewcomerIsNotSyncedThroughAHubThatIsBehind(t *testing.T) {
 	})
 }
 
+// As above, but the newcomer comes while the hub's backlog still counts as being on its way.
+func TestANewcomerIsNotSyncedThroughAHubWhoseBacklogIsNotYetOverdue(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		c := newHub(t, clerksNotes)
+		hubDir, newDir := newClerk(c, "*"), newClerk(c, "*")
+		hub := c.Open(hubDir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 10_000)}})
+		Eventually(t, "the hub is synced", func() bool { return must(hub.Status()).Synced })
+		addNote(t, c.Hub, 1, Noise(60_000))
+		var status tidewatch.Status
+		Eventually(t, "the hub has been told of the note", func() bool {
+			status = must(hub.Status())
+			return status.Behind > 0
+		})
+		if fakeclock.IsOn() && !status.Synced {
+			t.Fatal("the note is overdue already")
+		}
+		newcomer := c.Open(newDir, tidewatch.Options{Peers: status.Addrs})
+		Within(t, 5*time.Minute, "the newcomer is synced", func() bool {
+			rows, _ := newcomer.Query(t.Context(), `SELECT id FROM notes`)
+			if rows.Synced && len(rows.Rows) == 0 {
+				t.Fatal("the newcomer says that it is synced, and lacks what its hub is fetching")
+			}
+			return rows.Synced
+		})
+	})
+}
+
 // The source of the first download is no superior, and leaves half-way. The only other member was switched off before the bulk.
 func TestAHalfFilledDiskIsNotSyncedOnAStaleMembersWord(t *testing.T) {
 	fakeclock.Test(t, testAHalfFilledDiskIsNotSyncedOnAStaleMembersWord)
