@@ -66,6 +66,7 @@ func (c *catchUp) giveUp() {
 	c.node.receipts.noteGivenUp()
 	c.floor.Outdate(time.Now().UnixMilli())
 	c.floor.GiveUp(c.arrears.delivering...)
+	c.node.engine.SetLeads(nil)
 	c.node.replica.Author.WaiveMarks()
 	c.node.replica.GiveUpExpelled()
 }

@@ -45,6 +45,9 @@ type catchUp struct {
 	// carriersBy is until when the first opening waits for members of the followed groups. It is zero until the floor may open.
 	carriersBy time.Time
 
+	// imports counts the files that are being read.
+	imports int
+
 	// These are as of the last review.
 	// listening has the partitions in which a statement could make the replica wait, ascending.
 	listening []string
@@ -300,6 +303,9 @@ func (c *catchUp) review(now time.Time, peers []engine.PeerStatus, was readyStat
 	mayGiveWay := isQuiet && isSure && (c.seeker.hasTriedSalvage() || c.seeker.awaitsRoom())
 
 	isPending := c.settle(peers, mayGiveWay)
+	if c.imports == 0 && n.engine.ReviewLeads() {
+		isPending = true
+	}
 	again = c.open(now, peers, mayGiveWay)
 	if c.revision != k.Revision() {
 		k.refresh()
@@ -563,6 +569,8 @@ func (c *catchUp) whyUnsynced(peers []engine.PeerStatus) string {
 		return describe(stuck)
 	case len(doubts) > 0:
 		return doubts[0].Source.Short() + " is still delivering a backlog"
+	case len(c.node.engine.Leads()) > 0:
+		return describeLead(c.node.engine.Leads()[0])
 	}
 	return ""
 }

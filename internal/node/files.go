@@ -90,6 +90,7 @@ func (n *Node) export(ctx context.Context, w io.Writer, except apitype.Holdings,
 			return nil, ErrGuest
 		}
 		export.Statement = n.floor.state(export.Gives).WithoutWasFilled()
+		disclaimLed(export.Statement, n.engine.Leads())
 		return export, nil
 	})
 	if err != nil {
@@ -126,6 +127,7 @@ func importOps(ctx context.Context, n *Node, ops *transfer.OpReader, size int64,
 		_ = raiseRules(n)
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		n.catchUp.imports -= oneIf(file.floor != nil)
 		if err == nil && report.Refused == 0 {
 			file.end(report)
 		}

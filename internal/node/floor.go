@@ -19,6 +19,7 @@ import (
 	"tidewatch.example/tidewatch/internal/store/local"
 	"tidewatch.example/tidewatch/internal/store/oplog"
 	"tidewatch.example/tidewatch/internal/store/replica"
+	"tidewatch.example/tidewatch/internal/sync/engine"
 )
 
 // A floorKeeper holds the replica's floor, keeps it up with the log, and saves it. The step's lock guards it, but for writing.
@@ -47,7 +48,9 @@ type floorKeeper struct {
 
 	// savedRevision is the latest that is durable.
 	savedRevision uint64
-	isDue         chan struct{} // wakes keepSaved
+	// savedLeads is the engine's leads that are durable. They are saved together with the floor.
+	savedLeads []engine.Lead
+	isDue      chan struct{} // wakes keepSaved
 	// savedGeneration is that of the floor which is durable. It may be read without the lock.
 	savedGeneration atomic.Uint64
 
@@ -66,6 +69,7 @@ func newFloorKeeper(n *Node, r *repair) *floorKeeper {
 	n.floor, k.wasEmpty = k, n.replica.Log.Len() == 0 && r == nil
 	k.saysKeyIsNew = replica.IsNewKey(n.folder, n.key)
 	k.recall(r)
+	k.recallLeads()
 	k.recallOpenings()
 	n.noteGroups(n.replica.Ledger, nil)
 	k.refresh()
@@ -126,6 +130,14 @@ func (k *floorKeeper) recall(r *repair) {
 		k.Retire() // The log has lost only what it need not get back.
 	}
 	k.afterFirstSave = append(k.afterFirstSave, journal.ForgetMissing, journal.ForgetIncomplete)
+}
+
+func (k *floorKeeper) recallLeads() {
+	var err error
+	if k.savedLeads, err = readLeads(k.node.replica.Log.Journal()); err != nil {
+		k.node.logger.Warn("cannot read in which groups the root is ahead", "error", err)
+	}
+	k.node.engine.SetLeads(k.savedLeads)
 }
 
 // Has, Holds, IsOpened, IsRevoked, IsMember, MayRead and IsSuperior make the keeper the floor's log.
@@ -242,6 +254,9 @@ func (k *floorKeeper) afterSave(batch ledger.Batch) {
 			k.NoteOpened(group)
 		}
 	}
+	if leads := n.engine.Leads(); len(leads) > 0 { // The batch may show before the next review.
+		n.following.Store(n.following.Load().withLeads(leads))
+	}
 	if len(batch.Ops) > 0 {
 		k.refresh()
 		k.listUnopened()
@@ -285,7 +300,9 @@ func (k *floorKeeper) mayHaveLostGroup() bool {
 	return k.IsOldElsewhere() && k.node.following.Load().mayLackGroups
 }
 
-func (k *floorKeeper) isSaved() bool { return k.savedRevision == k.Revision() }
+func (k *floorKeeper) isSaved() bool {
+	return k.savedRevision == k.Revision() && slices.Equal(k.savedLeads, k.node.engine.Leads())
+}
 
 // saveSoon has a change saved though no operation is.
 func (k *floorKeeper) saveSoon() {
@@ -318,7 +335,13 @@ func (k *floorKeeper) save() error {
 		encoded = k.Encode()
 	}
 	isKeyInUse := k.saysKeyIsNew && n.history.Logged() > 0 && (k.following.IsGranted || n.isRevoked(n.key))
+	leads, savedLeads := n.engine.Leads(), k.savedLeads
 	n.mu.Unlock()
+	if !slices.Equal(leads, savedLeads) {
+		if err := writeLeads(n.replica.Log.Journal(), leads); err != nil {
+			return fmt.Errorf("saving the floor: %w", err)
+		}
+	}
 	if !bytes.Equal(encoded, k.written) {
 		if err := writeFloor(n.replica.Log.Journal(), n.key, encoded); err != nil {
 			return fmt.Errorf("saving the floor: %w", err)
@@ -339,7 +362,7 @@ func (k *floorKeeper) save() error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	k.savedRevision = revision
+	k.savedRevision, k.savedLeads = revision, leads
 	return nil
 }
 

@@ -39,6 +39,10 @@ func (f *importedFile) takeIn(c transfer.Chunk) {
 		}
 		f.floor = n.floor.BeginImport(stated.Writer, stated.Statement)
 		n.catchUp.noteRestored()
+		n.catchUp.imports++
+	}
+	if f.head != nil {
+		f.noteLeads(c.WellSigned())
 	}
 	f.notes, f.founds = c.Notes, f.founds || c.Founds() != op.ID{}
 	f.hasRaise = f.hasRaise || slices.ContainsFunc(c.WellSigned(), schema.IsStandardRaise)

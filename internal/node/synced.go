@@ -77,6 +77,9 @@ func (c *catchUp) lacks() map[string]bool {
 			found[schema.EveryScope] = true
 		}
 	}
+	for _, lead := range c.node.engine.Leads() {
+		found[lead.Group] = true
+	}
 	if isHub && k.SureLack().Cause != coverage.None {
 		found[schema.EveryScope] = true
 	}

@@ -47,7 +47,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [move-cancels-unsent-work](move-cancels-unsent-work.md): a leaver's revocation, or a move that is told to go ahead, cancels the saved writes that had not reached its signer
 - [old-top-up-readmits](old-top-up-readmits.md): a top-up that one of the first two releases signed can keep a revoked key a member
 - [hubs-read-notes](hubs-read-notes.md): phones behind NAT share a confidential value only through a hub that can read it
-- [synced-too-soon](synced-too-soon.md): a replica says `synced` for a few seconds after a member has told it of a backlog
 - [withholding-hubs-leave-phone-synced](withholding-hubs-leave-phone-synced.md): a phone whose hubs all withhold says `synced`, and does not call an honest hub that it knows of
 - [restored-retry-has-no-results](restored-retry-has-no-results.md): after a restore, a retry is told that its write is saved, but not its results
 - [first-writes-show-to-other-groups](first-writes-show-to-other-groups.md): a member of another group can see a device's first writes arrive

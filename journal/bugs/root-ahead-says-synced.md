@@ -1,13 +1,14 @@
-# root-ahead-says-synced: a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
+# root-ahead-says-synced: a hub, and a phone on its word, can say `synced` while the root shows a later write of an author whose earlier write in a group is missing
 
 **Status:** open.
 
 **Found by** a reading of the known limits against the promises.
 
-**How it showed.** A hub enters a task in the north, and then renames a shelter. Two phones of the north have the new name from the south, and lack the task. Once they are linked, each answers with the new name, without the task, and says that the north is synced.
+**How it shows.** A device enters a task in the north, and then renames a shelter. Only the new name gets out, by way of the south, before the device goes away. A hub then has the new name without the task, and it and the north's phones say that the north is synced.
 
-**Cause.** An operation of the root has no parent in a group. [No system can hold the root's write back](fixed/root-not-after-group.md), but the answer could name the group as unsynced, and that is not built.
+**What is fixed.** Without a hub's word, the phones now name the north as unsynced, also to each other and after a restart. `TestAGroupThatItsRootIsAheadOfIsNotSyncedWithAnotherThatLacksAsMuch` and `TestAHubEndsTheLeadOfARootWriteThatCameOnAnOutsidersLink` show that.
 
-**What is left to try.** The root's write already has [a trace](../../docs/protocol/writers.md#traces) of its author's last operation, but does not name that operation's group. If it did, a liar could keep the group unsynced until it is revoked. A session token already orders one client's own writes.
+**Why the rest is open.** The root's write does not say in which group its author had written, and [cannot be held back](fixed/root-not-after-group.md). A hub would have to doubt every group in which the author may write. For an author with the scope `*` that never returns, that is every group on every device, for good.
+[When the root leads](../when-the-root-leads.md) has the options. A session token orders one client's own writes.
 
-**Test.** `TestBugAGroupThatItsRootIsAheadOfIsNotSyncedWithAnotherThatLacksAsMuch`.
+**Test.** `TestBugAHubWhoseRootIsAheadOfAGroupIsNotSyncedThere` in internal/testing/acceptance/groups.

@@ -65,7 +65,8 @@
 // as the sender of its own (sending.go, serve.go). Flush drives both (flush.go). Who may read what
 // is in access.go and groups.go, and what a repair or a drop asks of peers is in question.go.
 // What a narrowed device still owes to the groups that it has left is in handover.go.
-// What it means to be level with a peer is in standing.go, and what peers tell each other of their floors is in statements.go and progress.go.
+// What it means to be level with a peer is in standing.go, and what peers tell each other of their floors is in statements.go, reckoning.go and progress.go.
+// What follows when the root comes ahead of a group is in leads.go.
 // Package wire has the messages, package names the short names in
 // them, and package backfill fetches the ancestors that a list has left out. Package dag is the
 // interface to the history, package hints keeps what makes signatures quicker to check,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/simnet"
 	"tidewatch.example/tidewatch/internal/testing/syncnet"
 )
 
@@ -51,4 +52,28 @@ func TestALinkThatKeepsUpIsSentNoHeads(t *testing.T) {
 		sender.Import(batch...)
 		net.Run(10 * time.Millisecond)
 	}
+}
+
+func TestAListIsOutpacedOnlyByMoreThanItsTrafficExplains(t *testing.T) {
+	t.Parallel()
+	n := syncnet.New(t, simnet.FieldPath)
+	pair := add(n, 2)
+	writer, reader := pair[0], pair[1]
+	line(n, pair...)
+	n.Run(2 * time.Second)
+	n.Poisson(200, n.Now().Add(5*time.Second), func() { writer.Write() })
+	for range 500 {
+		if n.Run(10 * time.Millisecond); reader.Peer(writer).IsOutpaced {
+			t.Fatal("live traffic outpaces the list")
+		}
+	}
+	for range 3000 {
+		writer.Write()
+	}
+	for range 50 {
+		if n.Run(10 * time.Millisecond); reader.Peer(writer).IsOutpaced {
+			return
+		}
+	}
+	t.Error("a backlog does not outpace the list")
 }

@@ -60,8 +60,9 @@ func (e *Engine) SetRollCall(isBusy bool, absence int) (changed bool) {
 // SetWaiting says whether this replica's floor keeps it from being synced in the root, and in which groups it does.
 // An Engine starts with none. It reports whether that is a change, which the next Flush sends.
 func (e *Engine) SetWaiting(inRoot bool, groups []string) (changed bool) {
-	changed = e.waits != inRoot || !slices.Equal(e.waitsIn.Groups, groups)
-	e.waits, e.waitsIn = inRoot, wire.Scope{Groups: groups}
+	changed = e.waits != inRoot || !slices.Equal(e.floorWaitsIn.Groups, groups)
+	e.waits, e.floorWaitsIn = inRoot, wire.Scope{Groups: groups}
+	e.updateWaitsIn()
 	return changed
 }
 

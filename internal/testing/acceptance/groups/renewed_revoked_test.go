@@ -47,7 +47,8 @@ func TestWithdrawingBothRevocationsReinstatesARenewedPhone(t *testing.T) {
 	Spread(n.County, must(AddTask(t, n.Hub, "north", "later")), n.phone)
 }
 
-// The coordinator counts as synced, since it is level with a neighbour who has not heard from the hub either.
+// The coordinator counts as synced, since it is level with a neighbour who has not heard from the hub either, and since
+// its owner has waived what the hub may have written in the north before the root's last write.
 func TestRenewingAgainDoesNotLetInAKeyWhoseRenewalWasRevoked(t *testing.T) {
 	var neighbour *tidewatch.DB
 	n := cutOffAndRenewed(t, func(c *County) cutOffNorth {
@@ -57,6 +58,7 @@ func TestRenewingAgainDoesNotLetInAKeyWhoseRenewalWasRevoked(t *testing.T) {
 	})
 	n.revokePhone()
 	n.relayNewShelter()
+	must(0, n.coordinator.GiveUpLostWork(t.Context()))
 	Link(neighbour, n.coordinator)
 	Eventually(t, "the coordinator may renew", func() bool {
 		effect, err := n.coordinator.DryRun(t.Context(), tidewatch.Action{RenewGroup: "north"})

@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	. "tidewatch.example/tidewatch/internal/testing/acceptance"
+	"tidewatch.example/tidewatch/internal/testing/fakeclock"
 )
 
 // This has a row only in a state that the hub never had.
@@ -37,4 +39,70 @@ func TestAnAnswerWhoseRootIsAheadOfAGroupNamesThatGroupAsUnsynced(t *testing.T) 
 	if rows := must(north.Query(t.Context(), rootAheadOfGroup)); !slices.Contains(rows.UnsyncedGroups, "north") {
 		t.Errorf("the answer is %+v", rows)
 	}
+}
+
+// staysUnsyncedInTheNorth is for linked devices that have the new name of the shelter, and lack the task.
+func staysUnsyncedInTheNorth(t *testing.T, devices ...*tidewatch.DB) {
+	t.Helper()
+	for _, db := range devices {
+		Eventually(t, "the root's write shows", func() bool {
+			rows, err := db.Query(t.Context(), rootAheadOfGroup)
+			return err == nil && len(rows.Rows) > 0
+		})
+	}
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		for _, db := range devices {
+			if rows := must(db.Query(t.Context(), rootAheadOfGroup)); !slices.Contains(rows.UnsyncedGroups, "north") {
+				t.Fatalf("the north is synced without the task: %+v", rows)
+			}
+		}
+	}
+}
+
+func awaitSynced(t *testing.T, devices ...*tidewatch.DB) {
+	t.Helper()
+	for _, db := range devices {
+		Eventually(t, "the device is synced", func() bool { return must(db.Status()).Synced })
+	}
+}
+
+func TestAGroupThatItsRootIsAheadOfIsNotSyncedWithAnotherThatLacksAsMuch(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		c := NewCounty(t)
+		neighbour, dir := c.Enrol("volunteer", "north")
+		neighbour = OnlyNorth(c, neighbour, dir)
+		north, _ := putRootAheadOfGroup(t.Context(), c)
+		Link(north, neighbour)
+		staysUnsyncedInTheNorth(t, north, neighbour)
+
+		must(0, neighbour.Close())
+		neighbour = c.Open(dir, tidewatch.Options{})
+		Link(north, neighbour)
+		staysUnsyncedInTheNorth(t, north, neighbour)
+
+		Carry(t, c.Hub, north)
+		awaitSynced(t, north, neighbour)
+	})
+}
+
+// The author's last write before the root's is in the south, so the trace leads to nothing that the north will ever have.
+func TestAHubEndsTheLeadOfARootWriteThatCameOnAnOutsidersLink(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		c := NewCounty(t)
+		south, _ := c.Enrol("volunteer", "south")
+		neighbour, dir := c.Enrol("volunteer", "north")
+		neighbour = OnlyNorth(c, neighbour, dir)
+		north, dir := c.Enrol("volunteer", "north")
+		north = OnlyNorth(c, north, dir)
+		must(c.Hub.Exec(t.Context(), `INSERT INTO tasks (org, id, title, shelter_org, shelter) VALUES ('north', 'evacuate', 'Sandbags', 'north', 'gym')`))
+		must(AddTask(t, c.Hub, "south", "cook"))
+		Spread(c, must(c.Hub.Exec(t.Context(), `UPDATE shelters SET name = 'Evacuated'`)), south)
+		Link(north, neighbour)
+		Link(south, north)
+		staysUnsyncedInTheNorth(t, north, neighbour)
+
+		Link(c.Hub, north)
+		awaitSynced(t, north, neighbour)
+		WantRows(t, `[]`, must(neighbour.Query(t.Context(), rootAheadOfGroup)))
+	})
 }

@@ -1,0 +1,28 @@
+# No allowance for a backlog
+
+**The problem.** In a busy network some operation is always on its way, so `synced` gives what a list has named two seconds to come. That allowance had three faults.
+
+1. A backlog had it too, though it could not come in time.
+2. A debt was renewed only once paid, so an operation that was named just after a look had up to five seconds.
+3. A hub stated only its doubts, so a device that joined within the allowance was filled without hearing of the backlog, and said `synced` for as long as the backlog took.
+
+**The rule.** A list that is being read is *outpaced* if it has more to bring than the replica admits in two seconds at its present rate, beside one frame of 24 entries. If that is over 1,024 entries, which is what the reader already calls a backlog, the floor hears of it at once.
+A lesser debt on such a list has one second. Each look notes what is owed, so any other operation has two to three.
+
+A sender's `Standing` backs no statement to a reader that is not yet whole, until all that the sender had been told of when the list opened has come or is in its floor. A new statement goes first if the floor has changed.
+The node numbers its looks at the debts, and the engine compares two numbers for each link. A sender that is owed nothing waits for nothing. The wire did not change.
+
+| option | why not |
+| --- | --- |
+| No allowance for any debt | The flag would never be true at the peak, and each pull would cost the floor an fsync |
+| No allowance for any outpaced list | A burst of thirty writes on a quick link would clear the flag for a round trip |
+| The hub states all that is owed to each newcomer | That looks at every link for each opening. A chain that is new to the hub has no known group, so phones would be told of names that they can never get |
+| Have the floor hear all debts whenever a newcomer comes | Each join would clear the hub's own flag |
+| Say `IsBusy` to the newcomer | A hub that is not whole in one group would lose its vouchers whenever a list opened again |
+| Hold back `Level` | It stops the list's cursor, and so the very operations that are awaited |
+
+**What it costs.** A newcomer at a busy hub answers up to three seconds later. It waits for the backing, or `join` could end with the folder unfilled.
+
+SHARES
+
+**What stays.** An operation that is named on a live link can be missing for up to three seconds, as one that is admitted can be unshown. A crash within that time forgets the name, as if the frame had been lost.
