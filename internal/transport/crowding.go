@@ -69,9 +69,9 @@ func (c *Crowding) noteAccepted(by op.Key) {
 }
 
 // noteTurnedAway reports that a member has been refused a slot, or has lost one. With discovery
-// on, that is no news except at a hub, since the member is sent on to peers that will do as well.
+// on, that is no news except at a hub, since the member is sent on to peers that will do as well. So is another hub.
 func (m *Mesh) noteTurnedAway(member op.Key) {
-	if c := m.config.Crowding; m.discovery == nil || m.interest().All {
+	if c := m.config.Crowding; m.discovery == nil || m.interest().All && !m.isHub(member) {
 		c.note(&c.here, m.key, m.log, "this device is full, and has no room for a member's link; add a hub", "member", member.Short())
 	}
 }

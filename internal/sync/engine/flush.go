@@ -57,6 +57,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	e.reader.IsHub = len(e.links) > limit.StepLinks
 	e.reader.HearsAuthors = e.young.IsSmallNetwork() && !e.reader.IsHub
 	e.reader.Unread, e.admittingSince = now.Sub(cmp.Or(e.admittingSince, now)), time.Time{}
+	e.reviewMesh()
 	e.reader.Pull(now)
 	if e.written != 0 {
 		e.chooseLeafPushes(now, e.written)

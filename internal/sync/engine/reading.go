@@ -116,7 +116,7 @@ func (l *link) fromSender(now time.Time, m wire.Message) error {
 		if err != nil {
 			return err
 		}
-		return l.source.OnRecord(d, m.Record, push.Pulled)
+		return l.source.OnRecord(d, m.Record, l.countHops(push.Pulled))
 	case *wire.Full:
 		l.earned += len(m.Op)
 		d, err := l.list.OnAnswer(now, true)
@@ -217,7 +217,7 @@ func (l *link) onPush(m *wire.Push) error {
 	if hops == 1 && !l.isPeers(d.Name) {
 		hops = 2
 	}
-	return l.source.OnRecord(d, m.Record, min(hops, push.Pulled-1))
+	return l.source.OnRecord(d, m.Record, l.countHops(min(hops, push.Pulled-1)))
 }
 
 // isPeers reports whether a name could be that of an operation by the peer's own key.

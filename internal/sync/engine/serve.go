@@ -187,6 +187,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.crowdedOutAt = now
 	}
 	manner := feed.Manner{Leaf: l.isLeafTo(now), Thrifty: e.uplink.Thrifty(now) || l.isNeglected(), Queued: l.share.Queued(now), MayPush: queued == 0 && e.uplink.LiveRoom(now) > 0}
+	l.meshManner(&manner)
 	manner.Feeder, manner.Slow = l.list.IsFeeder(), e.isShort()
 	manner.MayPush = manner.MayPush || l.feed.IsFeeding()             // All that follows a gap in that stream would wait for a pull.
 	manner.MayPush = manner.MayPush || l.feed.IsSole() && queued == 0 // What goes as backlog would only be pulled.

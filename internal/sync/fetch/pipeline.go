@@ -181,6 +181,9 @@ func (l *List) OnPush(m *wire.Push) (Delivery, error) {
 		l.credit.awaited = entry + 1
 	}
 	l.pushed++
+	if m.Hops <= directHops {
+		l.reader.direct++
+	}
 	l.noteCopy(entry, m.Hops)
 	delivery := l.delivery(entry)
 	l.noteFirstCopy(delivery, true)

@@ -60,6 +60,8 @@ type Replica struct {
 	// Dropped has the reasons for which it has closed links.
 	Dropped []error
 	Steps   int
+	// StepTakes is about the processor time of each step, which is then followed by half as long a rest.
+	StepTakes time.Duration
 	// Frames counts those that it has received.
 	Frames int
 	// Visits counts the links that its steps have looked at.
@@ -216,7 +218,7 @@ func (r *Replica) stepBy(t time.Time) {
 	if r.KeepsCadence {
 		gap = r.Engine.Cadence().Step
 	}
-	if earliest := r.began.Add(gap); t.Before(earliest) {
+	if earliest := r.began.Add(max(gap, r.StepTakes*3/2)); t.Before(earliest) {
 		t = earliest
 	}
 	if !r.due.IsZero() && !t.Before(r.due) {
@@ -237,6 +239,9 @@ func (r *Replica) step() {
 	r.Steps++
 	more := r.Engine.AdmitUpTo(r.began, cmp.Or(r.Slice, limit.AdmitBatch))
 	r.Loans = append(r.Loans, r.Engine.TakeLoans()...)
+	if r.StepTakes > 0 {
+		r.Work(r.StepTakes/2 + r.net.UpTo(r.StepTakes))
+	}
 	r.Do(func() {
 		r.flush()
 		if deadline := r.Engine.Deadline(); more {

@@ -100,10 +100,11 @@ func (in Interest) quotas(links []Peer, secret string) []quota {
 		// Hubs that kept the first fellows they met would form separate clusters. So each
 		// moves towards its own random choice among all that it hears of. Those who call a
 		// hub know mostly that hub, and it hears of others from the devices that it calls.
-		return []quota{
-			{kind: fellow, wanted: max(Own, shortfall(Least, fellow)), spare: Spare, meeting: secret},
-			{kind: outsider, wanted: max(ownOutsiders, Least-fellows), spare: 1},
+		hubs := quota{kind: fellow, wanted: max(Own, shortfall(Least, fellow)), spare: Spare, meeting: secret}
+		if in.joinsMesh(links) {
+			hubs.from = isHearsay
 		}
+		return []quota{hubs, {kind: outsider, wanted: max(ownOutsiders, Least-fellows), spare: 1}}
 	}
 	if in.IsLeaf(links) {
 		// Outsiders stand in for the hubs that a leaf lacks, since they may know of others.
@@ -139,8 +140,10 @@ func (in Interest) Admit(now time.Time, links []Peer, newcomer Peer) (ok bool, e
 		room.Strangers = strangersAtHub
 	}
 	switch {
-	case !in.Partitioned, in.All && isFellow(newcomer):
+	case !in.Partitioned:
 		room.Members = Inbound
+	case in.All && isFellow(newcomer):
+		room.Members = limit.MeshLinks
 	case in.All:
 		room.Members = in.RoomAtHub()
 	case isFellow(newcomer):

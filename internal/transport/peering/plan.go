@@ -87,6 +87,9 @@ func (b *Book[A]) Plan(now time.Time, in Interest, links []Peer) (plan Plan[A]) 
 		c.fillHubs(&plan, links)
 	}
 	base.own = own
+	if in.joinsMesh(links) {
+		base.fillMesh(&plan, links)
+	}
 	base.seek(&plan)
 	return plan
 }
