@@ -81,6 +81,7 @@ func (e *Engine) reviewAccess() {
 	// A device that knew of no grant has been taking every group.
 	gained := before.allowed() && !covers(before.scope, e.own.scope)
 	e.groupDigests, e.credentials = map[string][32]byte{}, nil
+	e.recallFollowers()
 	for _, l := range e.links {
 		l.credentialsDue = true
 		l.checkProof(l.proofShown)

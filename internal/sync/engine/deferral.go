@@ -17,6 +17,10 @@ import (
 // reviewDeferral decides whether followers are deferred in this Flush, which looks at every link to another hub.
 func (e *Engine) reviewDeferral(now time.Time) {
 	isDeferring := len(e.links) > limit.StepLinks && e.mustCatchUpFirst(now)
+	if isDeferring != e.isDeferring {
+		e.isDeferring = isDeferring
+		e.recallFollowers()
+	}
 	if isDeferring {
 		e.wakeBy(now.Add(limit.ListDelay))
 	}

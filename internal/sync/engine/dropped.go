@@ -52,6 +52,7 @@ type retracting struct {
 // peer that may read one of them is told, before any question that is asked afterwards.
 func (e *Engine) SetDropped(now time.Time, drops []Drop) {
 	e.dropped = drops
+	e.recallFollowers()
 	for _, l := range e.links {
 		l.tellDropped()
 	}

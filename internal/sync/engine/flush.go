@@ -47,10 +47,10 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	isAmongFollowers := len(e.links)-e.hubLinks() > limit.StepLinks
 	for _, l := range e.visited {
 		l.visit(func() { l.review(now) })
-		l.share.Wants = l.wantsBacklog(now)
+		e.uplink.SetWants(l.share, l.wantsBacklog(now))
 		l.share.IsOneOfMany = l.partial && len(e.links) > limit.StepLinks
 		l.share.IsFellowHub = l.followsAll && isAmongFollowers
-		l.share.Suspect = l.share.Wants && l.isSuspect()
+		l.share.Suspect = l.share.Wants() && l.isSuspect()
 	}
 	e.uplink.Review(now)
 	// A write that is late at a hub is late for all its readers, so a hub has other hubs push it too.
@@ -72,6 +72,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	for _, l := range e.visited {
 		e.outputs = l.appendOutputs(e.outputs, now)
 	}
+	e.brief(now, queued)
 	for _, output := range e.outputs {
 		if output.Drop != nil {
 			e.counts.dropped++
@@ -193,8 +194,17 @@ func (l *link) fill(now time.Time, queued int) {
 		l.engine.wakeBy(now.Add(tick))
 	}
 	if l.list.Unacknowledged() && !l.isDeferred {
-		l.engine.wakeBy(now.Add(limit.ListDelay))
+		l.engine.wakeBy(l.ackDue(now))
 	}
+}
+
+// ackDue is when to see again whether an acknowledgement is due. A follower that rests has one sent along with its news.
+func (l *link) ackDue(now time.Time) time.Time {
+	due := now.Add(limit.ListDelay)
+	if latest := l.list.AckWaitsUntil(); l.partial && l.engine.restsLinks() && latest.After(due) {
+		return latest
+	}
+	return due
 }
 
 func (l *link) sendCredit(now time.Time) {

@@ -138,6 +138,7 @@ func (e *Engine) groupOf(i dag.Index) string { return e.history.PartitionOf(e.hi
 
 // recheckHeads is for when the heads of the groups that were left may have changed, or who follows those.
 func (l *link) recheckHeads() {
+	l.turn().recall()
 	l.headsStale = !l.engine.kept.All || len(l.heads) > 0
 }
 

@@ -119,7 +119,7 @@ func (l *link) holdsNews(now time.Time) bool {
 		return false
 	}
 	if l.feed.HasNews() {
-		l.engine.wakeBy(due)
+		l.engine.stepBy(due) // A link that rests has a turn for its news then.
 	}
 	return true
 }

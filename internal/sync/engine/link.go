@@ -15,7 +15,6 @@ import (
 
 // A link is the two conversations with one peer.
 type link struct {
-	turn
 	engine *Engine
 	id     LinkID
 	number missing.Link

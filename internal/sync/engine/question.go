@@ -92,6 +92,7 @@ func (e *Engine) AskRest(now time.Time, q *Question) {
 			q.Open++
 			l.out.add(q.message)
 			l.earned += wire.AncestorsBytes // beforehand, as the answer is one frame
+			l.turn().recall()
 			e.wakeBy(now)
 		}
 	}

@@ -54,7 +54,7 @@ type believing struct {
 func (e *Engine) SetRollCall(isBusy bool, absence int) (changed bool) {
 	changed = e.isBusy != isBusy || e.absence != uint64(absence)
 	e.isBusy, e.absence = isBusy, uint64(absence)
-	return changed
+	return e.recallIf(changed)
 }
 
 // SetWaiting says whether this replica's floor keeps it from being synced in the root, and in which groups it does.
@@ -63,13 +63,14 @@ func (e *Engine) SetWaiting(inRoot bool, groups []string) (changed bool) {
 	changed = e.waits != inRoot || !slices.Equal(e.floorWaitsIn.Groups, groups)
 	e.waits, e.floorWaitsIn = inRoot, wire.Scope{Groups: groups}
 	e.updateWaitsIn()
-	return changed
+	return e.recallIf(changed)
 }
 
 // Probe asks every peer, and all that link later, to list what it has now. It returns a number,
 // which a peer's Probed reaches once all that is held here.
 func (e *Engine) Probe() uint64 {
 	e.probes++
+	e.recallFollowers()
 	return e.probes
 }
 

@@ -61,6 +61,7 @@ type Heard struct {
 
 // AskForStatements forgets the peers' statements, and has the next Flush ask for new ones.
 func (e *Engine) AskForStatements() {
+	e.recallFollowers()
 	for _, l := range e.links {
 		l.statement, l.statedUpTo, l.mustAsk = coverage.Statement{}, 0, true
 	}
@@ -71,7 +72,7 @@ func (e *Engine) AskForStatements() {
 func (e *Engine) Restate(revision uint64) (changed bool) {
 	changed = revision != e.revision
 	e.revision = revision
-	return changed
+	return e.recallIf(changed)
 }
 
 // TakeHeard returns the parts that have become credible since the last call. The caller saves what

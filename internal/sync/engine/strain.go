@@ -55,7 +55,7 @@ func (l *link) isNeglected() bool {
 
 // isWorthPacking reports whether the peer is waiting for backlog, and the line is scarcer than either end's processor.
 func (l *link) isWorthPacking() bool {
-	return l.share.Wants && !l.engine.reader.IsSaturated && !l.feed.WantsPlain()
+	return l.share.Wants() && !l.engine.reader.IsSaturated && !l.feed.WantsPlain()
 }
 
 // HasUnsentWrite reports whether a local write has been saved since the last Flush.

@@ -4,26 +4,38 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/feed"
+	"tidewatch.example/tidewatch/internal/sync/missing"
 )
 
 // A hub's steps must be short, since every operation waits for one at each hub on its way. But a hub cannot look at thousands of
 // links in each. So while it is busy, the link to a follower of a few groups rests between turns. Its turn comes when a frame has come,
-// when it has asked to be woken, or when its list has news and has been silent for its newsGap. All else that may concern the link
-// waits for limit.StandbyListDelay at most.
+// or when it has asked to be woken. A change that concerns every link waits for limit.StandbyListDelay at most (recallFollowers), and
+// all else for limit.HubRest. A list that has news, and has been silent for its newsGap, gets a turn too, which is mostly a short one (news.go).
 //
 // When the hub or its line is overloaded, every link has something under way. A step that looked at them all would keep the hub from
 // admitting and saving, and so put it further behind. So a step has at most limit.HubTurns for each of two lines of followers.
 // Those that count on this hub for pushes have a line to themselves. They would otherwise be told first by their standbys, and
 // pull second copies from those. See journal/a-hub-at-peak.md and journal/a-hub-comes-back.md.
 
-// turn is a link's part in that.
+// A turn is a link's part in that. Every Flush reads all the turns, so they lie side by side, apart from the links.
 type turn struct {
-	// dueAt is when its next turn is at the latest. It is zero if the link does not rest.
+	// dueAt is when the link's next full turn is at the latest. It is zero if the link does not rest.
 	dueAt time.Time
-	// newsAt is from when news on its list gives it a turn.
+	// lastAt is when the last full turn was.
+	lastAt time.Time
+	// newsAt is from when news on the list gives the link a turn.
 	newsAt time.Time
-	line   line // as of its last turn
+	news   feed.Mark
+	// These are as of the last full turn.
+	line       line
+	isFollower bool
+	// mayBeShort is set while nothing but news is to be sent before dueAt, and owesAck while an acknowledgement may go along.
+	mayBeShort, owesAck bool
 }
+
+// turn is valid until the next Connect.
+func (l *link) turn() *turn { return &l.engine.turns[l.number] }
 
 // A line is the followers of one kind that wait for their turns.
 type line uint8
@@ -43,53 +55,109 @@ func (e *Engine) restsLinks() bool {
 	return len(e.links) > limit.StepLinks && e.traffic.rate >= restingRate
 }
 
-// chooseTurns lists in e.visited the links that this Flush looks at.
+// chooseTurns lists in e.visited the links that have a full turn in this Flush, and in e.briefed those that have a short one.
 func (e *Engine) chooseTurns(now time.Time) {
 	clear(e.visited)
-	e.visited = e.visited[:0]
-	for line := range lines {
-		e.chooseTurnsIn(now, line)
+	clear(e.briefed)
+	e.visited, e.briefed = e.visited[:0], e.briefed[:0]
+	hasLeftSome := false
+	if e.restsLinks() {
+		for line := range lines {
+			hasLeftSome = e.chooseTurnsIn(now, line) || hasLeftSome
+		}
+		warmForFullTurns(e.visited)
+	} else {
+		e.visited, e.nextTurns = append(e.visited, e.links...), [lines]int{}
+	}
+	if hasLeftSome {
+		e.reader.PassOverResting()
+	}
+	for _, l := range e.visited {
+		if !l.list.IsIdle() { // It may have waited in line.
+			l.list.Wake()
+		}
+		t := l.turn()
+		t.dueAt, t.lastAt = now.Add(limit.HubRest), now
 	}
 }
 
-// chooseTurnsIn begins with the first follower in the line that the last Flush had no turn for.
-func (e *Engine) chooseTurnsIn(now time.Time, line line) {
-	restsLinks, first, left := e.restsLinks(), e.nextTurns[line], limit.HubTurns
+// chooseTurnsIn begins with the first follower in the line that the last Flush had no turn for. It reports whether any must wait again.
+func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
+	first, left := e.nextTurns[line], limit.HubTurns
 	e.nextTurns[line] = 0
-	for n := range e.links {
-		at := (first + n) % len(e.links)
-		l := e.links[at]
-		if l.line != line {
+	for n := range e.turns {
+		number := (first + n) % len(e.turns)
+		t, l := &e.turns[number], e.byNumber[number]
+		if l == nil || t.line != line {
 			continue
 		}
-		if restsLinks && l.dueAt.After(now) {
-			if l.newsAt.Before(l.dueAt) && !l.isDeferred && l.feed.HasNews() {
-				l.dueAt = l.newsAt
-			}
-			if l.dueAt.After(now) {
-				e.wakeBy(l.dueAt)
+		isDue := !t.dueAt.After(now)
+		if !isDue {
+			if next := t.next(); next.After(now) {
+				e.stepBy(next)
 				continue
 			}
 		}
-		if restsLinks && l.partial && l.greeted() && l.closing == nil {
+		isShort := !isDue && t.mayBeShort
+		if isShort || l.partial && l.greeted() && l.closing == nil {
 			if left--; left == -1 {
-				e.nextTurns[line] = at
-				e.wakeBy(now)
+				e.nextTurns[line] = number
+				e.stepBy(now)
 			}
 			if left < 0 {
 				l.list.Rest()
 				continue
 			}
 		}
-		if !l.list.IsIdle() { // It may have waited in line.
-			l.list.Wake()
+		if isShort {
+			e.briefed = append(e.briefed, l)
+		} else {
+			e.visited = append(e.visited, l)
 		}
-		l.dueAt = now.Add(limit.StandbyListDelay)
-		e.visited = append(e.visited, l)
 	}
-	if left < 0 {
-		e.reader.PassOverResting()
+	return left < 0
+}
+
+// next is when the turn of a link that rests is, unless something happens.
+func (t *turn) next() time.Time {
+	if t.newsAt.Before(t.dueAt) && t.news.IsPassed() {
+		return t.newsAt
 	}
+	return t.dueAt
+}
+
+// recallFollowers is for a change that may concern every link. No follower is told more news before its link has been looked at.
+func (e *Engine) recallFollowers() {
+	for number := range e.turns {
+		e.turns[number].recall()
+	}
+}
+
+// recallIf is recallFollowers if there is a change, and reports whether there is.
+func (e *Engine) recallIf(changed bool) bool {
+	if changed {
+		e.recallFollowers()
+	}
+	return changed
+}
+
+func (t *turn) recall() {
+	t.mayBeShort = false
+	if soon := t.lastAt.Add(limit.StandbyListDelay); soon.Before(t.dueAt) {
+		t.dueAt = soon
+	}
+}
+
+// takeNumber finds the least number that no link has, and gives it a new turn.
+func (e *Engine) takeNumber() (number missing.Link) {
+	for e.byNumber[number] != nil {
+		number++
+	}
+	if int(number) == len(e.turns) {
+		e.turns = append(e.turns, turn{})
+	}
+	e.turns[number] = turn{}
+	return number
 }
 
 // reviewStandbyHorizon has a hub whose followers wait in line stand by later, by twice what its steps are too slow. If all hubs
@@ -115,22 +183,21 @@ func (e *Engine) endTurns(now time.Time) {
 		if e.byNumber[l.number] != l {
 			continue
 		}
-		isFollower := restsLinks && l.partial && l.greeted()
-		if !isFollower {
+		t := l.turn()
+		t.line, t.isFollower = standbyLine, restsLinks && l.partial && l.greeted()
+		if !t.isFollower {
 			working++
+		} else if l.feed.IsSole() {
+			t.line = pushedLine
 		}
-		l.line = standbyLine
-		if isFollower && l.feed.IsSole() {
-			l.line = pushedLine
-		}
-		if !isFollower || !l.isSettled() {
+		if !t.isFollower || !l.isSettled() {
 			l.wake()
 			continue
 		}
 		l.source.Rest()
 		l.list.Rest()
-		l.newsAt = l.out.sentAt.Add(l.newsGap(now))
-		e.wakeBy(l.dueAt)
+		t.mayBeShort, t.owesAck = l.awaitsOnlyNews(), l.list.Unacknowledged()
+		l.awaitNews(now)
 	}
 	e.pool.PassOverResting()
 	e.reader.PassOverResting()
@@ -139,12 +206,25 @@ func (e *Engine) endTurns(now time.Time) {
 
 // isSettled reports whether nothing is under way on the link, but for its live list.
 func (l *link) isSettled() bool {
-	return l.feed.Levelled() && !l.feed.Owes() && !l.share.Wants && (l.list.IsIdle() || l.isDeferred) && l.source.IsIdle()
+	return l.feed.Levelled() && !l.feed.Owes() && !l.share.Wants() && (l.list.IsIdle() || l.isDeferred) && l.source.IsIdle()
 }
 
-// wake gives the link a turn in the next Flush.
+// awaitNews ends the turn of a link that rests.
+func (l *link) awaitNews(now time.Time) {
+	t := l.turn()
+	t.newsAt, t.news = l.out.sentAt.Add(l.newsGap(now)), feed.Mark{}
+	if !l.isDeferred {
+		t.news = l.feed.Mark()
+	}
+	l.engine.stepBy(t.dueAt)
+	if next := t.next(); next.After(now) { // News that is due and was not sent waits for room, and the link has asked to be woken for that.
+		l.engine.stepBy(next)
+	}
+}
+
+// wake gives the link a full turn in the next Flush.
 func (l *link) wake() {
-	l.dueAt = time.Time{}
+	l.turn().dueAt = time.Time{}
 	l.source.Wake()
 	l.list.Wake()
 }

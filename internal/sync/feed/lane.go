@@ -21,6 +21,7 @@ type lane struct {
 	key     string
 	groups  []string
 	from    dag.Index
+	last    dag.Index // of indexes, or zero
 	indexes ring.Ring[dag.Index]
 	found   uint64  // the last result of placeFrom
 	lists   []*told // that may have a span of it
@@ -57,6 +58,7 @@ func (s *lanes) extend(history dag.Reader, end dag.Index) {
 // add forgets the oldest operations a quarter at a time, since each list must then be told.
 func (l *lane) add(i dag.Index) {
 	l.indexes.Push(i)
+	l.last = i
 	if i-*l.indexes.Front() <= laneReach+laneReach/4 && l.indexes.Len() <= wire.UsualDistance+wire.UsualDistance/4 {
 		return
 	}

@@ -43,7 +43,7 @@ func (l *Link) backlogInFlight() int64 { return max(l.backlogEnd-l.received, 0) 
 // that has been sent nothing for a second, and what a link with its own window has been sent beyond an ordinary window.
 func (u *Uplink) countInFlight(now time.Time) {
 	u.inFlight = 0
-	for _, l := range u.links {
+	for _, l := range u.active {
 		switch {
 		case now.Sub(l.backlogAt) > time.Second:
 		case u.hasOwnWindow(now, l):

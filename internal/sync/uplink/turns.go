@@ -27,8 +27,7 @@ type turns struct {
 
 // A Reader is a link's part in the turns.
 type Reader struct {
-	// Wants says that there is backlog to send it. The owner sets it before each Review.
-	Wants bool
+	wants bool // see SetWants
 	// Suspect says that its key has forked or been revoked. All such readers together get as many
 	// turns as one other, since a thief may run any number of devices on one key.
 	Suspect bool
@@ -45,6 +44,9 @@ type Reader struct {
 	// other peers since any reader's turn began.
 	sentOps, fedOps int
 }
+
+// Wants is as SetWants last said.
+func (r *Reader) Wants() bool { return r.wants }
 
 // Place orders the links for sending. It is zero for one that wants no backlog, and otherwise
 // least for the holder of the slot.
@@ -80,6 +82,7 @@ func (u *Uplink) Review(now time.Time) {
 		u.holder = nil
 	}
 	u.formLine(now)
+	u.retire(now)
 	if u.holder == nil && len(u.line) > 0 {
 		first := u.line[0]
 		first.began, first.from, first.sentOps = moment{now, u.sent}, 0, 0
@@ -105,7 +108,7 @@ func (u *Uplink) giveSlot(now time.Time, l *Link) {
 // turnIsOver reports whether the holder has had its time, or is done. It is not done while its
 // next pull may be on the way.
 func (u *Uplink) turnIsOver(now time.Time) bool {
-	if u.holder.Wants || u.holder.backlogInFlight() > 0 {
+	if u.holder.wants || u.holder.backlogInFlight() > 0 {
 		u.activeAt = now
 	}
 	done := now.Sub(u.activeAt) > u.holder.quickest+3*stepTime
@@ -114,9 +117,9 @@ func (u *Uplink) turnIsOver(now time.Time) bool {
 
 func (u *Uplink) formLine(now time.Time) {
 	u.line = u.line[:0]
-	for _, l := range u.links {
+	for _, l := range u.active {
 		l.place = 0
-		if !l.Wants {
+		if !l.wants {
 			continue
 		}
 		if l.rank.IsZero() {

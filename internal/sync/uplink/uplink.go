@@ -37,7 +37,10 @@ type Uplink struct {
 	StepDelay time.Duration
 
 	links []*Link
-	sent  int64 // the bytes handed to all of them
+	// active has the links that want backlog, or have been sent some within a second, in the same order. Review looks at no others.
+	active []*Link
+	added  uint64 // how many links there have ever been
+	sent   int64  // the bytes handed to all of them
 	// live counts those that were not backlog, and liveLeft those of them that were sent
 	// before the latest ping to be answered.
 	live, liveLeft int64
@@ -72,6 +75,9 @@ type Link struct {
 	IsOneOfMany bool
 	// IsFellowHub is set by the owner on such a hub's link to one of the few other hubs.
 	IsFellowHub bool
+
+	serial   uint64 // its place among all the links that there have ever been
+	isActive bool
 
 	sent, received int64 // the bytes sent on it, and those for which there is a receipt
 	delivered      meter
@@ -129,14 +135,37 @@ const (
 
 // Add makes the state of a new link.
 func (u *Uplink) Add() *Link {
-	l := new(Link)
-	u.links = append(u.links, l)
+	l := &Link{serial: u.added}
+	u.links, u.added = append(u.links, l), u.added+1
 	return l
+}
+
+// SetWants says whether there is backlog to send on a link. It holds from the next Review.
+func (u *Uplink) SetWants(l *Link, wants bool) {
+	if l.wants = wants; wants {
+		u.activate(l)
+	}
+}
+
+func (u *Uplink) activate(l *Link) {
+	if !l.isActive {
+		at, _ := slices.BinarySearchFunc(u.active, l.serial, func(other *Link, serial uint64) int { return cmp.Compare(other.serial, serial) })
+		u.active, l.isActive = slices.Insert(u.active, at, l), true
+	}
+}
+
+// retire takes the links out of active that no longer belong there.
+func (u *Uplink) retire(now time.Time) {
+	u.active = slices.DeleteFunc(u.active, func(l *Link) bool {
+		l.isActive = l.wants || now.Sub(l.backlogAt) <= time.Second
+		return !l.isActive
+	})
 }
 
 // Remove forgets a link.
 func (u *Uplink) Remove(l *Link) {
-	u.links = slices.DeleteFunc(u.links, func(other *Link) bool { return other == l })
+	isRemoved := func(other *Link) bool { return other == l }
+	u.links, u.active = slices.DeleteFunc(u.links, isRemoved), slices.DeleteFunc(u.active, isRemoved)
 	if l == u.holder {
 		u.holder = nil
 	}
@@ -150,6 +179,7 @@ func (u *Uplink) Sent(l *Link, bytes int, backlog bool) {
 		u.inFlight += int64(bytes)
 		u.lastMessage = min(int64(bytes), limit.UplinkBytes)
 		l.backlogEnd, l.backlogAt = l.sent, u.watchedAt
+		u.activate(l)
 	} else {
 		u.live += int64(bytes)
 	}
@@ -233,7 +263,7 @@ func (u *Uplink) watchQueue(now time.Time) {
 // NeedsReceipt reports whether a link has been sent enough since its last ping to have another.
 func (l *Link) NeedsReceipt() bool {
 	enough := int64(pingBytes)
-	if l.IsOneOfMany && !l.Wants { // Any link's receipt moves the window for live traffic.
+	if l.IsOneOfMany && !l.wants { // Any link's receipt moves the window for live traffic.
 		enough = limit.HubPingBytes
 	}
 	return l.sent-l.pinged >= max(enough, (l.sent-l.received)/8) && len(l.unanswered) < mostOpen

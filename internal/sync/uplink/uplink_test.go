@@ -32,7 +32,7 @@ type pong struct {
 func newLine(rate float64, readers int) *line {
 	l := &line{now: time.Unix(1e9, 0), rate: rate, piece: 500, got: map[*Link]int{}, mute: map[*Link]bool{}}
 	for range readers {
-		l.Add().Wants = true
+		l.SetWants(l.Add(), true)
 	}
 	l.run(200*time.Millisecond, 0) // as the links' greetings would, this times their round trips
 	return l
@@ -169,7 +169,7 @@ func TestReadersThatReconnectDoNotKeepAnotherWaiting(t *testing.T) {
 		for _, link := range slices.Clone(l.links[1:]) {
 			if !l.Holds(link) && !link.began.at.IsZero() { // it has had a turn
 				l.Remove(link)
-				l.Add().Wants = true
+				l.SetWants(l.Add(), true)
 			}
 		}
 	}
