@@ -2,13 +2,10 @@ package node
 
 import (
 	"errors"
-	"runtime"
-	"sync"
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/sync/engine"
-	"tidewatch.example/tidewatch/internal/transport"
 )
 
 // forgetClosedLinks makes room in the engine if it is full. A link that the mesh has
@@ -41,62 +38,15 @@ func (n *Node) forget(now time.Time, id engine.LinkID) {
 	}
 }
 
-// An outgoing is a frame that the engine has made for a link.
-type outgoing struct {
-	link      *transport.Link
-	frame     []byte
-	isBacklog bool
-}
-
-// framesPerWriter is how many frames of one step are worth a goroutine of their own. They take a millisecond or two.
-const framesPerWriter = 128
-
-// An outlet writes a step's frames. A hub has hundreds in each, which other cores seal and write while the next step begins.
-type outlet struct {
-	frames  []outgoing
-	writers sync.WaitGroup
-	isBusy  bool // The writers may still be using frames, whose bytes the engine's next Flush takes back.
-}
-
-// write may return before the frames are written. Those of one link lie together.
-func (o *outlet) write() {
-	if len(o.frames) < framesPerWriter {
-		writeFrames(o.frames)
-		return
-	}
-	o.isBusy = true
-	each := max(framesPerWriter, len(o.frames)/runtime.GOMAXPROCS(0)+1)
-	for rest := o.frames; len(rest) > 0; {
-		count := min(each, len(rest))
-		for count < len(rest) && rest[count].link == rest[count-1].link {
-			count++
-		}
-		share := rest[:count]
-		o.writers.Go(func() { writeFrames(share) })
-		rest = rest[count:]
-	}
-}
-
-func writeFrames(frames []outgoing) {
-	for _, out := range frames {
-		if out.isBacklog {
-			out.link.SendBacklog(out.frame)
-		} else {
-			out.link.SendCopy(out.frame)
-		}
-	}
-	clear(frames)
-}
-
 // send writes to the links without the step's lock. Each write may wake another process, which may then get this one's processor.
+//
+// A hub's followers come last, and no step waits until their frames are written.
 func (n *Node) send(now time.Time) {
-	o := &n.outlet
-	if o.isBusy {
-		n.aside(o.writers.Wait)
-		o.isBusy = false
+	if n.toPeers.isBusy() {
+		n.aside(n.toPeers.wait)
 	}
+	n.engine.HoldFollowers(n.toFollowers.isBusy())
 	n.engine.SetReliesOnHubs(n.mesh != nil && n.mesh.ReliesOnHubs())
-	frames := o.frames[:0]
 	queued := func(id engine.LinkID) int { return n.links[id].Queued() }
 	for _, out := range n.engine.Flush(now, queued) {
 		link := n.links[out.Link]
@@ -105,7 +55,11 @@ func (n *Node) send(now time.Time) {
 		}
 		link.Earn(out.Earned)
 		if out.Drop == nil {
-			frames = append(frames, outgoing{link, out.Frame, out.IsBacklog})
+			outlet := &n.toPeers
+			if out.IsToFollower {
+				outlet = &n.toFollowers
+			}
+			outlet.add(outgoing{link, out.Frame, out.IsBacklog})
 			continue
 		}
 		if engine.IsOtherBuild(out.Drop) {
@@ -122,6 +76,8 @@ func (n *Node) send(now time.Time) {
 		}
 		n.forget(now, out.Link)
 	}
-	o.frames = frames
-	n.aside(o.write)
+	n.aside(func() {
+		n.toPeers.write()
+		n.toFollowers.writeInBackground()
+	})
 }

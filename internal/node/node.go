@@ -134,29 +134,29 @@ type Node struct {
 	locks locks // points to the save lock and mu
 
 	// mu is the step's lock. It guards this block, and the ledger's half of replica.
-	mu        sync.Mutex
-	replica   *replica.Replica
-	history   *history.History
-	engine    *engine.Engine
-	mesh      *transport.Mesh // nil while paused
-	links     map[engine.LinkID]*transport.Link
-	events    []event // the last step's, for reuse
-	outlet    outlet
-	awaited   map[op.ID]int // how many clients wait for each of these operations
-	load      loadMeter
-	flushes   flushPacer
-	backlog   backlogWatch
-	pacer     pace.Pacer
-	heardAt   time.Time // when the last step began that found a frame
-	peers     peerWatch
-	floor     *floorKeeper
-	catchUp   *catchUp
-	notary    *notary
-	registrar *registrar
-	receipts  receipts
-	saves     *save.Meter // the saver's
-	lag       lag
-	groups    groupWatch
+	mu                   sync.Mutex
+	replica              *replica.Replica
+	history              *history.History
+	engine               *engine.Engine
+	mesh                 *transport.Mesh // nil while paused
+	links                map[engine.LinkID]*transport.Link
+	events               []event // the last step's, for reuse
+	toPeers, toFollowers outlet
+	awaited              map[op.ID]int // how many clients wait for each of these operations
+	load                 loadMeter
+	flushes              flushPacer
+	backlog              backlogWatch
+	pacer                pace.Pacer
+	heardAt              time.Time // when the last step began that found a frame
+	peers                peerWatch
+	floor                *floorKeeper
+	catchUp              *catchUp
+	notary               *notary
+	registrar            *registrar
+	receipts             receipts
+	saves                *save.Meter // the saver's
+	lag                  lag
+	groups               groupWatch
 	// ticketScope is the scope of the last ticket that this device spent, if any.
 	ticketScope string
 	otherBuild  otherBuild

@@ -16,6 +16,8 @@ type Output struct {
 	Frame []byte // may be empty
 	// IsBacklog says that the frame goes to a peer that is waiting for backlog, and so is worth packing.
 	IsBacklog bool
+	// IsToFollower says that the link is one of a busy hub's many. The frame stays valid for as long as HoldFollowers is set.
+	IsToFollower bool
 	// Earned is how many more bytes the link may be read at full speed, since it brought what
 	// was asked for.
 	Earned int
@@ -234,7 +236,7 @@ func (l *link) appendOutputs(outputs []Output, now time.Time) []Output {
 	l.earned = 0
 	l.engine.traffic.bytes += l.out.size()
 	for _, frame := range l.out.take(now) {
-		outputs = append(outputs, Output{Link: l.id, Frame: frame, IsBacklog: l.isWorthPacking(), Earned: earned})
+		outputs = append(outputs, Output{Link: l.id, Frame: frame, IsBacklog: l.isWorthPacking(), IsToFollower: l.turn().isFollower, Earned: earned})
 		earned = 0
 	}
 	if earned > 0 {

@@ -29,7 +29,7 @@ type turn struct {
 	news   feed.Mark
 	// These are as of the last full turn.
 	line       line
-	isFollower bool
+	isFollower bool // see Output.IsToFollower
 	// mayBeShort is set while nothing but news is to be sent before dueAt, and owesAck while an acknowledgement may go along.
 	mayBeShort, owesAck bool
 }
@@ -55,13 +55,17 @@ func (e *Engine) restsLinks() bool {
 	return len(e.links) > limit.StepLinks && e.traffic.rate >= restingRate
 }
 
+// HoldFollowers says whether the caller is still sending the last frames to followers. While it is, a Flush has nothing for
+// those links, and leaves their frames alone. So other hubs never wait for a hub's followers, and no frames pile up.
+func (e *Engine) HoldFollowers(holds bool) { e.holdsFollowers = holds }
+
 // chooseTurns lists in e.visited the links that have a full turn in this Flush, and in e.briefed those that have a short one.
 func (e *Engine) chooseTurns(now time.Time) {
 	clear(e.visited)
 	clear(e.briefed)
 	e.visited, e.briefed = e.visited[:0], e.briefed[:0]
-	hasLeftSome := false
-	if e.restsLinks() {
+	restsLinks, hasLeftSome := e.restsLinks(), false
+	if restsLinks || e.holdsFollowers {
 		for line := range lines {
 			hasLeftSome = e.chooseTurnsIn(now, line) || hasLeftSome
 		}
@@ -77,13 +81,16 @@ func (e *Engine) chooseTurns(now time.Time) {
 			l.list.Wake()
 		}
 		t := l.turn()
-		t.dueAt, t.lastAt = now.Add(limit.HubRest), now
+		t.dueAt, t.lastAt, t.isFollower = now.Add(limit.HubRest), now, restsLinks && l.partial && l.greeted()
 	}
 }
 
 // chooseTurnsIn begins with the first follower in the line that the last Flush had no turn for. It reports whether any must wait again.
 func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
 	first, left := e.nextTurns[line], limit.HubTurns
+	if e.holdsFollowers {
+		left = 0
+	}
 	e.nextTurns[line] = 0
 	for n := range e.turns {
 		number := (first + n) % len(e.turns)
@@ -99,7 +106,8 @@ func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
 			}
 		}
 		isShort := !isDue && t.mayBeShort
-		if isShort || l.partial && l.greeted() && l.closing == nil {
+		isHeld := e.holdsFollowers && t.isFollower
+		if isShort || isHeld || l.partial && l.greeted() && l.closing == nil {
 			if left--; left == -1 {
 				e.nextTurns[line] = number
 				e.stepBy(now)
@@ -184,13 +192,13 @@ func (e *Engine) endTurns(now time.Time) {
 			continue
 		}
 		t := l.turn()
-		t.line, t.isFollower = standbyLine, restsLinks && l.partial && l.greeted()
-		if !t.isFollower {
+		isFollower := restsLinks && l.partial && l.greeted()
+		if t.line = standbyLine; !isFollower {
 			working++
 		} else if l.feed.IsSole() {
 			t.line = pushedLine
 		}
-		if !t.isFollower || !l.isSettled() {
+		if !isFollower || !l.isSettled() {
 			l.wake()
 			continue
 		}
