@@ -8,6 +8,8 @@
 //     The gap goes as the share over the rest of the time, and saves are spaced out faster still.
 //   - A replica on a crowded machine takes the gaps that cost least for its traffic (engine.Cadence), since the time that it
 //     finds spare is another process's. So does a leaf or a hub, for which each frame is dear.
+//   - A hub's steps are mostly its followers' turns, each of which has a gap of its own. Longer steps would save the hub little, and every
+//     write waits for a step at each hub on its way. So a hub's steps draw apart only when they nearly fill the time. Its saves do as any replica's.
 //   - A phone whose only peers are hubs relays nothing, so it takes a step only as often as it would save, and saves at each.
 //     Its share is small even on a machine that is full, so its gap grows with the share from the start, with the crowding, and with a slow disk.
 //
@@ -58,6 +60,8 @@ const (
 	memory = time.Second
 	// evenGap is the gap between steps that take half of the time.
 	evenGap = 60 * time.Millisecond
+	// hubEvenGap is the same for a hub.
+	hubEvenGap = 12 * time.Millisecond
 	// savesPerShare says that a save comes after so many gaps, times the share. An operation waits for a step at every hop, and for a save only once.
 	savesPerShare = 6
 	// diskRest is how many times as long as a save takes the disk is left to local writes, which would wait for that save.
@@ -105,7 +109,7 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 	if c.Cadence.IsThrifty {
 		crowding = max(crowding, 1)
 	}
-	own := min(scale(evenGap, p.share/max(1-p.share, 0.01)), limit.LongestStep)
+	own := min(scale(evenGap, p.odds()), limit.LongestStep)
 	busy := max(own, scale(limit.Step, crowding), limit.QuickestStep)
 	news := max(busy, scale(c.Cadence.Step, min(crowding, 1)), c.Cadence.Batch)
 
@@ -119,6 +123,10 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 		Upkeep: max(news, c.Cadence.Step),
 		Save:   max(ownSave, crowdedSave, diskSave, limit.QuickestStep/2),
 	}
+	if c.Cadence.IsHub {
+		gaps.News = max(min(scale(hubEvenGap, p.odds()), limit.LongestStep), c.Cadence.Step)
+		gaps.Upkeep, gaps.Write = gaps.News, gaps.News/2
+	}
 	if c.Cadence.IsLastHop {
 		stretch := (1 + lastHopStretch*p.share) * crowding * crowding
 		both := max(scale(c.Cadence.Save, stretch), lastHopDiskRest*c.DiskTakes)
@@ -127,6 +135,9 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 	}
 	return gaps
 }
+
+// odds is the share over the rest of the time.
+func (p *Pacer) odds() float64 { return p.share / max(1-p.share, 0.01) }
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(by * float64(d)) }
 

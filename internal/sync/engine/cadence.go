@@ -25,6 +25,8 @@ type Cadence struct {
 	IsThrifty bool
 	// IsLastHop is set for a device whose only peers are the hubs on which it relies. No peer waits for what its steps admit.
 	IsLastHop bool
+	// IsHub is set while most links are followers that take turns. Those cost the same however far apart the steps are.
+	IsHub bool
 }
 
 // Cadence is as of the last Flush.
@@ -86,6 +88,7 @@ func (e *Engine) reviewCadence(now time.Time) {
 		e.cadence.IsLastHop, e.cadence.IsThrifty = true, true
 	}
 	if e.workingLinks < len(e.links) { // The links that rest make a step no dearer.
+		e.cadence.IsHub = 2*e.workingLinks < len(e.links)
 		e.cadence.Step = e.traffic.cadence(max(e.workingLinks, limit.StepLinks), longest, e.isLeaf(now)).Step
 	}
 }
