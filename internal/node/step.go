@@ -71,6 +71,7 @@ func (n *Node) step() *transport.Mesh {
 	n.engine.SetStrain(strain)
 	n.engine.SetSaturated(n.pacer.IsSaturated())
 	n.engine.SetStepDelay(gaps.Delay)
+	tuning.SetHub(n.engine.Cadence().IsHub)
 	tuning.SetShort(strain != engine.Easy)
 	tuning.SetLastHop(n.engine.Cadence().IsLastHop)
 

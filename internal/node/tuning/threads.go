@@ -2,6 +2,7 @@ package tuning
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,15 @@ const (
 	retireGap = 2 * time.Second
 )
 
+// hubWeight is how many times over a hub's use counts. Its steps, its writers and its saves each want a thread, and every write
+// in the network waits while a step has none. A hub whose host takes much of its time could otherwise never earn one.
+const hubWeight = 3
+
+var isHub atomic.Bool
+
+// SetHub says whether the replica is a busy hub.
+func SetHub(hub bool) { isHub.Store(hub) }
+
 // A governor decides from the process's use of the processor how many threads it needs.
 type governor struct {
 	width width
@@ -47,6 +57,9 @@ type governor struct {
 // look takes in that the process has used so much processor time in the time elapsed since
 // the last look.
 func (g *governor) look(used, elapsed time.Duration) {
+	if isHub.Load() {
+		used *= hubWeight
+	}
 	needed := g.needed(float64(used) / float64(elapsed))
 	g.calm += elapsed
 	if needed >= g.width || g.calm >= narrowAfter {
