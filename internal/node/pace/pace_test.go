@@ -177,3 +177,15 @@ func TestAHubAdmitsForHalfOfASlowStep(t *testing.T) {
 		}
 	}
 }
+
+func TestAHubsStepsDrawApartOnlyWhenTheyNearlyFillTheTime(t *testing.T) {
+	hub := peak
+	hub.IsHub, hub.IsThrifty = true, true
+	r, c := replica{now: time.Unix(1, 0)}, Conditions{Cadence: hub, MachineLoad: 0.9}
+	if busy := r.run(c, time.Millisecond, 0.55); busy.News > limit.Step || busy.Upkeep > limit.Step || busy.Save != limit.LongestShowEvery {
+		t.Errorf("with over half of its time in steps: %+v", busy)
+	}
+	if full := r.run(c, time.Millisecond, 0.95); full.News != limit.LongestStep {
+		t.Errorf("with nearly all: %+v", full)
+	}
+}

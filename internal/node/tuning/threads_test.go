@@ -35,3 +35,15 @@ func TestGovernorTakesEveryCoreOnlyUnderLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestAHubThatGetsHalfACoreTakesEveryThread(t *testing.T) {
+	SetHub(true)
+	defer SetHub(false)
+	g := governor{width: oneThread}
+	for range 2 {
+		g.look(lookGap/2, lookGap)
+	}
+	if g.width != everyCore {
+		t.Errorf("the width is %v, want %v", g.width, everyCore)
+	}
+}

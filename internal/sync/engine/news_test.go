@@ -1,0 +1,108 @@
+package engine_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/engine"
+	"tidewatch.example/tidewatch/internal/sync/wire"
+	"tidewatch.example/tidewatch/internal/testing/syncnet"
+)
+
+// watchFlushes shows f what each of a replica's steps has given.
+func watchFlushes(r *replica, f func([]engine.Output)) {
+	r.Filter = func(_ time.Time, outputs []engine.Output) ([]engine.Output, time.Time) {
+		f(outputs)
+		return outputs, time.Time{}
+	}
+}
+
+// busyHub is crowdedHub, where the first phone writes for that long, and has done for two seconds.
+func busyHub(t *testing.T, length time.Duration) (n *hubNet, author *replica) {
+	n, author = crowdedHub(t)
+	n.Poisson(40, n.Now().Add(2*time.Second+length), func() { n.phones[0].Write() })
+	n.Run(2 * time.Second)
+	return n, author
+}
+
+func TestMostOfABusyHubsTurnsAreShort(t *testing.T) {
+	t.Parallel()
+	const length = 6 * time.Second
+	n, _ := busyHub(t, length)
+	hub, fullTurns, shortTurns := n.hubs[0], 0, 0
+	watchFlushes(hub, func([]engine.Output) {
+		full, short := hub.Engine.LastTurns()
+		fullTurns, shortTurns = fullTurns+full, shortTurns+short
+	})
+	n.Run(length)
+	atMost(t, "full turns for each short one", float64(fullTurns)/float64(shortTurns), 0.5)
+	n.Spread(roundTrip+limit.HubPushGap+3*syncnet.Step, n.phones[0].Write(), n.phones...)
+}
+
+func TestABusyHubWarnsAPhoneBeforeItTellsOfMoreNews(t *testing.T) {
+	t.Parallel()
+	n, _ := busyHub(t, 3*time.Second)
+	hub, isWarned := n.hubs[0], map[*replica]bool{}
+	hub.Tamper = func(to *replica, m wire.Message) []wire.Message {
+		switch m := m.(type) {
+		case *wire.Standing:
+			isWarned[to] = m.IsBusy
+		case *wire.Entries:
+			if !isWarned[to] {
+				t.Error("a phone is sent entries, and has not been told that the hub is busy")
+			}
+		}
+		return []wire.Message{m}
+	}
+	hub.Engine.SetRollCall(true, 0)
+	n.Run(time.Second)
+}
+
+func TestAQuietPhoneOfABusyHubSoonHearsOfAChange(t *testing.T) {
+	t.Parallel()
+	n, author := crowdedHub(t)
+	hub := n.hubs[0]
+	n.Poisson(40, n.Now().Add(10*time.Second), func() { author.Write() })
+	n.Run(2 * time.Second)
+	for range 5 {
+		probe := hub.Engine.Probe()
+		isAwaited := func(phone *replica) bool { return hub.Peer(phone).Probed < probe }
+		n.Until(limit.StandbyListDelay+roundTrip+5*syncnet.Step, "every phone answers a probe", func() bool {
+			return !slices.ContainsFunc(n.phones, isAwaited)
+		})
+	}
+}
+
+func TestAHubRelaysToOtherHubsWhileItsFollowersFramesAreBeingSent(t *testing.T) {
+	t.Parallel()
+	n, fellow := busyHub(t, 2*time.Second)
+	hub := n.hubs[0]
+	var sending, copies [][]byte
+	watchFlushes(hub, func(outputs []engine.Output) {
+		isHeld := len(sending) > 0
+		for _, out := range outputs {
+			if out.IsToFollower {
+				sending, copies = append(sending, out.Frame), append(copies, bytes.Clone(out.Frame))
+			}
+			if out.IsToFollower && isHeld {
+				t.Error("a follower has another frame")
+			}
+		}
+		hub.Engine.HoldFollowers(len(sending) > 0)
+	})
+	n.Until(time.Second, "a follower is sent a frame", func() bool { return len(sending) > 0 })
+	n.Spread(2*roundTrip, n.phones[1].Write(), fellow)
+	n.Run(5 * time.Second) // By then the hub is no longer busy.
+	if !slices.EqualFunc(sending, copies, bytes.Equal) {
+		t.Error("a frame has changed while it was being sent")
+	}
+
+	hub.Filter = nil
+	hub.Engine.HoldFollowers(false)
+	n.Until(5*time.Second, "the phones have all", func() bool {
+		return !slices.ContainsFunc(n.phones, func(phone *replica) bool { return phone.Len() < hub.Len() })
+	})
+}
