@@ -251,3 +251,15 @@ func TestEveryReaderHasAWindowWhileTheNetworkIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAHubsWindowMovesHoweverManyPingsAreOnTheirWay(t *testing.T) {
+	const readers, appetite = 8 * mostOpen, 50_000
+	l := newLine(1e9, readers)
+	l.live = true
+	l.run(2*time.Second, appetite)
+	before := l.sent
+	l.run(time.Second, appetite)
+	if share := float64(l.sent-before) / (readers * appetite); share < 0.9 {
+		t.Errorf("the readers of an empty line get %.2f of what they want", share)
+	}
+}
