@@ -22,7 +22,7 @@ type Reckoning struct {
 func (e *Engine) SetReckoning(r Reckoning) (isAwaited bool) {
 	isAwaited = e.reckoning.Settled < min(r.Settled, e.awaitedLook)
 	e.reckoning = r
-	return isAwaited
+	return e.recallIf(isAwaited)
 }
 
 // beginReckoning follows the statement that opens a list.

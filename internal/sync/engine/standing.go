@@ -54,7 +54,7 @@ type believing struct {
 func (e *Engine) SetRollCall(isBusy bool, absence int) (changed bool) {
 	changed = e.isBusy != isBusy || e.absence != uint64(absence)
 	e.isBusy, e.absence = isBusy, uint64(absence)
-	return e.recallIf(changed)
+	return changed
 }
 
 // SetWaiting says whether this replica's floor keeps it from being synced in the root, and in which groups it does.
@@ -63,7 +63,7 @@ func (e *Engine) SetWaiting(inRoot bool, groups []string) (changed bool) {
 	changed = e.waits != inRoot || !slices.Equal(e.floorWaitsIn.Groups, groups)
 	e.waits, e.floorWaitsIn = inRoot, wire.Scope{Groups: groups}
 	e.updateWaitsIn()
-	return e.recallIf(changed)
+	return changed
 }
 
 // Probe asks every peer, and all that link later, to list what it has now. It returns a number,
@@ -89,12 +89,19 @@ func worseOf(s, later wire.Standing) wire.Standing {
 	return s
 }
 
+// standing is the part of this replica's that does not depend on the reader.
+func (e *Engine) standing() wire.Standing {
+	return wire.Standing{IsBusy: e.isBusy, Absence: e.absence, Waits: e.waits, WaitsIn: e.waitsIn}
+}
+
 // standing is this replica's at present. It names no group that the reader may not read.
 func (l *link) standing() wire.Standing {
-	e := l.engine
-	s := wire.Standing{Probe: l.probe, Statements: l.backedStatements(), IsBusy: e.isBusy, Absence: e.absence, Waits: e.waits, Handed: l.handed}
-	if l.permit.until == 0 {
-		s.WaitsIn = bounded(l.permit.scope.Intersect(e.waitsIn))
+	s := l.engine.standing()
+	s.Probe, s.Statements, s.Handed = l.probe, l.backedStatements(), l.handed
+	if l.permit.until != 0 {
+		s.WaitsIn = wire.Scope{}
+	} else if !s.WaitsIn.IsRoot() {
+		s.WaitsIn = bounded(l.permit.scope.Intersect(s.WaitsIn))
 	}
 	return s
 }

@@ -64,6 +64,10 @@ func (e *Engine) chooseTurns(now time.Time) {
 	clear(e.visited)
 	clear(e.briefed)
 	e.visited, e.briefed = e.visited[:0], e.briefed[:0]
+	if standing := e.standing(); !standing.Equal(e.recalledFor) {
+		e.recalledFor = standing
+		e.recallFollowers()
+	}
 	restsLinks, hasLeftSome := e.restsLinks(), false
 	if restsLinks || e.holdsFollowers {
 		for line := range lines {
