@@ -115,6 +115,7 @@ func (s *Saver) Save(stage Stage) error {
 	defer s.writers.Add(-1)
 	s.Lock()
 	defer s.Unlock()
+	defer crashOnPanic()
 	if err := s.saveAgain(); err != nil {
 		return err
 	}
@@ -133,6 +134,7 @@ func (s *Saver) Save(stage Stage) error {
 func (s *Saver) Append(stage Stage) error {
 	s.Lock()
 	defer s.Unlock()
+	defer crashOnPanic()
 	if err := s.saveAgain(); err != nil {
 		return err
 	}
