@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/apitype"
 	"tidewatch.example/tidewatch/examples"
 	"tidewatch.example/tidewatch/internal/core/op"
 	"tidewatch.example/tidewatch/internal/store/opfile"
@@ -155,9 +156,12 @@ func NewTown(t *testing.T) *County {
 	return c
 }
 
-// Spread waits until some devices have an operation.
+// Spread waits until some devices show an operation.
 func Spread(c *County, r tidewatch.Result, to ...*tidewatch.DB) {
 	for _, db := range to {
-		Eventually(c.T, "the operation has spread", func() bool { return second(db.Op(c.T.Context(), *r.Op)) == nil })
+		Eventually(c.T, "the operation has spread", func() bool { return IsShown(db.Op(c.T.Context(), *r.Op)) })
 	}
 }
+
+// IsShown takes a device's answer about an operation. The operation is in the device's log before its tables show it.
+func IsShown(o tidewatch.Op, err error) bool { return err == nil && o.Status != apitype.Waiting }

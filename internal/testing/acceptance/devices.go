@@ -87,7 +87,7 @@ func EnrolClerk(t *testing.T, founder *tidewatch.DB) (*tidewatch.DB, string) {
 // AwaitOpWithin is awaitOp with a limit.
 func AwaitOpWithin(t *testing.T, limit time.Duration, db *tidewatch.DB, id tidewatch.ID) {
 	t.Helper()
-	Within(t, limit, "the replica has the operation", func() bool { return second(db.StaleOp(t.Context(), id)) == nil })
+	Within(t, limit, "the replica has the operation", func() bool { return IsShown(db.StaleOp(t.Context(), id)) })
 }
 
 func Link(from, to *tidewatch.DB) {

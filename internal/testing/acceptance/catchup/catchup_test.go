@@ -468,7 +468,7 @@ func testAPeerThatHasGivenUpDoesNotVouchForACutLog(t *testing.T) {
 	wantWaiting(t, r.phone, 3*limit.CatchUpPatience+2*time.Second, r.Hub.Key().Short())
 
 	must(0, errors.Join(r.Hub.Resume(), r.Hub.AddPeer(must(r.phone.Status()).Addrs[0]), r.phone.Ready(t.Context())))
-	Eventually(t, "the phone has its write again", func() bool { return second(r.phone.StaleOp(t.Context(), *own.Op)) == nil })
+	Eventually(t, "the phone has its write again", func() bool { return IsShown(r.phone.StaleOp(t.Context(), *own.Op)) })
 }
 
 // stallingProxy passes one connection on to an address, but only the first so many bytes of what comes back.

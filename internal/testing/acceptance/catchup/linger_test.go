@@ -120,7 +120,7 @@ func TestADeviceThatLingersInAGroupVouchesForNothingThere(t *testing.T) {
 		if !slices.Contains(rows.UnsyncedGroups, "south") {
 			t.Fatal("the south is said to be synced")
 		}
-		return second(follower.Op(t.Context(), write)) == nil && !slices.Contains(rows.UnsyncedGroups, "north")
+		return IsShown(follower.Op(t.Context(), write)) && !slices.Contains(rows.UnsyncedGroups, "north")
 	})
 }
 

@@ -141,7 +141,7 @@ func TestACutLogIsNotExportedAsABackup(t *testing.T) {
 // awaitOp waits until a replica holds an operation.
 func awaitOp(t *testing.T, db *tidewatch.DB, id tidewatch.ID) {
 	t.Helper()
-	Eventually(t, "the replica has the operation", func() bool { return second(db.StaleOp(t.Context(), id)) == nil })
+	Eventually(t, "the replica has the operation", func() bool { return IsShown(db.StaleOp(t.Context(), id)) })
 }
 
 // awaitLevel waits until a replica has had all that a peer has.

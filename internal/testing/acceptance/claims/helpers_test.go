@@ -102,7 +102,7 @@ func (w *town) enrolAs(by *device, g tidewatch.Grant) *device {
 	d := w.add(dir, tidewatch.Options{})
 	w.eventually("the device has joined", func() bool {
 		rows, err := d.Query(w.t.Context(), `SELECT 1`)
-		return err == nil && rows.Synced && second(d.Op(w.t.Context(), *granted.Op)) == nil
+		return err == nil && rows.Synced && acceptance.IsShown(d.Op(w.t.Context(), *granted.Op))
 	})
 	return d
 }

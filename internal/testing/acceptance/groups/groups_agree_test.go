@@ -74,12 +74,12 @@ func TestAThiefCannotSplitHubsByCancellingTheGrantThatOpenedAGroup(t *testing.T)
 	Eventually(t, "the puppet is synced", func() bool { return must(puppet.Status()).Synced })
 	opened := must(puppet.Grant(ctx, tidewatch.Grant{Key: puppet.Key(), Role: "observer", Scope: "east"}))
 	for _, db := range []*tidewatch.DB{c.Hub, honest, thief} {
-		Eventually(t, "the grant has spread", func() bool { return second(db.Op(ctx, *opened.Op)) == nil })
+		Eventually(t, "the grant has spread", func() bool { return IsShown(db.Op(ctx, *opened.Op)) })
 	}
 
 	must(0, honest.Pause())
 	task := must(AddTask(t, thief, "east", "bogus"))
-	Eventually(t, "one hub has the task", func() bool { return second(c.Hub.Op(ctx, *task.Op)) == nil })
+	Eventually(t, "one hub has the task", func() bool { return IsShown(c.Hub.Op(ctx, *task.Op)) })
 	ofPuppet := tidewatch.Revocation{Key: puppet.Key(), KeepNone: true}
 	revocation, refusal := thief.Revoke(ctx, ofPuppet)
 	Eventually(t, "the thief has fetched the new group, and so may revoke", func() bool {
@@ -98,7 +98,7 @@ func TestAThiefCannotSplitHubsByCancellingTheGrantThatOpenedAGroup(t *testing.T)
 	}
 	must(0, w.Close())
 	must(honest.Import(ctx, &root, 0, nil))
-	Eventually(t, "both hubs have the revocation", func() bool { return second(c.Hub.Op(ctx, *revocation.Op)) == nil })
+	Eventually(t, "both hubs have the revocation", func() bool { return IsShown(c.Hub.Op(ctx, *revocation.Op)) })
 	must(0, honest.Resume())
 	wantSameTasks(t, c.Hub, honest)
 }
@@ -171,7 +171,7 @@ func TestACancelledProofIsTakenIfAPolicyChangeMarksIt(t *testing.T) {
 	task := must(AddTask(t, lead, "north", "forbidden"))
 
 	must(0, lead.Resume())
-	Eventually(t, "the policy has spread", func() bool { return second(lead.Op(ctx, *policy.Op)) == nil })
+	Eventually(t, "the policy has spread", func() bool { return IsShown(lead.Op(ctx, *policy.Op)) })
 	Within(t, Convergence, "the lead has cancelled its task", func() bool { return must(lead.Op(ctx, *task.Op)).Status == tidewatch.Cancelled })
 	WantRows(t, `[["north" 1]]`, TasksOf(t, lead))
 	WantRows(t, `[["north" 1] ["south" 1]]`, TasksOf(t, c.Hub))

@@ -111,7 +111,7 @@ func TestADeviceThatReadsItsRevocationIsNotDisowned(t *testing.T) {
 		if slices.ContainsFunc(s.Alerts, func(a tidewatch.Alert) bool { return a.Kind == "disowned" }) {
 			t.Fatalf("the alerts are %+v", s.Alerts)
 		}
-		return second(phone.Op(t.Context(), *revocation.Op)) == nil && len(s.Peers) > 0 && s.Peers[0].Refusal != ""
+		return IsShown(phone.Op(t.Context(), *revocation.Op)) && len(s.Peers) > 0 && s.Peers[0].Refusal != ""
 	})
 }
 

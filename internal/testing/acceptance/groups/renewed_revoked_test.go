@@ -37,7 +37,7 @@ func TestWithdrawingBothRevocationsReinstatesARenewedPhone(t *testing.T) {
 	halves := must(n.Hub.Revoke(t.Context(), tidewatch.Revocation{Key: n.phone.Key(), KeepAll: true})).Ops
 	Link(n.phone, n.Hub)
 	Eventually(t, "the phone has both revocations", func() bool {
-		return second(n.phone.Op(t.Context(), halves[0])) == nil && second(n.phone.Op(t.Context(), halves[1])) == nil
+		return IsShown(n.phone.Op(t.Context(), halves[0])) && IsShown(n.phone.Op(t.Context(), halves[1]))
 	})
 	inGroup, inRoot := halves[0], halves[1]
 	if warning := must(n.Hub.Do(t.Context(), tidewatch.Action{Withdraw: &inGroup})).Warning; !strings.Contains(warning, inRoot.Short()) {

@@ -291,7 +291,7 @@ func testATightCutLosesNothingToALaterPolicy(t *testing.T) {
 	c, ctx := NewCounty(t), t.Context()
 	coordinator, _ := c.Enrol("coordinator", "north")
 	task := must(AddTask(t, coordinator, "north", "honest"))
-	Eventually(t, "the hub has the task", func() bool { return second(c.Hub.Op(ctx, *task.Op)) == nil })
+	Eventually(t, "the hub has the task", func() bool { return IsShown(c.Hub.Op(ctx, *task.Op)) })
 	must(0, coordinator.Close())
 
 	revocation := must(c.Hub.Revoke(ctx, tidewatch.Revocation{Key: coordinator.Key(), KeepNone: true}))
