@@ -12,7 +12,9 @@ was then marked broken and closed. But closing runs SQLite, unless the driver se
 stack never move that pointer. After a halt in one of those, such as between freeing a parameter's text and forgetting it, closing freed the text again.
 
 A copy of SQLite that checks each load, store and free showed this. Under halts at random moments it reported second frees while closing, and nothing else.
-Without halts it reported nothing.
+Without halts it reported nothing, in the checker's scenarios and in the tests of the store and of acceptance. Another copy halted writes at a random store
+among those where the stack pointer is at rest. Closing then panicked after 154 of 43,145 halts, mostly in the allocator while the schema was freed, as in CI.
+With the fix it did after none of 45,721. Real halts seldom fall there: 16,170 at random moments caused no panic, which nearly cleared the halter of suspicion.
 
 **Same mistake elsewhere.** A halt while a statement was only compiled, to describe it or to learn whether it reads groups, left its transaction open. The next
 statement then ran on the half-changed connection.
@@ -23,3 +25,5 @@ statement then ran on the half-changed connection.
 **Tests.** `TestNothingEntersSQLiteAfterAHalt` in internal/store/pages, and `TestAPanicWhileDescribingAbortsTheTransaction` in internal/store/sandbox.
 
 **Cost.** None.
+
+The panic also showed [another bug](panic-stalls-saves.md).
