@@ -1359,3 +1359,4 @@ A † marks a fix that has had no independent check yet.
 - [second-cut-misnames-loose-records](second-cut-misnames-loose-records.md): after a second cut of the log, others' sound writes never came back
 - [trigger-difference-erases-additions](trigger-difference-erases-additions.md): a view's trigger that worked out a difference in one statement, and added it in another, erased other devices' additions
 - [synced-too-soon](synced-too-soon.md): a replica said `synced` for seconds after it was told of a backlog, and a newcomer for as long as its hub was fetching that
+- [panic-stalls-saves](panic-stalls-saves.md): after a panic in a write, a replica answered on and saved nothing

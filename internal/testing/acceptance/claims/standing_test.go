@@ -71,7 +71,9 @@ func TestARevokerThatDoesNotFollowTheGroupNeedsTheFlagToo(t *testing.T) {
 		dir := t.TempDir()
 		granted := must(w.founder.Grant(t.Context(), tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "lead", Scope: "*"}))
 		chief := w.add(dir, tidewatch.Options{Follow: []string{"south"}})
-		w.eventually("the chief has joined", func() bool { return chief.CatchingUp() == nil && acceptance.IsShown(chief.Op(t.Context(), *granted.Op)) })
+		w.eventually("the chief has joined", func() bool {
+			return chief.CatchingUp() == nil && acceptance.IsShown(chief.Op(t.Context(), *granted.Op))
+		})
 		revocation := tidewatch.Revocation{Key: w.desk.Key(), KeepLive: true, Partial: true}
 		wantError(t, tidewatch.ErrConstraint, `may decide or witness in "north"`, second(chief.Revoke(t.Context(), revocation)))
 		revocation.ChangeAnswers = true
