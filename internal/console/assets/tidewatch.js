@@ -857,7 +857,7 @@ var Tidewatch = class {
   person(key, options) {
     return this.#get(`/v1/people/${segment(key)}`, options);
   }
-  /** Moves a person's devices to another scope, wholly or not at all. Their work in the old scope stays if it has reached this replica. */
+  /** Moves a person's devices to another scope, wholly or not at all. Unless each is linked to this replica and has sent all its work, that takes `cancel_unsent`. */
   move(move, options) {
     return this.#act({ move }, options);
   }
