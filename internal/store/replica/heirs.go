@@ -57,6 +57,29 @@ func (r *Replica) identityFor(g apitype.Grant, right schema.Held, by actor) (as 
 		schema.ErrForbidden, g.Key.Short(), held.Short(), g.Role, remedy)
 }
 
+// checkOneIdentity refuses a request that hands an identity to a key, and gives that key another too, where a policy could tell.
+// IdentityFor sees only the grants in the log. Made has the bodies of the request's grants.
+func (r *Replica) checkOneIdentity(grants []apitype.Grant, made op.Grants) error {
+	catalog, stated := r.Ledger.Catalog(), map[op.Key]op.Key{}
+	for i, g := range grants {
+		if g.Replaces != (op.Key{}) {
+			stated[g.Key] = made[i].As
+		}
+	}
+	for _, g := range made {
+		role, _ := catalog.Role(g.Role)
+		identity, isStated := stated[g.Key]
+		if !isStated || g.As == identity || !catalog.TestsAuthorOf(role) {
+			continue
+		}
+		if g.As != (op.Key{}) || !r.Author.HoldsAsItself(g.Key, schema.Held{Role: role, Scope: g.Scope}) {
+			return fmt.Errorf("%w: nothing was granted, since the device %s would act as %s, and would hold %s in %q as %s, so that a policy would take it for two people. "+
+				"Have all its grants replace the same key", schema.ErrForbidden, g.Key.Short(), cmp.Or(identity, g.Key).Short(), g.Role, g.Scope, cmp.Or(g.As, g.Key).Short())
+		}
+	}
+	return nil
+}
+
 // DoubtIdentity says so if a device may be an heir, and some grants in its place could not repeat its identity.
 func (r *Replica) DoubtIdentity(device op.Key, grants []apitype.Grant) string {
 	claimed := r.Author.ClaimedIdentity(device)
