@@ -25,7 +25,8 @@ type Answer struct {
 type Appointment struct {
 	Group            string // may be empty if the database has one decider for all its rows
 	Decider, Witness op.Key
-	// Force goes ahead although too few of the last term's devices have stopped, or another superior is handing over too.
+	// Force goes ahead although too few of the last term's devices have stopped, or another superior is handing over too,
+	// or witnessed decisions have been cancelled, or the group's first appointment is another device's to make.
 	//
 	// It gets a group going whose devices are lost. It is off because an answer that has not reached this device may then
 	// change. Set it only once those devices are gone for good. See journal/decisions.md.

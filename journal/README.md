@@ -39,6 +39,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [decisions.md](decisions.md): giving a bed or a task once, by a decider and a witness, with no change of the rules
 - [one-judge-and-one-gate.md](one-judge-and-one-gate.md): keeping every other feature away from decided rows
 - [answers-stand.md](answers-stand.md): why nothing cancels a witnessed decision unless it is forced
+- [unheard-terms.md](unheard-terms.md): who may make a first appointment, and why a group halts when its answers are cancelled
 - [a-call-is-its-insert.md](a-call-is-its-insert.md): deriving the decider's queue from the log
 - [handover.md](handover.md): the earlier rule, by which a replaced device's rows were copied to its successor
 - [membership-in-the-root.md](membership-in-the-root.md): membership in the root

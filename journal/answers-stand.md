@@ -17,4 +17,4 @@ revives a witnessed decision, or unseats a pair. A handover's own revocations me
 
 **A wrong guess.** After one of two superiors has forced a handover, the mending was expected to need `--force` too. It does not: the forced handover's fence has cancelled the other side already.
 
-**What is left.** A revoker who has not heard of a term cannot know that it unseats someone. A disk that is rolled back unnoticed still votes. Two of three cannot survive that.
+**What is left.** A revoker who has not heard of a term cannot know that it unseats someone, so [the group halts instead](unheard-terms.md). A disk that is rolled back unnoticed still votes. Two of three cannot survive that.

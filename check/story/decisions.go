@@ -51,6 +51,14 @@ func (o *office) appoint(decider, witness *device) {
 	o.decider, o.witness = decider, witness
 }
 
+func (o *office) forceAppointment(decider, witness *device) {
+	request := appointment(decider, witness)
+	request["force"] = true
+	o.lead.await("SELECT 1", "[[1]]")
+	o.lead.call("POST /v1/appointments", request)
+	o.decider, o.witness = decider, witness
+}
+
 func (d *device) setPaused(paused bool) { d.call("POST /v1/network", object{"paused": paused}) }
 
 // awaitAnswers waits until calls that have yet to be made have been answered.

@@ -177,7 +177,7 @@ func (o *office) stolenDesks() map[string]func() {
 			report := o.lead.call("POST /v1/decisions/verify", object{"group": "north"})
 			require(report.text("result", "ok") == "false", "the replay does not find a forged decision: %v", report)
 			o.expel(thief, since)
-			o.appoint(o.newDesk(), o.witness)
+			o.forceAppointment(o.newDesk(), o.witness) // The cut has cancelled decisions that the witness has signed for.
 			o.trustFrom(time.Now())
 		},
 		"the witness is stolen, and forges a decision": func() {

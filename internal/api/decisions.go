@@ -50,7 +50,7 @@ type appointRequest struct {
 	decidedGroup
 	Decider prefix `json:"decider" jsonschema:"required"`
 	Witness prefix `json:"witness" jsonschema:"required"`
-	// Go ahead without the last term's devices. Answers that only they know of may then change.
+	// Go ahead without the last term's devices, after witnessed decisions have been cancelled, or with a first appointment that is another device's to make. Answers may then change.
 	//
 	// tidewatch.Appointment says what this gains, why it is off and when to turn it on. See journal/decisions.md.
 	Force bool `json:"force"`

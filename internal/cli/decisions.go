@@ -134,6 +134,9 @@ func appointCommand(g *globals) *cobra.Command {
 results. Each is granted the deciders' role if it lacks that, and starts work while it is
 serving. Leave the group out if the database has one decider for all its rows.
 
+A group's first appointment is for the device that made its first grant, or else for the
+first superior of just that group whom that device has named. Any other needs --force.
+
 Use this command also to replace a lost device, and to mend a group that has halted. It then
 needs two of three devices: the last decider, its witness, and the device that appointed
 them. A decider that does not answer loses the role, with any decisions that nobody has been
@@ -169,7 +172,7 @@ told of. Those calls are decided again.`,
 	flags.StringVar(&decider, "decider", "", "the `device` that runs the calls")
 	flags.StringVar(&witness, "witness", "", "the `device` that signs for the decisions")
 	// tidewatch.Appointment says what this gains, why it is off and when to turn it on. See journal/decisions.md.
-	flags.BoolVar(&force, "force", false, "go ahead without the last term's devices, or cancel witnessed decisions that are unsound, although answers may then change")
+	flags.BoolVar(&force, "force", false, "go ahead without the last term's devices or the right to a first appointment, or give up witnessed decisions, although answers may then change")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("decider"), cmd.MarkFlagRequired("witness")))
 	return cmd
 }

@@ -70,6 +70,10 @@ func (h *handover) carryOut(ctx context.Context) error {
 	if err := h.repair(ctx); err != nil {
 		return err
 	}
+	// This follows the fence, which brings back the decisions of a key that is suspended.
+	if err := h.inspect(ctx, h.Group, func(g *group, _ *replica.Snapshot) error { return h.checkLoss(g) }); err != nil {
+		return err
+	}
 	if err := h.grant(ctx); err != nil {
 		return err
 	}
@@ -130,7 +134,7 @@ func (h *handover) check(ctx context.Context) (isInPlace bool, err error) {
 				h.Decider.Short(), decider.wider, h.layout.Role)
 		}
 		witness, err := holdingOf(ctx, latest, h.layout, h.Witness, h.Group)
-		if err := cmp.Or(err, refuseShutOut(h.Decider, decider), refuseShutOut(h.Witness, witness), h.checkLate(g)); err != nil {
+		if err := cmp.Or(err, refuseShutOut(h.Decider, decider), refuseShutOut(h.Witness, witness), h.checkLate(g), h.checkFirst(ctx, g, latest)); err != nil {
 			return err
 		}
 		h.ending, h.report.Term = slices.Clone(g.terms), g.number()
@@ -153,6 +157,20 @@ func (h *handover) checkLate(g *group) error {
 	if len(g.late.found) > 0 && !h.Force {
 		return refusal("%s. Force the handover to keep those rows as they are now, although they may not fit the answers. Or revoke that key with a cut before that operation", describeLate(g.late.found[0]))
 	}
+	return nil
+}
+
+// checkLoss refuses to have answered calls decided again unless the handover is forced.
+func (h *handover) checkLoss(g *group) error {
+	loss := g.loss()
+	if loss == "" {
+		return nil
+	}
+	if !h.Force {
+		return refusal("%s. If a revocation has cut off honest work, bring that back with recut --keep-all, and try again. "+
+			"Or force the handover to have those calls decided again, perhaps differently", loss)
+	}
+	h.warn("witnessed decisions have been cancelled, so their answers may change")
 	return nil
 }
 
@@ -360,7 +378,7 @@ func (h *handover) grant(ctx context.Context) error {
 // beginTerm writes in the group, so whoever has the term also has the decisions that were kept, and the revocations.
 func (h *handover) beginTerm(ctx context.Context) error {
 	return h.write(ctx, func(g *group, stage Stage) error {
-		if err := cmp.Or(h.checkUnchanged(g), h.checkLate(g)); err != nil {
+		if err := cmp.Or(h.checkUnchanged(g), h.checkLate(g), h.checkLoss(g)); err != nil {
 			return err
 		}
 		if !g.isMended() {

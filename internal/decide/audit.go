@@ -138,16 +138,20 @@ func (a auditPass) add(r reading, only *group) {
 	}
 }
 
-// addCancelled looks for terms. The pair of a cancelled term may have answered callers, unless the decider's grant has been cancelled too.
+// addCancelled looks for handovers and terms. The pair of a cancelled term may have answered callers, unless the decider's grant has been cancelled too.
 func (a auditPass) addCancelled(g *group, by reading, rows []row) {
 	for _, r := range rows {
-		if !r.inserts(decided.Terms) {
-			continue
-		}
-		g.hasCancelledTerm = true
-		if t := r.term(by); t.number == g.number()+1 && a.wasGranted(t, g.name) {
-			t.isCancelled = true
-			g.addTerm(t, a.precedes)
+		switch {
+		case r.inserts(decided.Handovers):
+			g.addCancelledRequest(request{by.signed, r.int("term"), r.text("tag")})
+		case r.Verb == op.Delete && r.own == decided.Handovers:
+			delete(g.lost.requests, r.text("tag"))
+		case r.inserts(decided.Terms):
+			g.hasCancelledTerm = true
+			if t := r.term(by); t.number == g.number()+1 && a.wasGranted(t, g.name) {
+				t.isCancelled = true
+				g.addTerm(t, a.precedes)
+			}
 		}
 	}
 }
@@ -178,7 +182,7 @@ func (a auditPass) addLive(g *group, by reading, rows []row) {
 		case r.own == decided.Decisions:
 			made = append(made, r)
 		case r.inserts(decided.Witnessed):
-			g.addWitness(r.text("batch"), r.int("turn"))
+			g.addWitness(by.signed, r.text("batch"), r.int("turn"), a.precedes)
 		case r.inserts(decided.Terms):
 			g.addTerm(r.term(by), a.precedes)
 			a.mayHaveRevoked = true

@@ -13,6 +13,7 @@
 // A call is its insert in the log. What is due to be run or undone follows from the live inserts and decisions alone (docket.go).
 //
 // Nothing cancels a witnessed decision unless it is forced. Each revocation is judged by its outcome, a handover's too (guard.go).
+// If a device that has not heard of a term cancels its decisions, the group halts (lost.go). Only one device may make the first appointment (first.go).
 //
 // # A handover
 //

@@ -68,6 +68,8 @@ type group struct {
 	strays    []signed // operations that change decided rows and decide nothing, or change decisions
 	late      lateWrites
 
+	lost lostAnswers
+
 	docket docket
 	// hasCancelledTerm says that the audit has met one, whether or not that is among the terms.
 	hasCancelledTerm bool
@@ -94,7 +96,7 @@ func (g *group) addTerm(t term, precedes precedence) {
 		g.late.addTerm(t, precedes)
 	}
 	g.dropRequests(func(r request) bool { return r.term < t.number })
-	g.intruder = nil
+	g.intruder, g.lost = nil, lostAnswers{}
 	for i := range g.blocks {
 		g.checkSigner(g.blocks[i])
 	}
@@ -117,6 +119,7 @@ func (g *group) dropRequests(isOver func(request) bool) {
 }
 
 func (g *group) addStop(tag string, device op.Key) {
+	g.checkStop(tag, device)
 	isOpen := slices.ContainsFunc(g.requests, func(r request) bool { return r.tag == tag })
 	if isOpen && !g.hasStopped(tag, device) {
 		g.stops[tag] = append(g.stops[tag], device)
@@ -148,7 +151,8 @@ func (g *group) checkSigner(b block) {
 	}
 }
 
-func (g *group) addWitness(batch string, turn int64) {
+func (g *group) addWitness(by signed, batch string, turn int64, precedes precedence) {
+	g.checkWitnessed(by, batch, turn, precedes)
 	left := slices.DeleteFunc(g.unwitnessed[batch], func(i int) bool {
 		g.blocks[i].isWitnessed = g.blocks[i].last <= turn
 		return g.blocks[i].isWitnessed
@@ -180,10 +184,8 @@ func (g *group) fault() string {
 		return fmt.Sprintf("turn %d is decided twice, or follows a gap, in operation %s of key %s", g.misplaced.first, g.misplaced.id.Short(), g.misplaced.signer.Short())
 	case g.forged != nil:
 		return fmt.Sprintf("key %s has run a call twice, or undone one that was not confirmed, from turn %d, in operation %s", g.forged.signer.Short(), g.forged.first, g.forged.id.Short())
-	case slices.ContainsFunc(g.terms, func(t term) bool { return t.after > g.turns }):
-		return fmt.Sprintf("the decisions after turn %d have been cancelled", g.turns)
 	}
-	return ""
+	return g.loss()
 }
 
 func describeLate(w signed) string {
@@ -266,7 +268,7 @@ func (g *group) silentDeciders(tag string) (keys []op.Key) {
 	return keys
 }
 
-// isMended reports whether the group needs no revocation. Decisions that have been cancelled from the end are no obstacle.
+// isMended reports whether the group needs no revocation. Decisions that have been cancelled from the end need none.
 func (g *group) isMended() bool {
 	return g.misplaced == nil && g.forged == nil && g.intruder == nil && len(g.strays) == 0
 }

@@ -173,7 +173,7 @@ func (c *checker) groupOf(known slots) *group {
 		case decides:
 			g.addBlock(block{signed: by, batch: at.tag(), first: int64(e.number), last: int64(e.number)}, c.precedes)
 		case witnesses:
-			g.addWitness(e.of.tag(), int64(c.events[e.of].number))
+			g.addWitness(by, e.of.tag(), int64(c.events[e.of].number), c.precedes)
 		case asks:
 			g.addRequest(request{by, int64(e.number), at.tag()})
 		case stops:

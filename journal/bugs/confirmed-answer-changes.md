@@ -4,18 +4,20 @@
 
 **Found by.** The model check of the handover, and an independent reading of the promises.
 
-**How it showed.** In three ways, each of which gives one task twice.
+**What is fixed.** Two superiors who were apart could each make a group's first appointment. And a revoker or a founder who had not heard of a term could have its calls decided again.
+[The first is now refused, and the second halts the group](../unheard-terms.md). The tests in internal/testing/acceptance/claims/unaware_test.go show that.
 
-- Two superiors who are apart each make a group's first appointment.
-- A superior who has not heard of a term revokes its decider or its witness.
+**How it still shows.** Each of these can give one task twice.
+
 - A disk is rolled back, nobody notices, and that device votes in a handover that the witness takes no part in.
+- Two devices that are apart each make the first grant of one group, and a first appointment follows on each side.
+- By reading: a revoker who lacks a term revokes both its decider and its witness, and someone grants one of them the role again and hands over. No live operation then shows the loss.
 
-**Cause.** Two quorums must meet in a device that remembers. Before the first term there is no quorum. A revocation needs none, so that a thief cannot put it off. A disk that is rolled back looks like one that was switched off.
+**Cause.** Two quorums must meet in a device that remembers. Before a group exists, it has no device.
 
-**What was tried.** [Three further ways are closed](../answers-stand.md): a revocation by a device that knows the term, a repair, and the vote of a device whose owner has accepted an old disk. The rest was only reasoned.
+**Why the first has no fix.** Take two histories. In one the witness is lost, and the decider has only been switched off. In the other the witness is cut off, and the decider has been rolled back to before a witnessed decision.
+The appointer and the decider hold the same bytes in both, and no other device need be in reach. The promise has a handover succeed in the first history, so it succeeds in the second. To ask for the witness in every handover would give the same outcome a flag, and break that promise.
 
-- *Have the schema name one first appointer.* That is new syntax, and its loss would leave a group with nobody.
-- *Ask for the flag on every revocation of the deciders' role.* The role's grant may be as unknown as the term, and the flag would become a habit.
-- *Need the witness in every handover.* A lost witness would then always take `--force`, which gives the same risk a flag and protects nobody.
+**Why the second is open.** Only the founder could settle who has opened a group. [Asking the founder lost](../unheard-terms.md), since most groups would then need the flag.
 
-**Test.** `TestBugTwoFirstAppointmentsGiveATaskTwice` in internal/testing/acceptance/claims is expected to fail.
+**Test.** `TestBugADeciderThatIsRolledBackVotesAWitnessedDecisionAway` in internal/decide is expected to fail.

@@ -166,7 +166,7 @@ export interface components {
             group?: string;
             decider: components["schemas"]["Prefix"];
             witness: components["schemas"]["Prefix"];
-            /** Go ahead without the last term's devices. Answers that only they know of may then change. */
+            /** Go ahead without the last term's devices, after witnessed decisions have been cancelled, or with a first appointment that is another device's to make. Answers may then change. */
             force?: boolean;
         };
         /** Appointed is the outcome of an Appointment. */

@@ -79,7 +79,9 @@ function appointForm(group?: Group) {
   const sheet = dialog("Appoint a decider", form("form.stack", submit,
     field("Group", name), field("Decider", decider), field("Witness", witness), members,
     h("p.muted", "Choose two devices that stay on. A handover waits up to 10 seconds for the last term's devices."),
-    group?.decider && h("fieldset", h("label", force, "Go ahead without them, since they are lost, or cancel unsound decisions. Answers may change")),
+    h("fieldset", h("label", force, group?.decider
+      ? "Go ahead without them, since they are lost, or cancel unsound decisions. Answers may change"
+      : "Go ahead even if the first appointment is another device's to make. If it has made one, answers may change")),
     h("button.primary", "Appoint")));
   void offerMembers();
 }

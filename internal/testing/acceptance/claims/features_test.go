@@ -194,7 +194,7 @@ func TestOneDeviceDecidesForTwoGroupsAndLosesOne(t *testing.T) {
 			store, sue := south.enrol(head, "decider"), south.enrol(head, "volunteer")
 			w.devices = south.devices
 			w.await(w.founder, "[[1]]", `SELECT count(*) FROM tidewatch_grants WHERE key = ?`, sue.Key())
-			south.appoint(w.founder, w.desk, store)
+			must(south.tryAppoint(w.founder, w.desk, store, true)) // The first appointment is the head's to make.
 			south.claim("confirmed", sue, "gate")
 
 			w.split(w.desk, store, sue)

@@ -48,6 +48,8 @@ func TestNoSettlementAppliesABarredDecision(t *testing.T) {
 		barred := w.want("confirmed", w.vera, "hand_out", args{"n": 10, "note": "a rather long note"})
 		w.migrate(examples.Decisions + strings.Replace(noting, "org));\nCREATE PROC", "org)) WITH CHECK (length(body) < 10);\nCREATE PROC", 1))
 		w.heal()
+		w.awaitHalt(w.lead, "the witnessed decision of turn 2 has been cancelled")
+		must(w.tryAppoint(w.lead, w.desk, w.office, true))
 		w.await(w.vera, `[["refused"]]`, `SELECT state FROM answers WHERE id = ?`, barred.ID)
 		w.want("confirmed", w.sam, "take", args{"item": "water", "n": 100})
 		w.settle()

@@ -92,7 +92,7 @@ func TestTheAnswersOfACancelledTermStand(t *testing.T) {
 			}
 			w.settle()
 			w.split(w.founder)
-			w.appoint(chief, desk, office)
+			must(w.tryAppoint(chief, desk, office, name == "the first term")) // The first appointment is the lead's to make.
 			stands := w.contest("roof")
 			w.revoke(w.founder, chief, tidewatch.Revocation{KeepAll: true})
 			w.heal()
