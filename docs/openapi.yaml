@@ -89,7 +89,7 @@ paths:
 
         The winner's author had not seen this write, and was the first to give a column another value, recount a counter, delete the row, enter the row's key again after a cascade, or take a `UNIQUE` value for another row.
         The rest of the write still stands. A row that a foreign key hides gets no such line, but [`tidewatch_hidden`](schema.md#when-two-devices-clash) lists it.
-        A replay goes by the present statuses and schema, so it names no cancelled winner, and tells nothing of a dropped table or column.
+        A replay goes by the present statuses, so it names no cancelled winner.
 
         **It is this device's, and is now a [conflict](schema.md#conflicts).** The line has the conflict's id and kind:
 
@@ -1383,7 +1383,7 @@ components:
         group: {type: string, description: It may be left out if the database has one decider for all its rows.}
         decider: {$ref: '#/components/schemas/Prefix'}
         witness: {$ref: '#/components/schemas/Prefix'}
-        force: {type: boolean, description: Go ahead without the last term's devices. Answers that only they know of may then change.}
+        force: {type: boolean, description: 'Go ahead without the last term''s devices, after witnessed decisions have been cancelled, or with a first appointment that is another device''s to make. Answers may then change.'}
       type: object
       required: [decider, witness]
     Appointed:

@@ -31,4 +31,4 @@ A short cut passed over an insert that the writer had seen, unless a verdict had
 - I first blamed that fault on the position of a life that returns, which was then the last operation that the answer had read. That position did drift with later writes, so it is now the first length of the log at which both lives show.
 - Under rules 1, an unseen addition is not left out because a retyped row *ends* it. It is left out because it precedes the row's new birth. The replacer is the birth.
 
-**What is left.** A replay tells nothing of a dropped table or column, nor of an addition that a repeated change of key has left out under rules 1.
+**What is left.** A replay tells nothing of an addition that a repeated change of key has left out under rules 1.

@@ -58,7 +58,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [rowids-change](rowids-change.md): a crash during a rebuild gives the rows that were inserted meanwhile other local rowids
 - [restored-hub-waits-for-every-phone](restored-hub-waits-for-every-phone.md): a restored hub does not answer until every phone that it has met is back, or its owner gives up the promise
 - [constraint-change-closes-table](constraint-change-closes-table.md): some changes of constraints keep a large table closed while every row is judged again
-- [device-gets-two-identities](device-gets-two-identities.md): granters who are apart, or one request with mixed grants, can give a device two identities
+- [device-gets-two-identities](device-gets-two-identities.md): granters who are apart can give a device two identities
 - [dismissed-count-lands-on-recount](dismissed-count-lands-on-recount.md): a stranded count that one device dismisses and another applies lands on top of a later recount
 - [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
 - [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high

@@ -22,6 +22,9 @@ type Placement struct {
 	// Awaits, unless it is nil, is an earlier write to a recounted counter that must be settled first. Another device
 	// may be applying that write, and the recount can be placed behind an application only once this device has made one too.
 	Awaits *Write
+	// Dismissed, unless it is nil, is such a write that has been dismissed. Another device's application would outlast
+	// the dismissal, and this device can no longer make one. So the recount has no safe place.
+	Dismissed *Write
 }
 
 // PlaceApplication places an application to a row that shows, if it has a recount or is of a barred write to its own key. Sets are by present column.
@@ -46,7 +49,7 @@ func (c *Conflict) PlaceApplication(key []op.Value, sets []op.Set) Placement {
 
 	p := Placement{Behind: w, IsInTarget: isOwnKey, Sets: slices.Clone(sets)}
 	if !isInPlace {
-		p.Awaits = c.earlierListedCount(sets)
+		p.Awaits, p.Dismissed = c.countsBeforeRecount(sets)
 	}
 	placeMs := w.TimeMs + w.Lift
 	if isOwnKey {
@@ -66,8 +69,9 @@ func (c *Conflict) PlaceApplication(key []op.Value, sets []op.Set) Placement {
 	return p
 }
 
-// earlierListedCount is the first stranded or barred write that is not settled, precedes the conflict's, and writes a counter which some sets recount.
-func (c *Conflict) earlierListedCount(sets []op.Set) *Write {
+// countsBeforeRecount looks at the stranded or barred writes that precede the conflict's, and write a counter which some sets recount.
+// It gives the first that is not settled, and the first that is dismissed.
+func (c *Conflict) countsBeforeRecount(sets []op.Set) (listed, dismissed *Write) {
 	isRecounted := func(theirs op.Set) bool {
 		return c.Row.Table.Columns[theirs.Column].Counter && (!theirs.Add || theirs.Value.Int() != 0) &&
 			slices.ContainsFunc(sets, func(own op.Set) bool { return own.Column == theirs.Column && !own.Add })
@@ -75,12 +79,16 @@ func (c *Conflict) earlierListedCount(sets []op.Set) *Write {
 	isEarlierCount := func(w *Write) bool {
 		return c.Write.follows(w) && !w.IsInRow() && slices.ContainsFunc(c.Row.SetsOf(w), isRecounted)
 	}
+	source := c.finder.source
+	dismissed = firstOf(slices.Concat(c.Row.Writes, c.Row.Barred), func(w *Write) bool {
+		return isEarlierCount(w) && c.Row.settlementOf(source, w) != nil && c.Row.applicationOf(source, w) == nil
+	})
 	for _, other := range c.finder.In(c.Row, isEarlierCount) {
 		if other.Kind == Stranded || other.Kind == Barred {
-			return other.Write
+			return other.Write, dismissed
 		}
 	}
-	return nil
+	return nil, dismissed
 }
 
 // withLaterCounts is a recount's value after those of some writes to its counter that came later than the conflict's write, and are to stay.

@@ -77,8 +77,12 @@ func (s *settler) placeApplication(application *op.Change) (place func(*op.Chang
 	if err := adjuster.Err(); err != nil {
 		return nil, err
 	}
+	if placement.Dismissed != nil {
+		return nil, fmt.Errorf("%w: this write is a recount, and the earlier write %s to that counter has been dismissed, which another device may be applying; "+
+			"write SET n = recount(x) with the count as it should be now, and dismiss the conflict", schema.ErrConstraint, placement.Dismissed.ID)
+	}
 	if placement.Awaits != nil {
-		return nil, fmt.Errorf("%w: this write is a recount, and an earlier write to that counter is still listed; first apply or dismiss the conflict %s",
+		return nil, fmt.Errorf("%w: this write is a recount, and an earlier write to that counter is still listed; first apply the conflict %s, whose count the recount will replace",
 			schema.ErrConstraint, placement.Awaits.ID)
 	}
 	if !placement.IsInTarget {

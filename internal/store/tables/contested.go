@@ -24,10 +24,9 @@ type contestedRow struct {
 	claims  map[merge.Claim]arrivals
 }
 
-func newContestedRow(s *conflictSource, key string, isNews func(Pos) bool) *contestedRow {
+func newContestedRow(s *conflictSource, t *table, key string, isNews func(Pos) bool) *contestedRow {
 	f := s.fold
-	r := &contestedRow{source: s, log: &consultedLog{Log: f.own, isNews: isNews}, slots: map[int]arrivals{}, claims: map[merge.Claim]arrivals{}}
-	r.table, _ = f.splitKey(key)
+	r := &contestedRow{source: s, table: t, log: &consultedLog{Log: f.own, isNews: isNews}, slots: map[int]arrivals{}, claims: map[merge.Claim]arrivals{}}
 	f.db.ok(asDamage(r.row.Decode(bytes.Clone(f.rows.peek(key)))))
 	inserts, err := r.row.Inserts(&f.own.archive, r.log)
 	f.db.ok(asDamage(err))
@@ -120,19 +119,6 @@ func (r *contestedRow) itemsOf(write merge.Stamp) []merge.Item {
 	}
 	own.layout = r.table.layout
 	return own.bindItems(nil, o, write.Place)
-}
-
-// valueOf is what a write leaves in a slot.
-func (r *contestedRow) valueOf(w arrival, slot int) op.Value {
-	for _, it := range r.itemsOf(w.Stamp) {
-		if it.Slot == slot {
-			return it.Value
-		}
-	}
-	if column := slices.Index(r.table.slots, slot); column >= 0 {
-		return r.table.Columns[column].Default
-	}
-	return op.Value{}
 }
 
 // A consultedLog notes which verdicts an answer is read from.

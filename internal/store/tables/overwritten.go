@@ -21,6 +21,7 @@ import (
 // fold's order and gives the column another value, or that deletes the row, or that shows another row under the key.
 // The change is overwritten by each replacer whose writer had not seen the change. A UNIQUE value that the row
 // still has is replaced in the same way, by a claim for another row.
+// The merge state keeps the writes to a dropped table or column, so a drop changes no answer.
 
 // An Overwrite says that a write has replaced some of a change without having seen the change.
 type Overwrite struct {
@@ -45,16 +46,16 @@ func Losses(ctx context.Context, s *State, log *oplog.Reader, changes []conflict
 	err := onBriefFork(ctx, s, log, func(f *fold, _ *pages.Conn) {
 		source := newConflictSource(f)
 		source.seen = known
-		byRow := map[string][]int{}
+		byRow, tableOfRow := map[string][]int{}, map[string]*table{}
 		for i, c := range changes {
-			if t, key := source.rowOfChange(c.Pos, c.Place); t != nil && f.own.Live(c.Pos) {
-				byRow[key] = append(byRow[key], i)
+			if t, key := source.contestedRowOf(c); t != nil && f.own.Live(c.Pos) {
+				byRow[key], tableOfRow[key] = append(byRow[key], i), t
 			}
 		}
 		// In the order of the log, so that a large operation is decoded once for all its rows.
 		byFirstChange := func(a, b string) int { return cmp.Compare(byRow[a][0], byRow[b][0]) }
 		for _, key := range slices.SortedFunc(maps.Keys(byRow), byFirstChange) {
-			row := newContestedRow(source, key, isNews)
+			row := newContestedRow(source, tableOfRow[key], key, isNews)
 			for _, i := range byRow[key] {
 				if !f.db.ok(ctx.Err()) {
 					return
@@ -71,6 +72,23 @@ func Losses(ctx context.Context, s *State, log *oplog.Reader, changes []conflict
 	return losses, nil
 }
 
+// contestedRowOf is rowOfChange, but also finds a row of a table that has been dropped.
+func (s *conflictSource) contestedRowOf(spot conflict.Spot) (_ *table, key string) {
+	if t, key := s.rowOfChange(spot.Pos, spot.Place); t != nil || spot.Pos > s.fold.position {
+		return t, key
+	}
+	o := s.read(spot.Pos)
+	if o == nil || spot.Place >= len(o.rows) {
+		return nil, ""
+	}
+	c := s.changeAt(o, spot.Place)
+	t := &table{Table: c.Own, layout: s.fold.layoutOf(c.Own.ID), dropped: true}
+	if t.layout == nil || s.fold.catalog.TableByID(t.ID) != nil || c.Own == c.Catalog.Names || s.fold.hides(t, c.Key) {
+		return nil, ""
+	}
+	return t, string(t.layout.appendKey(nil, c.Key))
+}
+
 // A contest is one change, and the row in which it may have been replaced.
 type contest struct {
 	*contestedRow
@@ -78,6 +96,9 @@ type contest struct {
 	raw    *op.RawChange
 	lives  op.Lives
 	author op.Key
+	// own is the table as the change's catalog has it, and ownSlots has the slots of its columns.
+	own      *schema.Table
+	ownSlots []int
 }
 
 // unreplaced stands for the replacer of a value that has none. It comes after every other.
@@ -96,7 +117,8 @@ func (r *contestedRow) lossOf(spot conflict.Spot) Loss {
 	signed := merge.Stamp{Time: o.time + change.Lift, Depth: o.depth, Pos: spot.Pos, Place: spot.Place}
 	stamp, err := r.row.Place(signed, change.Anchors, &f.own.archive, r.log)
 	f.db.ok(asDamage(err))
-	c := contest{contestedRow: r, stamp: stamp, raw: &o.rows[spot.Place], lives: change.Hosts, author: change.Author}
+	c := contest{contestedRow: r, stamp: stamp, raw: &o.rows[spot.Place], lives: change.Hosts, author: change.Author, own: change.Own}
+	c.ownSlots = bind(c.own, r.table.layout.knownSlot).slots
 
 	bySlot := c.replacers(r.itemsOf(stamp))
 	replacers := slices.Collect(maps.Values(bySlot))
@@ -104,7 +126,7 @@ func (r *contestedRow) lossOf(spot conflict.Spot) Loss {
 	for u, claim := range merge.Claims(change.Own, c.raw) {
 		kept := unreplaced // until the row gives the value up
 		for _, column := range u.Columns {
-			kept = firstOf(kept, c.replacerOfColumn(bySlot, change.Own.Columns[column].ID))
+			kept = firstOf(kept, c.replacerOfColumn(bySlot, column))
 		}
 		if taker := c.takerOf(claim); taker.Since < kept.Since {
 			replacers = append(replacers, taker)
@@ -138,7 +160,7 @@ func (c *contest) replacers(items []merge.Item) map[int]Overwrite {
 	}
 	for _, it := range items {
 		addsNothing := it.Effect == merge.Add && it.Value.Int() == 0
-		if it.IsBlank || addsNothing || it.Slot < merge.FirstSlot || !slices.Contains(c.table.slots, it.Slot) {
+		if it.IsBlank || addsNothing || it.Slot < merge.FirstSlot || !slices.Contains(c.ownSlots, it.Slot) {
 			continue
 		}
 		bySlot[it.Slot] = firstOf(removal, c.firstToDiffer(it))
@@ -150,12 +172,8 @@ func (c *contest) replacers(items []merge.Item) map[int]Overwrite {
 }
 
 // replacerOfColumn takes a column of the key too, whose value goes only with the row.
-func (c *contest) replacerOfColumn(bySlot map[int]Overwrite, id schema.ColumnID) Overwrite {
-	column := c.table.ColumnByID(id)
-	if column < 0 {
-		return Overwrite{}
-	}
-	for _, slot := range []int{c.table.slots[column], merge.Existence} {
+func (c *contest) replacerOfColumn(bySlot map[int]Overwrite, column int) Overwrite {
+	for _, slot := range []int{c.ownSlots[column], merge.Existence} {
 		if replacer, found := bySlot[slot]; found {
 			return replacer
 		}
@@ -183,6 +201,22 @@ func (c *contest) firstToDiffer(it merge.Item) Overwrite {
 		}
 	}
 	return first
+}
+
+// valueOf is what a write leaves in one of the change's slots.
+func (c *contest) valueOf(w arrival, slot int) op.Value {
+	for _, it := range c.itemsOf(w.Stamp) {
+		if it.Slot == slot {
+			return it.Value
+		}
+	}
+	if column := slices.Index(c.table.slots, slot); column >= 0 {
+		return c.table.Columns[column].Default
+	}
+	if column := slices.Index(c.ownSlots, slot); column >= 0 { // It has been dropped.
+		return c.own.Columns[column].Default
+	}
+	return op.Value{}
 }
 
 // deleter finds the first delete to arrive that ends the change's life. The delete may precede an update, but not the insert that the update is of.
@@ -295,9 +329,13 @@ type meeting struct {
 
 // meet judges the lives as they were when the log had a length, but under the present verdicts.
 func (c *contest) meet(other op.Lives, length Pos) meeting {
+	catalog := c.source.fold.view.CatalogUpTo(length)
+	if catalog.TableByID(c.table.ID) == nil {
+		return meeting{}
+	}
 	names := slices.AppendSeq(slices.Collect(c.lives.All()), other.All())
 	held := &logPrefix{log: c.log, end: length, next: c.source.fold.view.SchemaChangeAfter(length)}
-	shown, hidden := c.source.scan.Divide(c.source.fold.view.CatalogUpTo(length), held, c.table.ID, op.ReadValues(nil, c.raw.Key), names)
+	shown, hidden := c.source.scan.Divide(catalog, held, c.table.ID, op.ReadValues(nil, c.raw.Key), names)
 	met := meeting{showsOwn: shown.Meets(c.lives), showsOther: shown.Meets(other), next: held.next}
 	met.hidesOwn = !met.showsOwn && hidden.Meets(c.lives)
 	met.hidesOther = !met.showsOther && hidden.Meets(other)

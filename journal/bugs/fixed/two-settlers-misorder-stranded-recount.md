@@ -8,7 +8,7 @@
 
 **Cause.** The recount was placed just behind its new row's insert, and was moved later only for the applications that its device had.
 
-**Fix.** Such a recount is refused while an earlier write to its counter is still listed. Once the second settler has applied that write too, it counts once, at the earlier of the two places, and the recount follows both. If that settler dismisses the write instead, the other's application counts on top of the recount, as any application outlasts a dismissal that has not seen it. That is [an open bug](../dismissed-count-lands-on-recount.md).
+**Fix.** Such a recount is refused while an earlier write to its counter is still listed. Once the second settler has applied that write too, it counts once, at the earlier of the two places, and the recount follows both. If that settler dismisses the write instead, the recount [is refused too](dismissed-count-lands-on-recount.md).
 
 **Test.** `TestTwoSettlersKeepAStrandedRecountAfterTheEarlierCounts`. The case that first showed the bug now stops at the refusal.
 

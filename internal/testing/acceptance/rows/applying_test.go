@@ -251,3 +251,27 @@ func TestTwoSettlersKeepAStrandedRecountAfterTheEarlierCounts(t *testing.T) {
 		})
 	}
 }
+
+// The member added 900 and then counted 50. No two settlers may make 950 of that.
+func TestAStrandedRecountIsRefusedAfterAnEarlierCountWasDismissed(t *testing.T) {
+	t.Parallel()
+	p := newPair(t, notedStock, `INSERT INTO t VALUES ('watre', '', 40)`)
+	other := p.enrol()
+	p.write(p.member, `UPDATE t SET n = n + 900`, `UPDATE t SET n = recount(50)`)
+	p.write(p.founder, `DELETE FROM t; INSERT INTO t VALUES ('water', '', 0); UPDATE t SET n = recount(40)`)
+	Carry(t, p.member, p.founder)
+	Carry(t, p.founder, other)
+	ids := p.listed()
+	addition, recount, water := ids[0], ids[1], []any{"water"}
+
+	p.write(p.founder, slices.Repeat([]string{`UPDATE t SET note = ''`}, 4)...) // so that its settlement is the deepest
+	must(p.founder.Settle(t.Context(), tidewatch.Settlement{Conflict: addition, Decision: tidewatch.Apply, Row: water}))
+	must(other.Settle(t.Context(), tidewatch.Settlement{Conflict: addition, Decision: tidewatch.Dismiss}))
+	applying := tidewatch.Settlement{Conflict: recount, Decision: tidewatch.Apply, Row: water}
+	WantCode(t, tidewatch.ErrConstraint, second(other.Settle(t.Context(), applying)))
+
+	Carry(t, p.founder, other) // The addition now counts here too, so the recount can follow it.
+	must(other.Settle(t.Context(), applying))
+	Carry(t, other, p.founder)
+	p.want(`[["" 50 0]]`, selectWater)
+}

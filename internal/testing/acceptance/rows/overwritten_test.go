@@ -432,7 +432,7 @@ func TestASlowReaderHearsOfAnOverwriteByARevivedWrite(t *testing.T) {
 }
 
 // One delete is of an earlier row, and the other beats an update. Both come late.
-func TestAReplayTellsOfNoOverwriteInADroppedTable(t *testing.T) {
+func TestAReplayTellsOfAnOverwriteInADroppedTable(t *testing.T) {
 	ctx := t.Context()
 	me, other := TwoFounded(t, `CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT)`, `INSERT INTO t (id) VALUES ('k'), ('l')`)
 	must(other.Exec(ctx, `DELETE FROM t WHERE id = 'k'`))
@@ -448,8 +448,34 @@ func TestAReplayTellsOfNoOverwriteInADroppedTable(t *testing.T) {
 		t.Fatalf("before the drop: heard of %v, want %v", heard, want)
 	}
 	must(me.Exec(ctx, `DROP TABLE t`))
-	if heard := overwrites(t, me, 0); len(heard) > 0 {
-		t.Errorf("heard of %v in a table that is gone", heard)
+	if heard := overwrites(t, me, 0); !slices.Equal(heard, want) {
+		t.Errorf("after the drop: heard of %v, want %v", heard, want)
+	}
+}
+
+func TestADropChangesNoReplayOfOverwrites(t *testing.T) {
+	const schema = `CREATE TABLE halls (id TEXT PRIMARY KEY); CREATE POLICY ours ON halls USING (has_role('member'));
+		CREATE TABLE t (id TEXT PRIMARY KEY, hall TEXT REFERENCES halls ON DELETE CASCADE, note TEXT, tag TEXT UNIQUE, n COUNTER)`
+	for _, test := range []struct{ mine, theirs, drop string }{
+		{`UPDATE t SET note = 'mine'`, `UPDATE t SET note = 'theirs'`, `ALTER TABLE t DROP COLUMN note`},
+		{`UPDATE t SET note = 'mine'`, `DELETE FROM t`, `ALTER TABLE t DROP COLUMN note`},
+		{`UPDATE t SET n = n + 1`, `UPDATE t SET n = recount(7)`, `ALTER TABLE t DROP COLUMN n`},
+		{`UPDATE t SET note = 'mine'`, `UPDATE t SET note = 'theirs'`, `DROP TABLE t`},
+		{`UPDATE t SET tag = 'x'`, `INSERT INTO t (id, tag) VALUES ('cots', 'x')`, `DROP TABLE t`},
+		{`UPDATE t SET note = 'mine'`, `DELETE FROM halls; INSERT INTO t (id) VALUES ('water')`, `DROP TABLE t`},
+	} {
+		t.Run(test.theirs+", "+test.drop, func(t *testing.T) {
+			t.Parallel()
+			p := newPair(t, schema, "INSERT INTO halls VALUES ('gym')\nINSERT INTO t (id, hall) VALUES ('water', 'gym')")
+			p.write(p.founder, test.mine)
+			p.write(p.member, `INSERT INTO halls VALUES ('annex')`, test.theirs) // The deeper write takes a UNIQUE value.
+			Carry(t, p.member, p.founder)
+			before := overwrites(t, p.founder, 0)
+			p.write(p.founder, test.drop)
+			if after := overwrites(t, p.founder, 0); len(before) == 0 || !slices.Equal(after, before) {
+				t.Errorf("a replay told of %v before the drop, and tells of %v after it", before, after)
+			}
+		})
 	}
 }
 
