@@ -51,7 +51,8 @@ func firstAppointer(s *replica.Snapshot, l *decided.Layout, group string) op.Key
 		case isJoint != isOpenedJointly, !isJoint && g.Granter != opener:
 		case view.Catalog.Outranks(role, deciding):
 			return g.Key
-		case role == deciding && !isJoint: // An appointment may have followed, which a later superior has yet to see.
+		case role == deciding && !isJoint && view.Catalog.Partitioned():
+			// An appointment may have followed. A later superior's grant is in the root, so it can arrive before that term.
 			return opener
 		}
 	}

@@ -53,13 +53,11 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [confirmed-answer-changes](confirmed-answer-changes.md): a device that cannot know of a term can still change a procedure's answer, with no force
 - [drop-makes-the-folder-larger](drop-makes-the-folder-larger.md): dropping a group can take more space than it frees
 - [conflicts-time-out-on-a-long-history](conflicts-time-out-on-a-long-history.md): on a long history the list of conflicts times out many times running
-- [replay-omits-overwrites](replay-omits-overwrites.md): a resumed change stream does not tell of an overwrite in a table or a column that has been dropped since
 - [root-ahead-says-synced](root-ahead-says-synced.md): a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
 - [rowids-change](rowids-change.md): a crash during a rebuild gives the rows that were inserted meanwhile other local rowids
 - [restored-hub-waits-for-every-phone](restored-hub-waits-for-every-phone.md): a restored hub does not answer until every phone that it has met is back, or its owner gives up the promise
 - [constraint-change-closes-table](constraint-change-closes-table.md): some changes of constraints keep a large table closed while every row is judged again
 - [device-gets-two-identities](device-gets-two-identities.md): granters who are apart can give a device two identities
-- [dismissed-count-lands-on-recount](dismissed-count-lands-on-recount.md): a stranded count that one device dismisses and another applies lands on top of a later recount
 - [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
 - [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone

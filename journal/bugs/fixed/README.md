@@ -1360,3 +1360,5 @@ A † marks a fix that has had no independent check yet.
 - [trigger-difference-erases-additions](trigger-difference-erases-additions.md): a view's trigger that worked out a difference in one statement, and added it in another, erased other devices' additions
 - [synced-too-soon](synced-too-soon.md): a replica said `synced` for seconds after it was told of a backlog, and a newcomer for as long as its hub was fetching that
 - [panic-stalls-saves](panic-stalls-saves.md): after a panic in a write, a replica answered on and saved nothing
+- [dismissed-count-lands-on-recount](dismissed-count-lands-on-recount.md): a stranded count that one device dismissed and another applied landed on top of a later recount
+- [replay-omits-overwrites](replay-omits-overwrites.md): a resumed change stream did not tell of an overwrite in a table or a column that had been dropped since
