@@ -29,6 +29,7 @@ func threadCount() int {
 }
 
 // retireThreads has so many goroutines each take a thread, idle ones first. A thread ends with the goroutine that is locked to it.
+// One that has started a process stays, or the app's child might be killed.
 func retireThreads(count int) {
 	var locked sync.WaitGroup
 	locked.Add(count)
@@ -37,6 +38,9 @@ func retireThreads(count int) {
 			runtime.LockOSThread()
 			locked.Done()
 			locked.Wait()
+			if mayHaveChildren() {
+				runtime.UnlockOSThread()
+			}
 		}()
 	}
 	locked.Wait()
