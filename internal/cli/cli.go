@@ -52,6 +52,8 @@ type globals struct {
 
 // Main runs the command that the arguments name, and exits if it fails.
 func Main() {
+	// QUIC would warn that it cannot have buffers which the replica does not want. No C thread is reading the environment here.
+	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 	stdout := &watchedWriter{w: os.Stdout}
 	g := &globals{out: terminal.Safe(stdout), notes: terminal.Safe(os.Stderr), data: stdout}
 	if terminal.Is(os.Stdout) {

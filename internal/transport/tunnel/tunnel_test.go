@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -160,4 +161,14 @@ func TestAQUICCallerGetsInOverAPathOfTheLeastMTU(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn.CloseWithError(0, "")
+}
+
+// With cgo, a change to the environment can crash an app whose own threads are reading it.
+func TestListeningLeavesTheEnvironmentAlone(t *testing.T) {
+	const variable = "QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING"
+	t.Setenv(variable, "1")
+	must(ListenWebTransport("udp", "127.0.0.1:0", nil, nil)).Close()
+	if value := os.Getenv(variable); value != "1" {
+		t.Errorf("%s has become %q", variable, value)
+	}
 }

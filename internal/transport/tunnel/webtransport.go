@@ -8,7 +8,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -32,10 +31,8 @@ var quicConfig = &quic.Config{
 const mostHandshakes = 256
 
 // socketBytes is the size of the socket's buffers, which QUIC raises to 7 MB each if it can.
+// It says once in the standard log if it cannot. Only the environment silences that, which a library may not safely change.
 const socketBytes = 256 << 10
-
-// silenceBufferWarning keeps QUIC from printing to the standard log when the system refuses it those 7 MB.
-var silenceBufferWarning = sync.OnceFunc(func() { os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true") })
 
 var errNoRoom = errors.New("no room for another handshake")
 
@@ -70,7 +67,6 @@ func ListenWebTransport(network, address string, lobby Lobby, serve func(context
 	}
 	w := &WebTransport{socket: socket}
 	w.transport.Conn = socket // unwrapped, or QUIC could not answer from the address that was called
-	silenceBufferWarning()
 	// The lobby shares places by address, so a caller first proves its own.
 	w.transport.VerifySourceAddress = func(net.Addr) bool { return true }
 	handshakes := semaphore.NewWeighted(mostHandshakes)
