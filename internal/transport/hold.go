@@ -32,7 +32,7 @@ func (m *Mesh) Hold(soon bool) {
 			continue
 		}
 		in := l.in.Load()
-		busy := in-l.inAtHold >= holdBytes || l.meter.unpaid.Load() > 0
+		busy := in-l.inAtHold >= holdBytes || l.meter.unpaid.Load() > 0 || l.unpacker.isInFrame.Load()
 		hold := soon && !busy && now.Sub(l.opened)-time.Duration(l.valuesAt.Load()) > holdAfterTime
 		if hold != l.held {
 			l.pipe.socket.Hold(hold)

@@ -119,6 +119,9 @@ func (p *packer) isIdle() bool { return p.isActive.Load() && !p.wasUsed.Swap(fal
 type unpacker struct {
 	hasAsked bool
 	window   []byte // the end of what has been unpacked
+	// isInFrame is set from a packed frame's note until the frame is unpacked. The link is not held meanwhile, or a peer
+	// could send the last byte of a large frame late, and so have a step do all the unpacking.
+	isInFrame atomic.Bool
 }
 
 var spareDecompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
@@ -140,6 +143,8 @@ func (l *Link) readUnpacked(r *bufio.Reader) (body []byte, isNote bool, err erro
 		u.window = nil
 		return body, true, err
 	}
+	u.isInFrame.Store(true)
+	defer u.isInFrame.Store(false)
 	packed, err := readFrame(r, limit.FrameBytes)
 	if err != nil {
 		return nil, false, err
@@ -154,6 +159,10 @@ func (l *Link) readUnpacked(r *bufio.Reader) (body []byte, isNote bool, err erro
 func (u *unpacker) unpack(packed []byte, size int) ([]byte, error) {
 	if size > mostExpanded*len(packed) {
 		return nil, fmt.Errorf("it has %d bytes, and claims to stand for %d", len(packed), size)
+	}
+	// DEFLATE's work follows its input, of which an empty block with new codes is the dearest. A stored block adds only a few bytes.
+	if len(packed) > size+size/8+64 {
+		return nil, fmt.Errorf("it has %d bytes, and stands for only %d", len(packed), size)
 	}
 	decompressor := spareDecompressors.Get().(io.Reader)
 	defer spareDecompressors.Put(decompressor)

@@ -60,6 +60,7 @@ func TestAPackedFrameThatLiesEndsTheLink(t *testing.T) {
 		"it expands too far": {body: zeros.Bytes(), standsFor: 100_000},
 		"it is too large":    {body: randomBytes(limit.FrameBytes), standsFor: mostPackedBytes + 1},
 		"it ends too early":  {body: emptyBlock, standsFor: 10},
+		"it is mostly empty": {body: append(bytes.Repeat(emptyBlock, 100_000), 1, 1, 0, 0xfe, 0xff, 7), standsFor: 1},
 		"it is no DEFLATE":   {body: []byte{7, 7, 7, 7}, standsFor: 10},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,4 +74,20 @@ func TestAPackedFrameThatLiesEndsTheLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALinkIsNotHeldInTheMiddleOfAPackedFrame(t *testing.T) {
+	t.Parallel()
+	sender, reader, l := askedToPack(t)
+	back := reader.await(sender.key)
+	if back.pipe.socket == nil {
+		t.Skip("links are not held on this system")
+	}
+	eventually(t, "a link old enough to hold", func() bool { reader.Hold(true); return back.held })
+	l.sendNote(packedNote(100_000))
+	eventually(t, "the end of the hold", func() bool {
+		reader.Collect(reader.Received)
+		reader.Hold(true)
+		return !back.held
+	})
 }
