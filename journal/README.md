@@ -181,6 +181,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [size.md](size.md): what could be deleted, and why the product is not 112,000 lines
 - [what-a-list-owes.md](what-a-list-owes.md): how a replica remembers a backlog whose link has broken
 - [no-allowance-for-a-backlog.md](no-allowance-for-a-backlog.md): only live traffic may be on its way, and a hub accounts for its debts before it fills a newcomer
+- [scouting-for-an-honest-hub.md](scouting-for-an-honest-hub.md): a phone whose group is quiet asks one more hub after another
 - [when-the-root-leads.md](when-the-root-leads.md): a group is unsynced once a write to the root has come by way of an outsider
 - [synced-is-a-lease.md](synced-is-a-lease.md): `synced` expires by the clock, and a doubt holds only while its source may read
 - [one-meaning-of-synced.md](one-meaning-of-synced.md): one set of what is missing, and when a replica says that it is synced

@@ -249,6 +249,7 @@ func (k *floorKeeper) afterSave(batch ledger.Batch) {
 	n := k.node
 	was := n.following.Load()
 	n.noteGroups(n.replica.Ledger, batch.Ops)
+	n.groups.silence.noteSaved(batch.Ops, n.key)
 	for group := range k.openingsIn(batch, was) {
 		if n.following.Load().has(group) {
 			k.NoteOpened(group)

@@ -46,6 +46,7 @@ type groupWatch struct {
 	stranded []string // the groups in which salvaged operations wait for a parent
 	ended    hubGrants
 	lacks    lackWatch
+	silence  silenceWatch
 }
 
 // noteGroups lists the followed groups again, if the grants have changed or a save has brought

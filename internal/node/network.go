@@ -74,6 +74,9 @@ func (n *Node) interest() peering.Interest {
 	in.Needed = sought.needed
 	if in.HasPlacesForHubs() { // Its places may not lead back to all the hubs that it has lately had.
 		in.Awaited = sought.expected
+		if s := n.groups.silence.published.Load(); s != nil {
+			in.NewsAt, in.HasEmptyGroup = s.newsAt, s.hasEmptyGroup
+		}
 	}
 	return in
 }

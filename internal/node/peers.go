@@ -206,6 +206,9 @@ func (n *Node) reviewPeers(now time.Time) (again time.Time) {
 	n.vouchers.Store(vouchersAmong(peers, n.links))
 	groupsShown := n.reviewGroups(peers, shown)
 	n.reviewDropped(now)
+	if f := n.following.Load(); f.HasPlacesForHubs() {
+		n.groups.silence.review(now, f.Groups, n.floor.Holds)
+	}
 	again = earlier(again, n.reviewJoin(now, peers, shown))
 	if !n.changeReadiness(now, was, next, shown) || !groupsShown {
 		again = now
@@ -333,6 +336,9 @@ func (n *Node) notePeers(now time.Time, peers []engine.PeerStatus) {
 	linked := false
 	for _, p := range peers {
 		n.links[p.Link].SetUseless(p.Useless)
+		if p.HasBroughtGroup {
+			n.links[p.Link].SetBroughtGroup()
+		}
 		if p.CaughtUp && p.Acked > 0 {
 			n.links[p.Link].SetLevel()
 		}

@@ -192,6 +192,7 @@ func (d *discovery) step() time.Duration {
 	peers := make([]peering.Peer, 0, len(links))
 	for _, l := range d.mesh.allLinks() {
 		p := d.mesh.describe(l)
+		p.IsLevel, p.HasBroughtGroup = l.level.Load(), l.brought.Load()
 		if l.closing.Load() {
 			p = peering.Peer{Key: p.Key}
 		}

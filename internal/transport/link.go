@@ -61,6 +61,7 @@ type Link struct {
 	useless    atomic.Bool
 	accepted   atomic.Bool  // see noteAccepted
 	level      atomic.Bool  // see SetLevel
+	brought    atomic.Bool  // see SetBroughtGroup
 	hailedIn   atomic.Int64 // the hailGap since opened, counted from 1, in which the peer was last hailed
 	challenged atomic.Bool  // the peer has asked for our credentials
 	valuesAt   atomic.Int64 // when a message about values last came, as a time.Duration since opened
@@ -124,6 +125,9 @@ func (l *Link) Bytes() (in, out uint64) { return l.in.Load(), l.out.Load() }
 
 // Queued is the number of bytes given to Send that the transport has yet to take.
 func (l *Link) Queued() int { return int(l.queued.Load()) }
+
+// SetBroughtGroup says that the link has brought an operation of a group. It comes before SetLevel, since discovery then keeps a hub that it was only trying.
+func (l *Link) SetBroughtGroup() { l.brought.Store(true) }
 
 // SetUseless says whether the peer brings nothing. Discovery replaces such a
 // link once it has better, and it is the first to make room for a newcomer.

@@ -59,6 +59,5 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [constraint-change-closes-table](constraint-change-closes-table.md): some changes of constraints keep a large table closed while every row is judged again
 - [device-gets-two-identities](device-gets-two-identities.md): granters who are apart can give a device two identities
 - [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
-- [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` can be one or two too high
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone
 - [second-large-revocation-stalls](second-large-revocation-stalls.md): revoking, withdrawing and revoking again stops all writes for minutes

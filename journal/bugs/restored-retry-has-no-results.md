@@ -12,6 +12,8 @@
 
 **What was weighed.** A refusal is worse: every 4xx says that nothing was saved, so a client would write again under a new id. Running the statements again on the operation's past gives other random keys and times. Results in the operation would be a new format, of up to 1 MiB that every replica keeps, and would show a writer's reads to all.
 
+The statements could be run again with the same keys and times, if `random()` were seeded by the device's key and the request's id. That needs writable tables as of the operation's past, which take minutes to build on a long history, and local rowids would still differ. It has not been built.
+
 A restored folder has the same bytes whether or not a request that wrote nothing has run, unless each such request signs an empty operation and spends allowance. A client retries only if it has had no answer, and that first run had no effect. So the client sees what it would have seen if the first try had never arrived.
 
 **Test.** `TestBugARetryAfterARestoreGetsItsFirstResults`, and `TestARetryAfterARestoreWritesNothing` for the field, in internal/testing/acceptance/calls.

@@ -1,14 +1,14 @@
-# withholding-hubs-leave-phone-synced: a phone whose hubs all withhold says `synced`, and does not call an honest hub that it knows of
+# withholding-hubs-leave-phone-synced: a phone whose hubs all withhold says `synced` until it has found an honest one
 
 **Status:** open.
 
 **Found by** an independent check of lying hubs.
 
-**How it shows.** Nine hubs of ten state that they are whole, and list nothing. After a minute, five to seven phones of sixteen answered with none of their group's rows and `"synced": true`. With two such hubs, no phone did.
+**How it showed.** Nine hubs of ten state that they are whole, and list nothing. After a minute, five to seven phones of sixteen answered with none of their group's rows and `"synced": true`. They kept those hubs for 15 minutes.
 
-**Cause.** `synced` takes any one member's word. A phone judges a hub only against its other hubs, and otherwise keeps its hubs for 15 minutes. Three that withhold look like a quiet group.
+**What is fixed.** A phone whose group is quiet now [asks one more hub after another](../scouting-for-an-honest-hub.md), and keeps one that has more. In the same check every phone has its rows within the minute. The tests are in internal/transport/peering/scout_test.go.
 
-**Why it is open.** A phone would have to compare its heads with one more hub, chosen afresh, before its first `synced` and now and then afterwards. Among tens of thousands of phones that is hundreds of handshakes a second, which has to be measured against the hubs' capacity first.
-It would shorten the lie and not end it, since the next hub may lie too.
+**Why the rest is open.** Until then the phone says `synced`. Hubs that withhold send the same bytes as those of a quiet group, and can repeat the phone's own heads to it. So the flag could be right only once every hub had been asked: 57 more handshakes for each start among 60 hubs, and never while one hub is down.
+A liar that feeds the group writes of its own also stops the scouts, which leaves the change of one hub in 15 minutes.
 
-**Test.** `TestBugAPhoneGivesUpAHubWhenAllItsHubsWithhold` in internal/sync/engine.
+**Test.** `TestBugAPhoneIsNotSyncedBeforeItHasAskedTheHubThatHasItsTask` in internal/testing/acceptance/groups.

@@ -16,7 +16,7 @@ type Contact struct {
 	Offers int
 }
 
-// Contact describes one link, in constant time. It reports false if the Engine has forgotten the link.
+// Contact describes one link, at a cost that follows its open entries. It reports false if the Engine has forgotten the link.
 func (e *Engine) Contact(id LinkID) (c Contact, isKnown bool) {
 	l := e.byID[id]
 	if l == nil {
@@ -26,7 +26,7 @@ func (e *Engine) Contact(id LinkID) (c Contact, isKnown bool) {
 }
 
 func (l *link) contact() Contact {
-	c := Contact{IsMember: l.permit.member, Build: l.hello.Build, Lacks: -1, Offers: int(min(l.list.Remaining(), math.MaxInt32))}
+	c := Contact{IsMember: l.permit.member, Build: l.hello.Build, Lacks: -1, Offers: int(min(l.list.Unsettled(), math.MaxInt32))}
 	if !l.greeted() {
 		return c
 	}

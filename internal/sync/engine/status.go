@@ -36,6 +36,8 @@ type PeerStatus struct {
 	HasOwn   bool   // the peer had operations of this device's key that we still lack
 	Useless  bool   // another peer would serve us better
 
+	// HasBroughtGroup is set if any of the fetched operations is a group's.
+	HasBroughtGroup bool
 	// IsOutpaced is set if the list is being read, and is further behind than the present traffic explains.
 	IsOutpaced bool
 
@@ -112,7 +114,8 @@ func (l *link) status() PeerStatus {
 		Link: l.id, Key: l.peer.Key, Rules: l.hello.Rules, Member: l.permit.member, IsAwaited: l.permit.isAwaited, Credentials: l.credentials,
 		Started: l.started, Refusal: l.refusal, CaughtUp: l.caughtUp || l.isLevel(),
 		Behind: int(min(l.list.Remaining(), math.MaxInt32)), Settled: l.list.Head(), Fetched: l.source.Fetched, HasOwn: l.hasOurs(),
-		IsOutpaced: l.isOutpaced(), Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
+		HasBroughtGroup: len(l.source.FetchedIn) > 0, IsOutpaced: l.isOutpaced(),
+		Useless: l.refusal != "" || l.useless, CaughtUpIn: l.levelWith.Intersect(followed),
 		ProvedOwn: l.provedOurs(), IsBusy: l.believed.IsBusy, Absence: int(l.believed.Absence), Probed: l.believed.Probe,
 		OffersMore: l.offersMore(), Handed: l.permit.scope.Intersect(l.believed.Handed), Waits: l.believed.Waits, WaitsIn: l.believed.WaitsIn,
 		Statement: l.statement, Statements: l.statementsSeen, StatedUpTo: l.statedUpTo, DroppedOwn: l.droppedOwn, UnexplainedDrops: l.unexplainedDrops,

@@ -66,6 +66,7 @@ type Book[A comparable] struct {
 	began   time.Time // of the first Plan
 
 	timersByKind [kinds]timers
+	scouting
 }
 
 // timers pace the dials that a replica makes although its slots are full.

@@ -32,6 +32,10 @@ type Interest struct {
 	Awaited []op.Key
 	// HubLinks, if not zero, lowers how many members of groups a hub has room for.
 	HubLinks int
+	// NewsAt is when the quietest of Groups last had another's write, or else when the replica began to follow it. The zero time sends no scouts.
+	NewsAt time.Time
+	// HasEmptyGroup is set if the replica holds nothing of one of Groups.
+	HasEmptyGroup bool
 }
 
 type kind int

@@ -75,10 +75,13 @@ func (c *chooser[A]) fillHubs(plan *Plan[A], links []Peer) {
 	c.own = slices.DeleteFunc(c.own, isExtra)
 	linked := count(links, Peer.IsGoodHub)
 	c.takesLastResorts = linked < c.wanted
-	chosen := c.chooseHubs(c.hubOptions(slices.Concat(c.own, extras)), linked < c.wanted)
+	c.noteScoutsFind()
+	options := c.hubOptions(slices.Concat(c.own, extras))
+	chosen := c.chooseHubs(slices.Clone(options), linked < c.wanted)
 	isChosen := func(p Peer) bool {
 		return slices.ContainsFunc(chosen, func(h *hubOption[A]) bool { return h.key == p.Key })
 	}
+	c.recallScout(plan, isChosen)
 	undialled := slices.DeleteFunc(slices.Clone(chosen), func(h *hubOption[A]) bool { return h.isHeld })
 	isProved := func(p Peer) bool { return good(p) && c.now.Sub(p.Since) >= settleTime }
 	proved := count(c.own, isProved) + count(extras, func(p Peer) bool { return isProved(p) && isChosen(p) })
@@ -88,7 +91,7 @@ func (c *chooser[A]) fillHubs(plan *Plan[A], links []Peer) {
 	i := oldest(c.own, func(p Peer) bool {
 		_, isDialling := c.dials[p.Key]
 		isReplaced := proved > c.wanted || proved == c.wanted && !isProved(p)
-		return !p.Given && !isDialling && !isChosen(p) && (isReplaced || isInTheWay)
+		return !p.Given && !isDialling && !isChosen(p) && p.Key != c.scout && (isReplaced || isInTheWay)
 	})
 	if i >= 0 {
 		plan.Drop = append(plan.Drop, c.own[i].Key)
@@ -104,6 +107,9 @@ func (c *chooser[A]) fillHubs(plan *Plan[A], links []Peer) {
 			c.nextTrial = c.now.Add(trialTime)
 		}
 		c.addDial(plan, h.entry.Candidate)
+	}
+	if len(undialled) == 0 {
+		c.sendScout(plan, options)
 	}
 	plan.Wanting = true // The hubs that a device hears of first may all be one liar's choice.
 	// The root shows a device that it has heard of few of the hubs. But many may have no address, so it presses only at first.
@@ -123,7 +129,7 @@ func (c *chooser[A]) hubOptions(links []Peer) (options []*hubOption[A]) {
 	}
 	for _, p := range links {
 		h := option(p.Key)
-		h.isHeld, h.isGiven = !p.Useless, p.Given && !p.Useless
+		h.isHeld, h.isGiven = !p.Useless, (p.Given || c.hasFound(p.Key)) && !p.Useless
 	}
 	for e := range c.entries {
 		if c.interest.kindOf(c.group(e.Key)) != hub {
@@ -141,7 +147,7 @@ func (c *chooser[A]) hubOptions(links []Peer) (options []*hubOption[A]) {
 	return options
 }
 
-// chooseHubs fills the places: first the meeting point if there is one, and then with the hubs that the user has given.
+// chooseHubs fills the places: first the meeting point if there is one, and then with the hubs that the user has given or a scout has found.
 // A device that is short of hubs tries last those that have failed, or have been useless.
 func (c *chooser[A]) chooseHubs(options []*hubOption[A], isShort bool) (chosen []*hubOption[A]) {
 	// A family counts half a place while any of its hubs is failing, or a thief could keep a place busy with hubs that never answer.

@@ -60,6 +60,8 @@ type Peer struct {
 	Since    time.Time
 	Expected bool // a member that this replica had just enrolled when it called
 	IsLevel  bool // each end has had all that the other held
+	// HasBroughtGroup says that the link has brought an operation of a group.
+	HasBroughtGroup bool
 	// OtherHubs is how many other hubs a member that has called a hub claims to have.
 	OtherHubs int
 	// Contested says that the caller took its slot from another.

@@ -1362,3 +1362,7 @@ A † marks a fix that has had no independent check yet.
 - [panic-stalls-saves](panic-stalls-saves.md): after a panic in a write, a replica answered on and saved nothing
 - [dismissed-count-lands-on-recount](dismissed-count-lands-on-recount.md): a stranded count that one device dismissed and another applied landed on top of a later recount
 - [replay-omits-overwrites](replay-omits-overwrites.md): a resumed change stream did not tell of an overwrite in a table or a column that had been dropped since
+- [empty-blocks-stall-a-step](empty-blocks-stall-a-step.md): a member's packed frame could take 120 ms of a step, once a second
+- [listening-sets-environment](listening-sets-environment.md): the first listen changed the environment, which can crash an app that has C threads
+- [retired-thread-kills-child](retired-thread-kills-child.md): in an app that calls `TuneRuntime`, a child process could be killed when spare threads were retired
+- [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` was one or two too high

@@ -135,3 +135,21 @@ func TestOnlyAQueryReadsContacts(t *testing.T) {
 		INSERT INTO t SELECT last_contact FROM tidewatch_contacts => !only a query outside a transaction
 		DELETE FROM tidewatch_contacts => !tidewatch_contacts`)
 }
+
+// The phone has made 40 writes while it was offline, and its link takes seconds to carry the first of them.
+func TestUnsentIsWhatThePhoneHasWritten(t *testing.T) {
+	fakeclock.Run(t, "on a slow link", func(t *testing.T) {
+		c := acceptance.NewCounty(t)
+		phone, dir := c.Enrol("volunteer", "north")
+		must(0, phone.Close())
+		phone = c.Open(dir, tidewatch.Options{Offline: true})
+		for range 40 {
+			must(phone.Exec(t.Context(), `REPLACE INTO reports (org, shelter) VALUES ('north', 'gym')`))
+		}
+		must(0, phone.Close())
+		phone = c.Open(dir, tidewatch.Options{})
+		must(0, c.Hub.AddPeer(acceptance.SlowLink(t, must(phone.Status()).Addrs[0], 1000)))
+		awaitContact(t, c.Hub, phone.Key(), `unsent >= 40`, `[[1]]`)
+		wantContact(t, c.Hub, phone.Key(), `unsent`, `[[40]]`)
+	})
+}
