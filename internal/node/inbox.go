@@ -17,6 +17,8 @@ type plan struct {
 	upkeep time.Time     // the earliest, if the step is only asked for
 	write  time.Duration // how long after began it may, if a local write is to be sent
 	due    time.Time     // when it begins if nothing happens, or zero for never
+	// pusher, if not nil, is the only link whose frames are news. The others' only ask for a step. See pace.Arrivals.
+	pusher *transport.Link
 }
 
 // An urgency says what a step is wanted for. The greater ones bring the step sooner.
@@ -97,9 +99,12 @@ func (in *inbox) put(e event) {
 	}
 	if !in.closed {
 		in.events = append(in.events, e)
-		if e.kind != received || in.bytes > limit.InboxWakeBytes {
+		switch {
+		case e.kind != received || in.bytes > limit.InboxWakeBytes:
 			in.want(forNews, limit.LeastStep)
-		} else {
+		case in.plan.pusher != nil && e.link != in.plan.pusher:
+			in.want(forUpkeep, 0)
+		default:
 			in.want(forNews, 0)
 		}
 	}
@@ -133,6 +138,15 @@ func (in *inbox) Wake() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.want(forUpkeep, 0)
+}
+
+// WakeAfterSave is Wake, unless the step that waits for the pusher will do.
+func (in *inbox) WakeAfterSave() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.plan.pusher == nil || in.inStep {
+		in.want(forUpkeep, 0)
+	}
 }
 
 // Hasten asks for a step as soon as may be.
@@ -211,6 +225,13 @@ func (in *inbox) dueAt() time.Time {
 		return in.armed
 	}
 	return in.due
+}
+
+// newsAt is when the last step has allowed the next, for a frame.
+func (in *inbox) newsAt() time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.plan.news
 }
 
 // isOverdue reports whether a step that was due by some time has yet to end.

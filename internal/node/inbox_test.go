@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -50,4 +51,25 @@ func TestCallsDoNotPileUpBehindASlowStep(t *testing.T) {
 		t.Errorf("the inbox holds what %d strangers have left", len(links))
 	}
 	victim.enrol() // Once the step is over, callers get in again.
+}
+
+func TestOnlyThePushersFramesAreNewsToAPhoneThatListens(t *testing.T) {
+	in, pusher, standby := newInbox(), new(transport.Link), new(transport.Link)
+	defer in.close()
+	now := time.Now()
+	next := plan{began: now, news: now.Add(time.Hour), upkeep: now.Add(2 * time.Hour), due: now.Add(3 * time.Hour), pusher: pusher}
+	in.schedule(next)
+	for _, c := range []struct {
+		what  string
+		cause func()
+		want  time.Time
+	}{
+		{"a save", in.WakeAfterSave, next.due},
+		{"a standby's frame", func() { in.Received(standby, nil) }, next.upkeep},
+		{"the pusher's frame", func() { in.Received(pusher, nil) }, next.news},
+	} {
+		if c.cause(); !in.dueAt().Equal(c.want) {
+			t.Errorf("after %s the step is due in %v, want %v", c.what, in.dueAt().Sub(now), c.want.Sub(now))
+		}
+	}
 }

@@ -147,6 +147,7 @@ type Node struct {
 	flushes              flushPacer
 	backlog              backlogWatch
 	pacer                pace.Pacer
+	arrivals             pace.Arrivals
 	heardAt              time.Time // when the last step began that found a frame
 	peers                peerWatch
 	floor                *floorKeeper

@@ -39,7 +39,8 @@ func (n *Node) step() *transport.Mesh {
 	times := &n.load.times
 	times.late += start.Sub(wasDue)
 	defer lap(&times.whole, start)
-	heard := n.receive(start)
+	heard, wasPushed := n.receive(start)
+	held := n.history.Len()
 	received := lap(&times.receiving, start)
 	n.giveWay()
 	admitting := start
@@ -50,6 +51,7 @@ func (n *Node) step() *transport.Mesh {
 	}
 	more := n.admit(admitting, admitting.Add(n.pacer.AdmitTime(len(n.links))))
 	n.giveWay()
+	n.arrivals.NoteStep(start, wasPushed || n.history.Len() > held, !wasDue.After(n.inbox.newsAt()))
 	n.speculator.reviewCostly()
 	now := lap(&times.admitting, received)
 	n.send(now)
@@ -76,21 +78,31 @@ func (n *Node) step() *transport.Mesh {
 	tuning.SetLastHop(n.engine.Cadence().IsLastHop)
 
 	next := plan{began: start, write: gaps.Write, news: start.Add(gaps.News), upkeep: start.Add(gaps.Upkeep)}
-	next.due = notBefore(earlier(n.reviewPeers(now), n.engine.Deadline()), next.upkeep)
+	sinceHeard := start.Sub(n.heardAt)
+	if heard {
+		n.heardAt = start
+	}
+	if n.arrivals.Listens(gaps, sinceHeard) {
+		next.pusher = n.links[n.engine.Pusher()]
+	}
+	if reviewDue := n.reviewPeers(now); next.pusher == nil || !wasPushed { // The pusher's next frame is soon enough for a review.
+		next.due = reviewDue
+	}
+	next.due = notBefore(earlier(next.due, n.engine.Deadline()), next.upkeep)
 	n.receipts.reviewGivenUp()
 	next.due = earlier(next.due, notBefore(n.saveWhenDue(now), next.news))
 	next.due = earlier(next.due, notBefore(n.unshown.review(now, n.history, n.shown.Position()), next.upkeep))
-	if heard {
-		if framesKeepComing := start.Sub(n.heardAt) <= 2*gaps.News; framesKeepComing {
-			next.due = next.news
-		}
-		n.heardAt = start
-	}
-	if more {
+	switch framesKeepComing := heard && sinceHeard <= 2*gaps.News; {
+	case more:
 		next.due, next.news = now, now
+	case next.pusher != nil:
+		next.news, next.due = n.arrivals.Next(start, next.due, gaps)
+	case framesKeepComing:
+		next.due = next.news
 	}
 	if n.mesh != nil {
-		n.mesh.Hold(!next.due.IsZero() && !next.due.After(next.news))
+		isSoon := !next.due.IsZero() && !next.due.After(next.news)
+		n.mesh.Hold(isSoon || next.pusher != nil, next.pusher)
 	}
 	n.inbox.schedule(next)
 	return n.mesh
@@ -149,8 +161,9 @@ func notBefore(t, earliest time.Time) time.Time {
 	return t
 }
 
-// receive reports whether any frame had come.
-func (n *Node) receive(now time.Time) (heard bool) {
+// receive reports whether any frame had come, and whether any was the pusher's.
+func (n *Node) receive(now time.Time) (heard, wasPushed bool) {
+	pusher := n.engine.Pusher()
 	n.events = n.inbox.take(n.events)
 	for _, e := range n.events {
 		id := engine.LinkID(e.link.ID())
@@ -163,7 +176,7 @@ func (n *Node) receive(now time.Time) (heard bool) {
 		case received:
 			if n.links[id] != nil {
 				n.engine.Receive(now, id, e.frame)
-				heard = true
+				heard, wasPushed = true, wasPushed || id == pusher
 			}
 			transport.Recycle(e.frame)
 		case disconnected:
@@ -171,5 +184,5 @@ func (n *Node) receive(now time.Time) (heard bool) {
 		}
 	}
 	clear(n.events)
-	return heard
+	return heard, wasPushed
 }

@@ -54,7 +54,7 @@ func BenchmarkFrame(b *testing.B) {
 		return func() {
 			r.Collect(r.Received)
 			l.Send(frame)
-			r.Hold(hold)
+			r.Hold(hold, nil)
 		}
 	}
 	yamux := func(b *testing.B, addr string) func() {

@@ -104,7 +104,7 @@ func runChild(config string) error {
 			for _, l := range m.Links() {
 				l.Send(frame)
 			}
-			m.Hold(c.Hold)
+			m.Hold(c.Hold, nil)
 		}
 	}()
 	_, err = io.Copy(io.Discard, os.Stdin)

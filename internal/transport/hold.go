@@ -22,8 +22,8 @@ const (
 // frames may wait in the kernel for it, instead of each waking the process:
 // waking costs several times what reading does. A caller that works in steps
 // calls Collect before each, and Hold after it with whether the next is due
-// soon. One goroutine at a time may call the two.
-func (m *Mesh) Hold(soon bool) {
+// soon, and with any link whose frames should wake it all the same. One goroutine at a time may call the two.
+func (m *Mesh) Hold(soon bool, except *Link) {
 	now := time.Now()
 	clear(m.held)
 	m.held = m.held[:0]
@@ -33,7 +33,7 @@ func (m *Mesh) Hold(soon bool) {
 		}
 		in := l.in.Load()
 		busy := in-l.inAtHold >= holdBytes || l.meter.unpaid.Load() > 0 || l.unpacker.isInFrame.Load()
-		hold := soon && !busy && now.Sub(l.opened)-time.Duration(l.valuesAt.Load()) > holdAfterTime
+		hold := soon && l != except && !busy && now.Sub(l.opened)-time.Duration(l.valuesAt.Load()) > holdAfterTime
 		if hold != l.held {
 			l.pipe.socket.Hold(hold)
 		}

@@ -83,11 +83,11 @@ func TestALinkIsNotHeldInTheMiddleOfAPackedFrame(t *testing.T) {
 	if back.pipe.socket == nil {
 		t.Skip("links are not held on this system")
 	}
-	eventually(t, "a link old enough to hold", func() bool { reader.Hold(true); return back.held })
+	eventually(t, "a link old enough to hold", func() bool { reader.Hold(true, nil); return back.held })
 	l.sendNote(packedNote(100_000))
 	eventually(t, "the end of the hold", func() bool {
 		reader.Collect(reader.Received)
-		reader.Hold(true)
+		reader.Hold(true, nil)
 		return !back.held
 	})
 }

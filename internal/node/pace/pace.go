@@ -12,6 +12,7 @@
 //     write waits for a step at each hub on its way. So a hub's steps draw apart only when they nearly fill the time. Its saves do as any replica's.
 //   - A phone whose only peers are hubs relays nothing, so it takes a step only as often as it would save, and saves at each.
 //     Its share is small even on a machine that is full, so its gap grows with the share from the start, with the crowding, and with a slow disk.
+//     It times those steps by its pusher's frames (Arrivals).
 //
 // So a replica with time to spare acts within a millisecond, unless it relays nothing and a batch is soon gathered (engine.Cadence.Batch).
 // One that is short gets cheaper before it falls behind. Beyond shortShare it also does less for its peers (engine.Strain). See journal/one-rule-of-pacing.md.
@@ -53,6 +54,8 @@ type Gaps struct {
 	Save   time.Duration // between two saves of what the peers have sent
 	// Delay is how much longer than usual the steps make an exchange with a peer that is as busy.
 	Delay time.Duration
+	// IsLastHop is set if Arrivals may time the steps.
+	IsLastHop bool
 }
 
 const (
@@ -132,6 +135,7 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 		both := max(scale(c.Cadence.Save, stretch), lastHopDiskRest*c.DiskTakes)
 		gaps.News = max(min(both, limit.LongestLastStep), news)
 		gaps.Upkeep, gaps.Delay, gaps.Save = gaps.News, gaps.News, gaps.News/2 // The save must be due, however late the last one began.
+		gaps.IsLastHop = true
 	}
 	return gaps
 }

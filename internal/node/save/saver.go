@@ -61,9 +61,10 @@ type Config struct {
 
 // Steps is how a Saver asks for a step.
 type Steps interface {
-	Wake()         // at the usual time
-	Hasten()       // as soon as may be
-	WakeForWrite() // to send a local write
+	Wake()          // at the usual time
+	WakeAfterSave() // likewise, or later if no peer needs to hear of the save soon
+	Hasten()        // as soon as may be
+	WakeForWrite()  // to send a local write
 }
 
 // A Stage appends operations to the ledger. It runs under both locks. If it fails, nothing is saved.
@@ -234,8 +235,10 @@ func (s *Saver) settle(saved ledger.Batch, moreDue bool, failure error) bool {
 		s.Steps.Hasten() // to admit more
 	case h.Len() > listed:
 		s.Steps.WakeForWrite()
-	case len(saved.Ops) > 0 || s.isStuck:
-		s.Steps.Wake() // to acknowledge, or to try again
+	case s.isStuck:
+		s.Steps.Wake() // to try again
+	case len(saved.Ops) > 0:
+		s.Steps.WakeAfterSave() // to acknowledge
 	}
 	return true
 }

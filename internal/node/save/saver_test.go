@@ -25,9 +25,10 @@ type host struct {
 	t *testing.T
 }
 
-func (host) Wake()         {}
-func (host) Hasten()       {}
-func (host) WakeForWrite() {}
+func (host) Wake()          {}
+func (host) Hasten()        {}
+func (host) WakeAfterSave() {}
+func (host) WakeForWrite()  {}
 
 func found(t *testing.T) host {
 	folder, signer := disktest.New(), ledgertest.Signer("founder", 0)

@@ -193,7 +193,7 @@ func (l *link) fill(now time.Time, queued int) {
 		l.ping(now)
 	}
 	if l.list.Waiting() {
-		l.engine.wakeBy(now.Add(tick))
+		l.engine.wakeBy(now.Add(max(tick, l.list.GraceEnds(now).Sub(now))))
 	}
 	if l.list.Unacknowledged() && !l.isDeferred {
 		l.engine.wakeBy(l.ackDue(now))

@@ -123,3 +123,18 @@ func (l *link) holdsNews(now time.Time) bool {
 	}
 	return true
 }
+
+// Pusher is the link on which a last hop expects all its operations, or zero if there is none or another hub has been asked for some.
+func (e *Engine) Pusher() (pusher LinkID) {
+	if !e.cadence.IsLastHop {
+		return 0
+	}
+	for _, l := range e.links {
+		if l.list.IsPusher() {
+			pusher = l.id
+		} else if l.list.IsAsked() {
+			return 0
+		}
+	}
+	return pusher
+}

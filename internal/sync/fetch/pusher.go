@@ -92,6 +92,26 @@ func (r *Reader) firstLapses() float64 {
 	return r.pusher.lapses
 }
 
+// IsPusher reports whether the sender is the pusher.
+func (l *List) IsPusher() bool { return l == l.reader.pusher }
+
+// IsAsked reports whether the sender owes an answer to a pull.
+func (l *List) IsAsked() bool { return l.pipeline.owed.Len() > 0 }
+
+// GraceEnds is for a List that is Waiting. If that waits only for the pusher, the result is when it may first pull, and otherwise zero.
+func (l *List) GraceEnds(now time.Time) time.Time {
+	first := max(l.wants.next, l.head)
+	if !l.awaitsPusher() || l.reader.feeder != nil || len(l.wants.skipped) > 0 || first < l.endOfGrace(now) {
+		return time.Time{}
+	}
+	for n := l.batches.First(); n < l.batches.End(); n++ {
+		if b := l.batches.At(n); b.end > first {
+			return b.at.Add(limit.StandbyGrace)
+		}
+	}
+	return time.Time{}
+}
+
 // IsStandby reports whether the sender is asked to stand by.
 func (l *List) IsStandby() bool { return l.pushes.Standby }
 

@@ -48,7 +48,7 @@ func Run(ctx context.Context, config transport.Config, actor Actor) error {
 				m.Collect(s.Received)
 			}
 			err = s.step()
-			m.Hold(batches)
+			m.Hold(batches, nil)
 		}
 	}
 	return err

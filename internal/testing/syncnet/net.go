@@ -188,6 +188,9 @@ func (r *Replica) Inject(to *Replica, messages ...wire.Message) {
 
 func peerOf(l *simnet.Link) *Replica { return l.Peer().Tag.(*Replica) }
 
+// PeerAt is the replica at the other end of an open link.
+func (r *Replica) PeerAt(id engine.LinkID) *Replica { return peerOf(r.open[id]) }
+
 func (r *Replica) Connected(l *simnet.Link) {
 	r.open[engine.LinkID(l.ID)] = l
 	r.Engine.Connect(r.net.Now(), engine.LinkID(l.ID), engine.Peer{Key: peerOf(l).Author.Key(), Dialled: l.Dialled()})
