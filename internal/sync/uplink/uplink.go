@@ -66,6 +66,7 @@ type Uplink struct {
 
 type ping struct {
 	lateAt time.Time // when it has been unanswered for too long
+	live   int64     // Uplink.live when it was sent
 }
 
 // A Link is one link's state.
@@ -99,7 +100,6 @@ type receipt struct {
 	nonce  uint32
 	at     time.Time
 	covers int64  // Link.sent
-	live   int64  // Uplink.live
 	number uint64 // in Uplink.open, or notOpen
 }
 
@@ -129,7 +129,7 @@ const (
 	stepTime = 50 * time.Millisecond
 	// firstRoundTrip is assumed of a link that has not answered.
 	firstRoundTrip = 300 * time.Millisecond
-	// mostOpen bounds the pings that are remembered while nobody answers.
+	// mostOpen bounds the pings that are remembered while nobody answers, of one link and of the links that have closed.
 	mostOpen = 256
 )
 
@@ -289,13 +289,13 @@ func (u *Uplink) WantsPing(now time.Time, l *Link, goingAnyway bool) bool {
 
 // Pinged notes a ping, which follows all that Sent has counted.
 func (u *Uplink) Pinged(now time.Time, l *Link, nonce uint32) {
-	r := receipt{nonce: nonce, at: now, covers: l.sent, live: u.live, number: notOpen}
+	r := receipt{nonce: nonce, at: now, covers: l.sent, number: notOpen}
 	if !slices.ContainsFunc(l.unanswered, func(r receipt) bool { return u.open.Has(r.number) }) {
-		if u.open.Len() == mostOpen {
+		if u.open.Len() >= mostOpen+len(u.links) { // Each link may have one, and a hub must keep the oldest to see its queue.
 			u.open.Pop()
 		}
 		r.number = u.open.End()
-		u.open.Push(ping{lateAt: now.Add(cmp.Or(l.quickest, firstRoundTrip) + limit.UplinkQueue)})
+		u.open.Push(ping{lateAt: now.Add(cmp.Or(l.quickest, firstRoundTrip) + limit.UplinkQueue), live: u.live})
 		if len(l.unanswered) == 0 {
 			u.pingedAt = now
 		}
@@ -343,12 +343,9 @@ func (u *Uplink) OnPong(now time.Time, l *Link, nonce uint32) {
 		u.narrowTill = time.Time{}
 	}
 	for _, r := range l.unanswered[:at+1] {
-		if r.number != notOpen { // A hub may send more pings in a round trip than open has room for.
-			u.liveLeft = max(u.liveLeft, r.live)
-		}
 		if u.open.Has(r.number) {
 			u.adjustHeadroom(now, r.at, now.Sub(r.at)-l.quickest)
-			u.roundTrip = l.quickest
+			u.liveLeft, u.roundTrip = u.open.At(r.number).live, l.quickest
 			u.open.DropBefore(r.number + 1)
 		}
 	}

@@ -263,3 +263,17 @@ func TestAHubsWindowMovesHoweverManyPingsAreOnTheirWay(t *testing.T) {
 		t.Errorf("the readers of an empty line get %.2f of what they want", share)
 	}
 }
+
+func TestAHubSeesItsQueueHoweverManyPingsAreOnTheirWay(t *testing.T) {
+	l := newLine(1e9, 8*mostOpen)
+	for i, link := range l.links {
+		if i%(mostOpen/16) == 0 {
+			l.now = l.now.Add(10 * time.Millisecond)
+			l.Review(l.now)
+		}
+		l.Pinged(l.now, link, 0)
+	}
+	if !l.Full(l.now) {
+		t.Error("no receipt has come for over a second, and the uplink does not count as full")
+	}
+}
