@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/flat"
+	"tidewatch.example/tidewatch/internal/core/limit"
 )
 
 // Most turns of a hub's followers are only for what is new on their lists. A full turn reads some kilobytes of a link's state, to find
@@ -35,7 +36,9 @@ func (l *link) tellNews(now time.Time, queued int) {
 		l.sendEntries(now, queued)
 	}
 	if l.out.size() == 0 {
-		t.recall()
+		if !l.restsUntilRoom(now) {
+			t.recall()
+		}
 		e.stepBy(now.Add(tick))
 		return
 	}
@@ -50,6 +53,20 @@ func (l *link) tellNews(now time.Time, queued int) {
 	if queued > 0 || l.feed.Stale() || l.feed.HasNews() {
 		t.recall()
 	}
+}
+
+// restsUntilRoom reports whether a follower lacks only room in the uplink's window for live traffic. Its news then gives it no turn until
+// there is some, or until the news counts as backlog. A hub whose receipts are late would otherwise look at every link in each step.
+func (l *link) restsUntilRoom(now time.Time) bool {
+	e := l.engine
+	if !l.turn().isFollower || !l.feed.Levelled() || e.uplink.LiveRoom(now) > 0 || l.listsBacklog(now) {
+		return false
+	}
+	e.stepBy(now.Add(tick))
+	if !l.crowdedOutAt.IsZero() {
+		e.wakeBy(l.crowdedOutAt.Add(limit.LivePatience + tick))
+	}
+	return true
 }
 
 // warmedLinks is how many links' states are fetched from memory together: see package flat.

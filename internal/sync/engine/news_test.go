@@ -106,3 +106,19 @@ func TestAHubRelaysToOtherHubsWhileItsFollowersFramesAreBeingSent(t *testing.T) 
 		return !slices.ContainsFunc(n.phones, func(phone *replica) bool { return phone.Len() < hub.Len() })
 	})
 }
+
+func TestAHubWhoseLineIsFullLeavesItsFollowersAloneUntilThereIsRoom(t *testing.T) {
+	t.Parallel()
+	n, _ := busyHub(t, 0)
+	hub := n.hubs[0]
+	n.Poisson(200, n.Now().Add(3*time.Second), func() { n.phones[0].Write() })
+	n.Run(time.Second)
+	line := hub.Line
+	hub.Line.Up /= 100
+	n.Run(time.Second / 2)
+	steps, visits := hub.Steps, hub.Visits
+	n.Run(time.Second / 2)
+	atMost(t, "the share of its links that a step looks at", float64(hub.Visits-visits)/float64((hub.Steps-steps)*len(n.phones)), 0.5)
+	hub.Line = line
+	n.Spread(time.Minute, n.phones[0].Write(), n.phones...)
+}

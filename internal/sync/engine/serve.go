@@ -133,7 +133,7 @@ func (l *link) serve(now time.Time, queued int) {
 	}
 
 	heldBack := l.isLeafTo(now) && l.feed.Levelled() || l.holdsNews(now) // each sets its own deadline
-	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack
+	hasEntries := l.feed.CanScan() && !l.dormant() && !heldBack && !l.restsUntilRoom(now)
 	isAsked := l.owesAncestors() || l.wantLost != nil || l.confirm != nil || l.offered != nil
 	if !hasEntries && !l.feed.Owes() && !isAsked {
 		return
@@ -181,7 +181,7 @@ func (l *link) sendEntries(now time.Time, queued int) {
 		l.relevel(now)
 	}
 	switch {
-	case e.uplink.LiveRoom(now) > 0 || !l.feed.CanScan() && !l.feed.Waiting():
+	case e.uplink.LiveRoom(now) > 0 || !l.feed.CanScan() && !l.feed.Waiting() || l.turn().isFollower && !l.feed.HasNews():
 		l.crowdedOutAt = time.Time{}
 	case l.crowdedOutAt.IsZero():
 		l.crowdedOutAt = now

@@ -27,6 +27,8 @@ type turn struct {
 	// newsAt is from when news on the list gives the link a turn.
 	newsAt time.Time
 	news   feed.Mark
+	// isCrowdedOut is set if that news has found no room on the uplink: see restsUntilRoom.
+	isCrowdedOut bool
 	// These are as of the last full turn.
 	line       line
 	isFollower bool // see Output.IsToFollower
@@ -91,7 +93,7 @@ func (e *Engine) chooseTurns(now time.Time) {
 
 // chooseTurnsIn begins with the first follower in the line that the last Flush had no turn for. It reports whether any must wait again.
 func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
-	first, left := e.nextTurns[line], limit.HubTurns
+	first, left, hasRoom := e.nextTurns[line], limit.HubTurns, e.uplink.LiveRoom(now) > 0
 	if e.holdsFollowers {
 		left = 0
 	}
@@ -104,7 +106,11 @@ func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
 		}
 		isDue := !t.dueAt.After(now)
 		if !isDue {
-			if next := t.next(); next.After(now) {
+			next := t.next()
+			if t.isCrowdedOut && !hasRoom {
+				next = now.Add(tick)
+			}
+			if next.After(now) {
 				e.stepBy(next)
 				continue
 			}
@@ -224,7 +230,7 @@ func (l *link) isSettled() bool {
 // awaitNews ends the turn of a link that rests.
 func (l *link) awaitNews(now time.Time) {
 	t := l.turn()
-	t.newsAt, t.news = l.out.sentAt.Add(l.newsGap(now)), feed.Mark{}
+	t.newsAt, t.news, t.isCrowdedOut = l.out.sentAt.Add(l.newsGap(now)), feed.Mark{}, !l.crowdedOutAt.IsZero()
 	if !l.isDeferred {
 		t.news = l.feed.Mark()
 	}
