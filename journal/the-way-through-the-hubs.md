@@ -4,3 +4,7 @@
 
 The median of 40,000 phones was 507 ms, and that of a tenth of them 339. How full are the steps of a hub that has as many links as in the whole network, and at which stage does a write wait?
 One machine has no tunnels, and cannot hold 2,500 real phones for each hub. This takes 7 hubs and 4,700 phones, on 34 machines.
+
+## The second question
+
+What do shorter steps of hubs, and then a mesh, gain on those machines? And what does the mesh gain and cost among 60 real hubs? That takes the same 34 machines, and 53 more for the hubs.
