@@ -146,6 +146,7 @@ func (l *List) OnAnswer(now time.Time, full bool) (Delivery, error) {
 	}
 	delivery := l.delivery(answered.entry)
 	l.noteFirstCopy(delivery, false)
+	l.noteAnswer(now, delivery)
 	return delivery, nil
 }
 

@@ -30,7 +30,7 @@ type hubChoice struct {
 	doAllHubsPush bool
 	// busyAt is when operations last came too fast for every hub to push them.
 	busyAt time.Time
-	// Since the last deal, so many operations have been admitted, and so many have had to be pulled from a standby.
+	// Since the last deal, so many operations have been admitted, and so many have had to be pulled.
 	dealtOps, lateOps int
 }
 
@@ -145,5 +145,13 @@ func (l *List) noteFirstCopy(d Delivery, isPushed bool) {
 	if isPushed && l == l.reader.pusher && !d.Op.Owed.Empty() || !isPushed && l.pushes.Standby {
 		l.reader.lateOps++
 		l.reader.unfedOps++
+	}
+}
+
+// noteAnswer counts against the pusher what that has listed and not pushed. A pull takes three trips however promptly it is
+// answered, and mostly ends before the standbys' grace does. No hub pushes a large operation, or to a reader that lags.
+func (l *List) noteAnswer(now time.Time, d Delivery) {
+	if l == l.reader.pusher && d.Op != nil && d.Op.Queued == 0 && d.Class.Bytes() <= limit.RelayedBytes && !l.Lags(now) {
+		l.reader.lateOps++
 	}
 }
