@@ -64,6 +64,10 @@ func (f Field) RunSpread(ctx context.Context, s Spread) (*Result, error) {
 	return r.record.result(), nil
 }
 
+// checkingLimit is how long a machine's replicas have to give their rows, which takes a crowded one about ten seconds.
+// A replica that is still catching up gives none, and would keep hundreds of machines waiting.
+const checkingLimit = 2 * time.Minute
+
 func (r *Run) play(ctx context.Context, s Spread) error {
 	if err := r.layOut(ctx, s); err != nil {
 		return err
@@ -100,7 +104,9 @@ func (r *Run) play(ctx context.Context, s Spread) error {
 		}
 	}
 	r.tellOfRestarted(ctx)
-	r.finish(ctx)
+	checking, cancel := context.WithTimeout(ctx, checkingLimit)
+	defer cancel()
+	r.finish(checking)
 	return context.Cause(ctx)
 }
 
