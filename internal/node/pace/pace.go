@@ -13,6 +13,7 @@
 //   - A phone whose only peers are hubs relays nothing, so it takes a step only as often as it would save, and saves at each.
 //     Its share is small even on a machine that is full, so its gap grows with the share from the start, with the crowding, and with a slow disk.
 //     It times those steps by its pusher's frames (Arrivals).
+//     On a machine that is quite full, a phone with little traffic waits longer still (yield.go).
 //
 // So a replica with time to spare acts within a millisecond, unless it relays nothing and a batch is soon gathered (engine.Cadence.Batch).
 // One that is short gets cheaper before it falls behind. Beyond shortShare it also does less for its peers (engine.Strain). See journal/one-rule-of-pacing.md.
@@ -30,6 +31,8 @@ type Pacer struct {
 	share float64       // of the time, averaged over about memory
 	noted time.Time     // when the last step ended
 	took  time.Duration // how long that step took, with its waits
+	// usuallyTook is the same, averaged over a few steps.
+	usuallyTook time.Duration
 	// givenWay is how long the step in progress has waited for local writes.
 	givenWay time.Duration
 	// The replica counts as short, and as behind, until these times.
@@ -100,6 +103,7 @@ func (p *Pacer) NoteStep(due, now time.Time) {
 	weight := min(float64(elapsed)/float64(memory), 1)
 	p.share += weight * (float64(busy)/float64(elapsed) - p.share)
 	p.noted, p.took = now, busy
+	p.usuallyTook += (busy - p.usuallyTook) / 8
 }
 
 // Skip leaves a step out of the share. A step that works through a backlog takes all the time
@@ -133,7 +137,7 @@ func (p *Pacer) Gaps(c Conditions) Gaps {
 	if c.Cadence.IsLastHop {
 		stretch := (1 + lastHopStretch*p.share) * crowding * crowding
 		both := max(scale(c.Cadence.Save, stretch), lastHopDiskRest*c.DiskTakes)
-		gaps.News = max(min(both, limit.LongestLastStep), news)
+		gaps.News = max(p.yield(min(both, limit.LongestLastStep), c), news)
 		gaps.Upkeep, gaps.Delay, gaps.Save = gaps.News, gaps.News, gaps.News/2 // The save must be due, however late the last one began.
 		gaps.IsLastHop = true
 	}

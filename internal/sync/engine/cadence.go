@@ -16,6 +16,7 @@ import (
 
 // A Cadence is how far apart steps and saves are worth taking, at the present traffic, if processor time is dear.
 type Cadence struct {
+	Rate float64       // of that traffic, in operations a second
 	Step time.Duration // from the start of one step to the start of the next, while frames keep coming
 	Save time.Duration // between two saves of what the peers have sent
 	List time.Duration // between two frames on a link that have only entries or credit, unless the peer waits for those
@@ -130,5 +131,5 @@ func (t *traffic) cadence(links int, longest time.Duration, isLeaf bool) Cadence
 	round := unhurried * time.Duration(links) / limit.ListsPerStep
 	save := max(step*limit.ShowEvery/limit.Step, min(limit.ShowEvery+savesStretch*(byRate-limit.Step), byLinks, limit.UnhurriedShowEvery))
 	list := min(max(round, limit.ListDelay), limit.LazyListDelay)
-	return Cadence{Step: step, Save: save, List: list, IsThrifty: isLeaf || links > limit.StepLinks}
+	return Cadence{Rate: t.rate, Step: step, Save: save, List: list, IsThrifty: isLeaf || links > limit.StepLinks}
 }
