@@ -35,6 +35,9 @@ func SetShort(short bool) { isShort.Store(short) }
 type collector struct {
 	percent           int // as it was last set
 	isWorking, isBusy bool
+	// isCrowdedPhone is set by the governor for a last hop on a crowded machine. Such a process counts as working,
+	// however little it uses: all the machine's phones wait for each one's collections. See journal/crowded-phones.md.
+	isCrowdedPhone bool
 }
 
 // look is as governor.look.
@@ -49,7 +52,7 @@ func (c *collector) look(used, elapsed time.Duration) {
 func (c *collector) suitable(cores float64, liveHeap func() uint64) int {
 	c.isBusy = cores > busyAbove || c.isBusy && cores >= busyBelow
 	c.isWorking = cores > workingAbove || c.isWorking && cores >= workingBelow
-	if !c.isWorking && !isShort.Load() {
+	if !c.isWorking && !c.isCrowdedPhone && !isShort.Load() {
 		return leastGCPercent
 	}
 	live := liveHeap() + 1

@@ -14,3 +14,12 @@ func TestOnlyABusyProcessWithASmallHeapGathersMoreGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestAPhoneOnACrowdedMachineGathersGarbageUpToTheWorkingHeap(t *testing.T) {
+	c := collector{isCrowdedPhone: true}
+	for megabytes, want := range map[uint64]int{5: 360, 9: 160, 20: leastGCPercent} {
+		if got := c.suitable(0.005, func() uint64 { return megabytes << 20 }); got != want {
+			t.Errorf("a live heap of %d MB gave %d percent, want %d", megabytes, got, want)
+		}
+	}
+}

@@ -52,8 +52,8 @@ func SetLastHop(isLastHop bool) {
 	}
 }
 
-// reviewSlack sets the slack that suits the process after a change.
-func reviewSlack(change func(*slackChooser)) {
+// reviewSlack sets the slack that suits the process after a change. It reports whether the replica is a last hop on a crowded machine.
+func reviewSlack(change func(*slackChooser)) (isCrowdedPhone bool) {
 	timers.Lock()
 	defer timers.Unlock()
 	change(&timers.chooser)
@@ -61,4 +61,5 @@ func reviewSlack(change func(*slackChooser)) {
 		timers.slack = slack
 		setTimerSlack(slack)
 	}
+	return timers.chooser.isLastHop && timers.chooser.isCrowded
 }

@@ -118,10 +118,10 @@ func govern(tunesThreads, tunesGarbage bool) {
 		if isBurst {
 			g = governor{width: everyCore}
 		}
+		garbage.isCrowdedPhone = reviewSlack(func(c *slackChooser) { c.isQuiet = g.width == oneThread })
 		if tunesGarbage {
 			garbage.look(usedNow-used, now.Sub(looked))
 		}
-		reviewSlack(func(c *slackChooser) { c.isQuiet = g.width == oneThread })
 		looked, used = now, usedNow
 		switch {
 		case g.width == was || !tunesThreads:
