@@ -50,7 +50,7 @@ func (e *Engine) Flush(now time.Time, queued func(LinkID) int) []Output {
 	for _, l := range e.visited {
 		l.visit(func() { l.review(now) })
 		e.uplink.SetWants(l.share, l.wantsBacklog(now))
-		l.share.IsOneOfMany = l.partial && len(e.links) > limit.StepLinks
+		l.share.IsOneOfMany = l.partial && len(e.links) > limit.StepLinks || l.isOneOfManyHubs()
 		l.share.IsFellowHub = l.followsAll && isAmongFollowers
 		l.share.Suspect = l.share.Wants() && l.isSuspect()
 	}

@@ -103,7 +103,7 @@ func (l *link) newsGap(now time.Time) (gap time.Duration) {
 		gap = limit.StandbyListDelay
 	case isBusyHub && l.feed.IsSole():
 		gap = limit.SolePushGap
-	case isBusyHub:
+	case isBusyHub, l.isOneOfManyHubs():
 		gap = limit.HubPushGap
 	}
 	if isBusyHub && l.engine.uplink.Full(now) {

@@ -50,5 +50,9 @@ func (l *link) countHops(hops uint8) uint8 {
 // meshManner adds to the manner in which the link is sent its list.
 func (l *link) meshManner(manner *feed.Manner) {
 	manner.InMesh = l.engine.isInMesh && l.followsAll
-	manner.Queued = manner.Queued || l.engine.isWidelyLinked && l.followsAll
+	manner.Queued = manner.Queued || l.isOneOfManyHubs()
 }
+
+// isOneOfManyHubs reports whether the link is one of so many to hubs that its frames are spaced as a follower's are.
+// That delays little, since the peer takes the first of three copies.
+func (l *link) isOneOfManyHubs() bool { return l.engine.isWidelyLinked && l.followsAll }

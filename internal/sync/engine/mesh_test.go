@@ -98,3 +98,25 @@ func TestHubsThatAreNotAllLinkedKeepTheirStripes(t *testing.T) {
 		t.Errorf("the hubs pulled %d of %d operations", pulled, admitted)
 	}
 }
+
+func TestAHubSpacesItsFramesToManyOtherHubs(t *testing.T) {
+	t.Parallel()
+	n := &hubNet{Net: syncnet.New(t, syncnet.Lossless)}
+	n.hubs = add(n.Net, limit.StepLinks+2)
+	reader := n.hubs[1]
+	reader.Tamper = func(_ *replica, m wire.Message) []wire.Message {
+		if credit, ok := m.(*wire.Credit); ok {
+			credit.Pushes = wire.Pushes{Young: true} // as if it had many links too
+		}
+		return []wire.Message{m}
+	}
+	n.Link(n.hubs[0], n.hubs[1:]...)
+	n.Link(n.addPhone(), n.hubs[0])
+	n.Run(2 * time.Second)
+	load(n.Net, 200, time.Second, n.phones, n.hubs)
+	frames, pulled := reader.Frames, reader.Metric("pulled")
+	n.Poisson(200, n.Now().Add(time.Second), func() { n.phones[0].Write() })
+	n.Run(time.Second)
+	atMost(t, "the frames in a second", reader.Frames-frames, 25)
+	atMost(t, "the operations that were pulled", reader.Metric("pulled")-pulled, 0)
+}

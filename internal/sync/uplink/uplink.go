@@ -71,7 +71,7 @@ type ping struct {
 
 // A Link is one link's state.
 type Link struct {
-	// IsOneOfMany is set by the owner on a hub's link to one of its many followers.
+	// IsOneOfMany is set by the owner on a hub's link to one of its many followers, or of many other hubs.
 	IsOneOfMany bool
 	// IsFellowHub is set by the owner on such a hub's link to one of the few other hubs.
 	IsFellowHub bool
