@@ -1367,3 +1367,4 @@ A † marks a fix that has had no independent check yet.
 - [retired-thread-kills-child](retired-thread-kills-child.md): in an app that calls `TuneRuntime`, a child process could be killed when spare threads were retired
 - [unsent-too-high](unsent-too-high.md): `unsent` in `tidewatch_contacts` was one or two too high
 - [pusher-that-only-lists-stays](pusher-that-only-lists-stays.md): a phone kept a lying hub as its pusher, and so got every write 350 ms late
+- [mesh-crashes-hub-that-is-behind](mesh-crashes-hub-that-is-behind.md): a hub in the mesh crashed as soon as it was behind
