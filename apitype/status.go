@@ -162,6 +162,8 @@ type ValueStatus struct {
 	Bytes int64 `json:"bytes"` // of those
 	// Unshared counts this device's own values that no peer has said that it keeps.
 	Unshared int `json:"unshared"`
+	// Unconfirmed counts its own values that a peer has said that it keeps, and that no linked peer has. That keeper may have lost its disk since.
+	Unconfirmed int `json:"unconfirmed,omitempty"`
 	// Missing counts the values that the device is trying to fetch, and OverQuota those that a quota keeps it from fetching.
 	Missing   int `json:"missing"`
 	OverQuota int `json:"over_quota"`

@@ -2303,6 +2303,7 @@ components:
         held: {type: integer, format: int64}
         bytes: {type: integer, format: int64, description: of those}
         unshared: {type: integer, format: int64, description: '`unshared` counts this device''s own values that no peer has said that it keeps.'}
+        unconfirmed: {type: integer, format: int64, description: '`unconfirmed` counts its own values that a peer has said that it keeps, and that no linked peer has. That keeper may have lost its disk since.'}
         missing: {type: integer, format: int64, description: '`missing` counts the values that the device is trying to fetch, and `over_quota` those that a quota keeps it from fetching.'}
         over_quota: {type: integer, format: int64}
         traffic: {type: integer, format: int64, description: '`traffic` counts the bytes of values that have been sent or received in this run.'}

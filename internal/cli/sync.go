@@ -68,6 +68,9 @@ func (g *globals) showSynced(s tidewatch.Status) error {
 	if s.Reason != "" { // A hub is synced though some group is not.
 		printWarning(g.notes, "this device may still lack something: "+s.Reason)
 	}
+	if s.Values != nil && s.Values.Unconfirmed > 0 {
+		printWarning(g.notes, "no linked peer keeps "+terminal.Count(s.Values.Unconfirmed, "value")+" of this device's; a peer has said within a week that it does, and may have lost its disk since")
+	}
 	if s.Values != nil && s.Values.OverQuota > 0 {
 		printWarning(g.notes, "this device has not fetched "+terminal.Count(s.Values.OverQuota, "value")+" beyond their authors' quotas; see --value-quota")
 	}

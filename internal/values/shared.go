@@ -222,6 +222,27 @@ func (k *Keeper) listUnshared(wantsAll bool) (unshared []value.Handle) {
 	return unshared
 }
 
+// countUnconfirmed counts the named values, but for the unshared, that rest on the word of a keeper which is not linked.
+func (k *Keeper) countUnconfirmed(unshared []value.Handle) (count int) {
+	byKeeper, isUnshared := k.listByKeeper(), map[value.Handle]bool{}
+	for _, p := range k.host.Peers() {
+		delete(byKeeper, p.Key)
+	}
+	for _, h := range unshared {
+		isUnshared[h] = true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, kept := range byKeeper {
+		for _, h := range kept {
+			if _, isNamed := k.named[h]; isNamed && !isUnshared[h] && !k.isSaid(h, keeps) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // HasHeardPeers reports whether the count of unshared values rests on what the linked members say now.
 // A member that is not the keeper of any value is waited for only a short time, since it may never answer.
 func (k *Keeper) HasHeardPeers() bool {

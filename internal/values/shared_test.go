@@ -308,6 +308,21 @@ func TestAKeepersWordLapsesUnlessItIsRenewed(t *testing.T) {
 	}
 }
 
+func TestAValueIsUnconfirmedWhileNoLinkedPeerKeepsIt(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *network) {
+		author, _, _ := n.share()
+		time.Sleep(2 * sweepGap)
+		if s := author.Status(t.Context()); s.Unconfirmed != 0 {
+			t.Errorf("with its keeper linked, the author has %+v", s)
+		}
+	})
+	inNetwork(t, func(t *testing.T, n *network) {
+		if s := n.loseKeeper(time.Hour).Status(t.Context()); s.Unconfirmed != 1 {
+			t.Errorf("with its keeper gone, the author has %+v", s)
+		}
+	})
+}
+
 func TestBugAValueIsUnsharedOnceItsKeeperHasLostItsDisk(t *testing.T) {
 	knownbug.Expect(t, "gone-keeper-counts")
 	inNetwork(t, func(t *testing.T, n *network) {

@@ -1474,6 +1474,11 @@ export interface components {
             unshared: number;
             /**
              * Format: int64
+             * `unconfirmed` counts its own values that a peer has said that it keeps, and that no linked peer has. That keeper may have lost its disk since.
+             */
+            unconfirmed?: number;
+            /**
+             * Format: int64
              * `missing` counts the values that the device is trying to fetch, and `over_quota` those that a quota keeps it from fetching.
              */
             missing: number;
