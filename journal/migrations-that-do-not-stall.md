@@ -76,7 +76,7 @@ A stand-in does not know its state hash, and at first the status gave zeros. Two
 - Dropping a `SET NULL` key that a `UNIQUE` includes, or adding a `UNIQUE` later than its column, still judges every row again, with the table closed. So does any change of constraints after a restart during its rebuild.
 - A transaction that has read or written rows scans under the write lock.
 - Streams of rows pause during a rebuild.
-- A crash during a rebuild may give rows other local rowids.
+- Rows that arrive from peers during a rebuild may get other local rowids at its end.
 
 ## A row can come back unwritten
 

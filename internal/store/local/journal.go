@@ -357,7 +357,7 @@ func (j *Journal) appendMissing(b []byte, more []Had) []byte {
 }
 
 // ForgetMissing is for an owner that has durably taken account of Missing.
-func (j *Journal) ForgetMissing() error { return j.remove(missingFact) }
+func (j *Journal) ForgetMissing() error { return j.Remove(missingFact) }
 
 // IsIncomplete reports whether the folder may have lost something that Missing does not
 // name, since ForgetIncomplete. That may be operations, or the latest value of any fact.
@@ -376,17 +376,10 @@ func (j *Journal) NoteIncomplete() {
 func (j *Journal) NoteUnnamedLoss() { j.assume(appendFact(nil, incompleteFact, isSet)) }
 
 // ForgetIncomplete is for an owner that has durably taken account of IsIncomplete.
-func (j *Journal) ForgetIncomplete() error { return j.remove(incompleteFact) }
+func (j *Journal) ForgetIncomplete() error { return j.Remove(incompleteFact) }
 
 // ForgetLackOfAnswers is for an owner that has durably taken account of LacksAnswers.
-func (j *Journal) ForgetLackOfAnswers() error { return j.remove(lacksAnswersFact) }
-
-func (j *Journal) remove(name string) error {
-	if j.Get(name) == nil {
-		return nil
-	}
-	return j.Put(name, nil)
-}
+func (j *Journal) ForgetLackOfAnswers() error { return j.Remove(lacksAnswersFact) }
 
 // Get returns the value of a fact, which is read-only, or nil if there is none.
 func (j *Journal) Get(name string) []byte {
@@ -397,6 +390,20 @@ func (j *Journal) Get(name string) []byte {
 
 // Put durably sets a fact, or removes it if the value is empty. Every fact stays in memory.
 func (j *Journal) Put(name string, value []byte) error { return j.write(appendFact(nil, name, value)) }
+
+// Remove durably removes some facts, all or none.
+func (j *Journal) Remove(names ...string) error {
+	var payload []byte
+	for _, name := range names {
+		if j.Get(name) != nil {
+			payload = appendFact(payload, name, nil)
+		}
+	}
+	if payload == nil {
+		return nil
+	}
+	return j.write(payload)
+}
 
 // Answer returns the latest answer to a request, if that is remembered.
 func (j *Journal) Answer(key RequestKey) (_ Answer, isKnown bool) {

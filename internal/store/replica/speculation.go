@@ -82,6 +82,7 @@ func (r *Replica) ShowFrom(speculation *Speculation, s Saved) (*Snapshot, error)
 	if err != nil {
 		return nil, err
 	}
+	r.saveRowIDs(state)
 	return &Snapshot{state, s.View, s.log, s.heads, r.box}, nil
 }
 

@@ -13,6 +13,7 @@ import (
 // A row that this device inserts keeps the local rowid that its transaction saw, which SQLite counts upwards.
 // Every other row is numbered downwards from -1, out of the way of the transactions that are open.
 // The log has neither kind of number, so an Advance that gives any saves the tables before a reader can see it.
+// No checkpoint holds a stand-in, so its owner must then save the numbers that were kept: see State.UnsavedRowIDs.
 
 // KeepRowIDs has the next Advance give rows the numbers that their staged transaction gave them. Forget undoes it.
 func (t *Tables) KeepRowIDs(rows []sandbox.LocalRowID) { t.rowIDs = append(t.rowIDs, rows...) }
