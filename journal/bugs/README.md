@@ -54,7 +54,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [drop-makes-the-folder-larger](drop-makes-the-folder-larger.md): dropping a group can take more space than it frees
 - [conflicts-time-out-on-a-long-history](conflicts-time-out-on-a-long-history.md): on a long history the list of conflicts times out many times running
 - [root-ahead-says-synced](root-ahead-says-synced.md): a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
-- [rowids-change](rowids-change.md): a crash during a rebuild gives the rows that were inserted meanwhile other local rowids
 - [restored-hub-waits-for-every-phone](restored-hub-waits-for-every-phone.md): a restored hub does not answer until every phone that it has met is back, or its owner gives up the promise
 - [constraint-change-closes-table](constraint-change-closes-table.md): some changes of constraints keep a large table closed while every row is judged again
 - [device-gets-two-identities](device-gets-two-identities.md): granters who are apart can give a device two identities
