@@ -22,6 +22,7 @@ type Directory struct {
 
 	partitions []string
 	numbers    map[string]uint32 // each one's place in partitions
+	placed     []placement       // see Excludes
 }
 
 type chain struct {
@@ -162,10 +163,10 @@ func (v *View) Scope() wire.Scope { return v.scope }
 
 // Has reports whether a chain is in view.
 func (v *View) Has(c dag.Chain) bool {
-	if v.scope.All {
-		return true
-	}
-	partition := int(v.chain(c).partition)
+	return v.scope.All || v.hasPartition(int(v.chain(c).partition))
+}
+
+func (v *View) hasPartition(partition int) bool {
 	for len(v.inScope) <= partition {
 		v.inScope = append(v.inScope, v.scope.Has(v.partitions[len(v.inScope)]))
 	}

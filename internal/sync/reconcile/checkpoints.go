@@ -60,6 +60,9 @@ func (s Sampler) samplesAt(positions []dag.Index) (samples []wire.Sample) {
 	var before dag.Index
 	for _, position := range positions {
 		for i := position; i > before && position-i < searchDepth; i-- {
+			if s.View.Excludes(i) {
+				continue
+			}
 			if e := s.History.Entry(i); s.View.Covers(i, e.Author) && !e.Leftover {
 				samples = append(samples, s.sampleOf(&e, uint64(i)))
 				break
