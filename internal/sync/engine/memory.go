@@ -16,6 +16,8 @@ import (
 // the keys for all of them. So there is a bound on the sum too, beyond which the heaviest links are closed.
 // The phones of one group all list the same operations, so the sum counts a missing operation once, however many links have listed it.
 
+const idBytes = len(op.ID{})
+
 var errHeaviest = errors.New("this replica's links take too much memory, and this one takes most")
 
 // weigh works out about how much memory the peer has had the link take, apart from the missing operations. Queued is what its socket has yet to take.
@@ -31,7 +33,7 @@ func (l *link) weigh(queued int) {
 
 // wordsBytes is the most memory that the link's copies of the peer's scopes, statements, requests and credentials take.
 func (l *link) wordsBytes() (bytes int) {
-	const nameBytes, idBytes, partBytes = 16 + limit.NameBytes, len(op.ID{}), 80
+	const nameBytes = 16 + limit.NameBytes
 	scopes := [...]wire.Scope{
 		l.wants, l.wanted, l.kept, l.listedScope, l.levelWith,
 		l.claimed.WaitsIn, l.claimed.Handed, l.believed.WaitsIn, l.believed.Handed,
@@ -41,14 +43,23 @@ func (l *link) wordsBytes() (bytes int) {
 	}
 	bytes += nameBytes*len(l.unexplainedDrops) + idBytes*(len(l.offered)+len(l.wantLost))
 	for _, parts := range [...][]coverage.Part{l.statement.Parts, l.unheeded} {
-		for i := range parts {
-			bytes += partBytes + len(parts[i].Partition) + idBytes*(len(parts[i].Heads)+len(parts[i].Lacks))
+		if len(parts) > 0 {
+			bytes += l.partsBytes
 		}
 	}
 	for _, shown := range [...][]op.Verified{l.credentials, l.unproved, l.recalling.received} {
 		for _, v := range shown {
 			bytes += v.Op().Size()
 		}
+	}
+	return bytes
+}
+
+// bytesOfParts is about the memory that a statement's parts take.
+func bytesOfParts(parts []coverage.Part) (bytes int) {
+	const partBytes = 80
+	for i := range parts {
+		bytes += partBytes + len(parts[i].Partition) + idBytes*(len(parts[i].Heads)+len(parts[i].Lacks))
 	}
 	return bytes
 }

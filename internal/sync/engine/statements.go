@@ -50,6 +50,7 @@ type listening struct {
 	statementsSeen uint64
 	statement      coverage.Statement // the latest, unless we have since asked every peer for another
 	unheeded       []coverage.Part    // those of its parts that TakeHeard has yet to give
+	partsBytes     int                // the memory of all its parts, of which another hub's statement has hundreds
 	statedUpTo     dag.Index          // see PeerStatus
 }
 
@@ -123,6 +124,7 @@ func (l *link) onStatement(now time.Time, m *wire.Statement) {
 	l.statementsSeen++
 	l.chargeClaim(now, idsIn(m.Statement), len(op.ID{}))
 	l.statement, l.unheeded, l.statedUpTo = m.Statement, slices.Clone(m.Parts), 0
+	l.partsBytes = bytesOfParts(m.Parts)
 	l.engine.news = true
 }
 

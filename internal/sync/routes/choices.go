@@ -33,6 +33,9 @@ func (c *Choices) Apply(m *wire.Routes) error {
 // Of is the choice for one origin.
 func (c *Choices) Of(origin wire.Origin) wire.Choice { return c.byOrigin[origin] }
 
+// IsEmpty reports whether every origin is Unrouted.
+func (c *Choices) IsEmpty() bool { return len(c.byOrigin) == 0 }
+
 // Bytes is about the memory that the choices take.
 func (c *Choices) Bytes() int {
 	const choiceBytes = 16
