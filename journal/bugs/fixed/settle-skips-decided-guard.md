@@ -10,6 +10,6 @@
 
 **Fix.** A settlement meets the gate in `Replica.stamp`, as every edit does. See [the rule](../../one-judge-and-one-gate.md).
 
-**Test.** `TestNoSettlementAppliesABarredDecision`.
+**Test.** `TestNoSettlementAppliesABarredDecision`. The case that first showed the bug waited for a barred decision to be made again, which [now takes a forced handover](../../unheard-terms.md). The test forces one.
 
 **Cost.** A conflict in a decided column can only be dismissed.

@@ -10,6 +10,6 @@
 
 **Fix.** The gate refuses the write. The audit takes no founder's row for a decision, which also mends a stored database. See [the rule](../../one-judge-and-one-gate.md).
 
-**Test.** `TestNoSettlementAppliesABarredDecision` and `TestAFoundersRowIsNoDecision`.
+**Test.** `TestNoSettlementAppliesABarredDecision` and `TestAFoundersRowIsNoDecision`. The case that first showed the bug waited for a barred decision to be made again, which [now takes a forced handover](../../unheard-terms.md). The test forces one.
 
 **Cost.** None.
