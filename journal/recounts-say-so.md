@@ -34,7 +34,8 @@ So the plan now follows values from column to column, and pins a counter if both
 | Pin it if the count alone reaches an amount | It refuses `n = n - old.n` in a delete, where the client gives no total |
 | Apply the rule to tables' triggers too | It refuses a trigger that moves one row's count to another. And nobody reads a count from such a table, to save it back |
 
-The first version missed the tables in an update's `FROM`, which the search found on 2 of its 60 seeds.
+The first version missed the tables in an update's `FROM`, which the search found on 2 of its 60 seeds. An independent check then found it both too lax and too strict. It took `new.n` and `old.n` to cancel out wherever they stood, which let `coalesce(new.total, new.n) - old.n` through, and it passed over views that hide the counter.
+And it went by bare names, so it refused an amount from another table's column of the counter's name, or from any computed column. It now pairs the terms of a sum, and resolves names by scope.
 
 A save of only counters at first made no operation, since it sets nothing. An old program that confirmed a count in that way would then have lost its meaning with only a warning. It now adds 0, so that the `saved_back` conflict is listed.
 

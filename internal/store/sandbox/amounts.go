@@ -9,7 +9,7 @@ import (
 
 // To turn a saved total into an addition, triggers must combine a value that the client gave with the present count.
 // They may pass either through any columns first. So this file follows both through all the statements that a write may fire, in any order.
-// It goes by names, and so may see a flow where there is none. A WHERE only picks rows, and passes nothing on.
+// It goes by the text, and so may see a flow where there is none. A WHERE or an ON only picks rows, and passes nothing on.
 
 // Ingredients is what a value may have been worked out from.
 type ingredients uint8
@@ -30,11 +30,14 @@ type amountFlow struct {
 	stored  map[columnName]ingredients
 	amounts ingredients
 	hasNews bool // stored has grown in this round
+
+	columnsOfViews map[*schema.View][]string
 }
 
 // addsDifference reports whether what some writes add to a counter may depend both on its count and on a plain value of the client's.
 func (c *conn) addsDifference(n counter, writes []*write) bool {
-	f := &amountFlow{counter: n, conn: c, catalog: c.scratch.catalog, writes: writes, stored: map[columnName]ingredients{}}
+	f := &amountFlow{counter: n, conn: c, catalog: c.scratch.catalog, writes: writes}
+	f.stored, f.columnsOfViews = map[columnName]ingredients{}, map[*schema.View][]string{}
 	for f.hasNews = true; f.hasNews; {
 		f.hasNews = false
 		for _, w := range writes {
@@ -63,10 +66,10 @@ func (f *amountFlow) follow(w *write) {
 	inserted := map[string]ingredients{}
 	if w.inserts {
 		columns := f.columnsOf(w)
-		for i, value := range w.insertedValues(len(columns)) {
+		for i, value := range resultColumns(w.source, len(columns)) {
 			given := clientsValue
 			if w.trigger != nil {
-				given = f.inExpression(w, value, nil)
+				given = f.inWrite(w, value, nil)
 			}
 			inserted[strings.ToLower(columns[i])] = given
 			f.store(w.table, columns[i], given)
@@ -80,7 +83,7 @@ func (f *amountFlow) follow(w *write) {
 		}
 		var given ingredients
 		if w.trigger != nil {
-			given = f.inExpression(w, slices.Concat(value, []token{{text: "FROM"}}, w.from), inserted)
+			given = f.inWrite(w, slices.Concat(value, []token{{text: "FROM"}}, w.from), inserted)
 		} else if !isAddition {
 			given = clientsValue
 		}
@@ -96,76 +99,77 @@ func (f *amountFlow) follow(w *write) {
 func withoutOwnTerm(e []token, column string) []token {
 	for i, t := range e {
 		if t.isName() && strings.EqualFold(t.name(), column) && !hasName([]string{"new", "old", "excluded"}, qualifierAt(e, i)) {
-			return slices.Concat(e[:i], []token{{text: "0"}}, e[i+1:])
+			return slices.Concat(e[:i], []token{{text: "0", depth: t.depth}}, e[i+1:])
 		}
 	}
 	return e
 }
 
-// qualifierAt gives the name that qualifies a token, in lower case, or "".
-func qualifierAt(e []token, i int) string {
-	if i < 2 || !e[i-1].is(".") {
-		return ""
+// inWrite looks at some tokens of a trigger's write. Inserted is what an upsert has in its excluded row, and is nil for the rows to insert.
+func (f *amountFlow) inWrite(w *write, e []token, inserted map[string]ingredients) (found ingredients) {
+	e = withoutConditions(e)
+	var target []scope
+	if inserted != nil {
+		target = []scope{{{strings.ToLower(w.alias), w.table}}}
 	}
-	return strings.ToLower(e[i-2].name())
+	balanced := map[int]bool{}
+	markDifferences(slices.Collect(tokens(w.sql)), balanced)
+	for i, t := range e {
+		switch qualifier := qualifierAt(e, i); qualifier {
+		case "new", "old":
+			found |= f.inField(w.trigger, triggerField{qualifier == "new", t.name()}, balanced[t.start])
+		case "excluded":
+			found |= inserted[strings.ToLower(t.name())]
+		}
+	}
+	return found | f.inQuery(e, target)
 }
 
-// inExpression looks at some tokens of a trigger's write. Inserted is what an upsert has in its excluded row.
-func (f *amountFlow) inExpression(w *write, e []token, inserted map[string]ingredients) (found ingredients) {
-	e = slices.AppendSeq(slices.Clip(e), tokens(w.with))
-	var tables []string
-	if !w.inserts || inserted != nil {
-		tables = []string{w.table}
+// inQuery is what some tokens without conditions read from tables and views. Outer has the enclosing queries' scopes, the innermost last.
+func (f *amountFlow) inQuery(e []token, outer []scope) (found ingredients) {
+	own, subqueries := splitSubqueries(e)
+	scopes := append(slices.Clip(outer), scopeOf(own))
+	for _, subquery := range subqueries {
+		found |= f.inQuery(subquery, scopes)
 	}
-	for _, name := range tableNames(e) {
-		tables = append(tables, name)
-		if f.catalog.View(name) != nil || hasStar(e) {
+	if hasStar(own) {
+		for _, name := range tableNames(own) {
 			found |= f.inTablesUnder(name)
 		}
 	}
-	for i, t := range e {
-		switch qualifier := qualifierAt(e, i); {
-		case !t.isName(), qualifier == "new", qualifier == "old":
-		case qualifier == "excluded":
-			found |= inserted[strings.ToLower(t.name())]
-		default:
-			for _, table := range tables {
-				found |= f.inColumn(table, t.name())
-			}
+	for i, t := range own {
+		if t.isName() {
+			found |= f.inName(qualifierAt(own, i), t.name(), scopes)
 		}
-	}
-	fields := w.triggerFields(e)
-	for _, field := range fields {
-		found |= f.inField(w.trigger, field, isBalanced(fields, field.column))
 	}
 	return found
 }
 
-// hasStar reports whether some tokens select all the columns of a table.
-func hasStar(e []token) bool {
-	for i := 1; i < len(e); i++ {
-		if e[i].is("*") && e[i-1].is("SELECT", "DISTINCT", "ALL", ",", ".") {
-			return true
+// inName takes a name for a column of the innermost scope that has one.
+func (f *amountFlow) inName(qualifier, column string, scopes []scope) (found ingredients) {
+	for _, tables := range slices.Backward(scopes) {
+		isResolved := false
+		for _, named := range tables {
+			if (qualifier == "" || qualifier == named.alias) && f.hasColumn(named.table, column) {
+				found, isResolved = found|f.inColumn(named.table, column), true
+			}
+		}
+		if isResolved {
+			break
 		}
 	}
-	return false
+	return found
 }
 
-// isBalanced reports whether a column's new and old values are named equally often, as in new.n - old.n. What the row held then cancels out.
-func isBalanced(fields []triggerField, column string) bool {
-	surplus := 0
-	for _, f := range fields {
-		switch {
-		case !strings.EqualFold(f.column, column):
-		case f.isNew:
-			surplus++
-		default:
-			surplus--
-		}
+func (f *amountFlow) hasColumn(table, column string) bool {
+	if view := f.catalog.View(table); view != nil {
+		return hasName(f.viewColumns(view), column)
 	}
-	return surplus == 0
+	t := f.catalog.Table(table)
+	return t != nil && t.HasColumn(column)
 }
 
+// inField is what a trigger's new.column or old.column may hold. IsBalanced says that the field is one half of their difference.
 func (f *amountFlow) inField(trigger *schema.Trigger, field triggerField, isBalanced bool) ingredients {
 	target := f.catalog.Target(trigger)
 	if f.isCounter(target, field.column) && isBalanced {
@@ -195,18 +199,7 @@ func (f *amountFlow) inField(trigger *schema.Trigger, field triggerField, isBala
 // inColumn is what a read of a table's or a view's column may give, or nothing if there is no such column.
 func (f *amountFlow) inColumn(table, column string) (found ingredients) {
 	if view := f.catalog.View(table); view != nil {
-		if !hasName(f.conn.viewColumns(view), column) {
-			return 0
-		}
-		_, origin := f.conn.countersIn(view, Quote(column))
-		switch {
-		case saysInViews(f.catalog, Quote(view.Name), "UNION", map[*schema.View]bool{}):
-		case origin.column != "":
-			return f.inColumn(origin.table, origin.column)
-		case isConstantColumn(f.catalog, view, column):
-			return 0
-		}
-		return f.inTablesUnder(table)
+		return f.inViewColumn(view, column)
 	}
 	t := f.catalog.Table(table)
 	for n := 0; t != nil && n < len(t.Columns); n++ {
@@ -230,34 +223,38 @@ func (f *amountFlow) inTablesUnder(name string) (found ingredients) {
 	return found
 }
 
-// isConstantColumn reports whether a view spells a column as a literal, as in "0 AS arrived", or else takes the column from views that all do.
-func isConstantColumn(catalog *schema.Catalog, view *schema.View, column string) (isConstant bool) {
-	ts := slices.Collect(tokens(view.Rest))
-	if len(ts) == 0 || !ts[0].is("AS") { // The view names its columns in a list.
-		return false
+// inViewColumn goes by SQLite's word on a column that is not computed, and otherwise by the column's expression.
+func (f *amountFlow) inViewColumn(view *schema.View, column string) ingredients {
+	columns := f.viewColumns(view)
+	place := slices.IndexFunc(columns, func(name string) bool { return strings.EqualFold(name, column) })
+	if place < 0 {
+		return 0
 	}
-	for i := 3; i < len(ts); i++ {
-		if ts[i-1].is("AS") && strings.EqualFold(ts[i].name(), column) {
-			if isLiteral := !ts[i-2].isName() || ts[i-2].is("NULL"); !isLiteral || !ts[i-3].is("SELECT", ",") {
-				return false
-			}
-			isConstant = true
-		}
+	isUnion := saysInViews(f.catalog, Quote(view.Name), "UNION", map[*schema.View]bool{})
+	if _, origin := f.conn.countersIn(view, Quote(column)); origin.column != "" && !isUnion {
+		return f.inColumn(origin.table, origin.column)
 	}
-	sources := tableNames(ts)
-	return isConstant || len(sources) == 1 && catalog.View(sources[0]) != nil && isConstantColumn(catalog, catalog.View(sources[0]), column)
+	_, query := cut(slices.Collect(tokens(view.Rest)), 0, "AS")
+	query = query[min(1, len(query)):]
+	if source := tableNames(query); len(source) == 1 && len(query) > 3 && query[1].is("*") && query[2].is("FROM") && !isUnion && f.hasColumn(source[0], column) {
+		return f.inColumn(source[0], column)
+	}
+	return f.inQuery(withoutConditions(resultColumns(query, len(columns))[place]), nil)
 }
 
-func (c *conn) viewColumns(view *schema.View) (names []string) {
-	stmt, _, err := c.db.Prepare("SELECT * FROM main." + Quote(view.Name))
+func (f *amountFlow) viewColumns(view *schema.View) []string {
+	if names, isKnown := f.columnsOfViews[view]; isKnown {
+		return names
+	}
+	stmt, _, err := f.conn.db.Prepare("SELECT * FROM main." + Quote(view.Name))
 	if err != nil {
 		return nil // No write to the view compiles either.
 	}
 	defer stmt.Close()
 	for i := range stmt.ColumnCount() {
-		names = append(names, stmt.ColumnName(i))
+		f.columnsOfViews[view] = append(f.columnsOfViews[view], stmt.ColumnName(i))
 	}
-	return names
+	return f.columnsOfViews[view]
 }
 
 // columnsOf names the columns for which an insert has values.
@@ -266,39 +263,7 @@ func (f *amountFlow) columnsOf(w *write) []string {
 		return w.insertedColumns(t)
 	}
 	if view := f.catalog.View(w.table); view != nil && w.columns == nil {
-		return f.conn.viewColumns(view)
+		return f.viewColumns(view)
 	}
 	return w.columns
-}
-
-// insertedValues gives, for each of an insert's columns, the tokens that its value may come from.
-func (w *write) insertedValues(columns int) [][]token {
-	whole := slices.Repeat([][]token{w.source}, columns)
-	if _, compound := cut(w.source, 0, "UNION", "INTERSECT", "EXCEPT"); compound != nil || len(w.source) < 2 {
-		return whole
-	}
-	var rows [][][]token
-	var from []token
-	switch {
-	case w.source[0].is("VALUES"):
-		for _, row := range list(w.source[1:], 0) {
-			rows = append(rows, list(unwrap(row), 1))
-		}
-	case w.source[0].is("SELECT") && !hasStar(w.source):
-		items, rest := cut(w.source[1:], 0, "FROM", "WHERE")
-		from, _ = cut(rest, 0, "WHERE")
-		rows = append(rows, list(items, 0))
-	default:
-		return whole
-	}
-	values := make([][]token, columns)
-	for _, row := range rows {
-		if len(row) != columns {
-			return whole
-		}
-		for i := range values {
-			values[i] = slices.Concat(values[i], row[i], from)
-		}
-	}
-	return values
 }

@@ -10,8 +10,8 @@ import (
 
 // A trigger cannot recount, but it can add the difference between a count that a client saves and the present count.
 // That would erase additions just as well. So an update that gives a plain value to a view's reading of a
-// counter may not change that counter at all, whatever the triggers do. Nor may any write to a view that
-// reads the counter, if its triggers could work out such a difference (amounts.go).
+// counter may not change that counter at all, whatever the triggers do. Nor may any write to a view,
+// if its triggers could work out such a difference (amounts.go).
 
 type counterSet map[counter]bool
 
@@ -29,8 +29,10 @@ func (c *conn) planViewWrite(client *write, inTriggers []*write) (planned viewWr
 	}
 	planned.saved = counterSet{}
 	all := append(slices.Clip(inTriggers), client)
-	for n := range planned.shown {
-		planned.saved[n] = c.addsDifference(n, all)
+	if catalog.View(client.table) != nil {
+		for n := range countersSetBy(catalog, inTriggers) {
+			planned.saved[n] = c.addsDifference(n, all)
+		}
 	}
 	for _, w := range all {
 		view := catalog.View(w.table)
@@ -50,6 +52,18 @@ func (c *conn) planViewWrite(client *write, inTriggers []*write) (planned viewWr
 		}
 	}
 	return planned
+}
+
+func countersSetBy(catalog *schema.Catalog, writes []*write) counterSet {
+	counters := counterSet{}
+	for _, w := range writes {
+		for _, a := range w.assignments {
+			if t := catalog.Table(w.table); t != nil && t.Column(a.column) >= 0 && t.Columns[t.Column(a.column)].Counter {
+				counters[counter{t, t.Column(a.column)}] = true
+			}
+		}
+	}
+	return counters
 }
 
 // addsTo reports whether an assignment in an update of a view adds to its own column.

@@ -61,6 +61,7 @@ func (r racer) savingBody(hasOld bool) string {
 	if hasOld {
 		forms = append(forms,
 			"UPDATE a SET n = n + new.n - old.n",
+			"UPDATE a SET n = n + coalesce(new.n, old.n) - old.n",
 			"UPDATE a SET n = n - old.n; UPDATE a SET n = n + new.n",
 			"UPDATE a SET n = a.n + x.d FROM (SELECT new.n - old.n AS d) AS x",
 			"INSERT INTO b VALUES (old.item, new.n - old.n)",

@@ -8,8 +8,8 @@
 
 **Cause.** The guard refused an amount that read the counter in the statement that added it. An amount that had passed through a stored value looked like any other.
 
-**Fix.** For a write to a view that reads a counter, the plan follows the client's plain values and the present count through every statement that the write may fire. If both can reach what is added to that counter, the write saves the row back, and so may not change the count.
+**Fix.** For a write to a view, the plan follows the client's plain values and the present count through every statement that the write may fire. If both can reach what is added to a counter, the write saves the row back, and so may not change the count.
 
 **Test.** `TestATriggerCannotTurnASavedTotalIntoAnAddition` and `TestATriggerThatReadsTheCountMayStillAddAnAmount` in internal/testing/acceptance/rows. `TestOnlyARecountErasesAnAddition` in internal/testing/differential now draws seven such triggers, and passed on 400 seeds.
 
-**Cost.** A sound trigger whose amount depends on both, such as one that takes `min(new.wanted, old.n)`, is refused too. Its condition belongs in a `WHERE`. The work is done once for each plan, and only for a view that reads a counter.
+**Cost.** A sound trigger whose amount depends on both, such as one that takes `min(new.wanted, old.n)`, is refused too. Its condition belongs in a `WHERE`. The work is done once for each plan, and only for a view whose triggers set a counter.

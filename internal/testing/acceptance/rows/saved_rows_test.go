@@ -141,10 +141,11 @@ func TestATotalThatIsTypedInAgainIsStatedByARecount(t *testing.T) {
 const ledgeredStock = `CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT, gap INTEGER, n COUNTER);
 	CREATE TABLE moves (id TEXT, before INTEGER, amount INTEGER);
 	CREATE TRIGGER moved AFTER INSERT ON moves BEGIN UPDATE t SET n = n + new.amount WHERE id = new.id; END;
+	CREATE TABLE orders (id TEXT, n INTEGER);
 	CREATE TABLE audit (was INTEGER, now INTEGER);
 	CREATE POLICY anyone ON audit USING (has_role('member'));
 	CREATE TRIGGER audited AFTER UPDATE OF n ON t BEGIN INSERT INTO audit VALUES (old.n, new.n); END;
-	CREATE VIEW base AS SELECT id, note, n, n + 0 AS shown, 0 AS given, 0 AS taken FROM t;
+	CREATE VIEW base AS SELECT id, note, n, n + 0 AS shown, 0 AS given, CAST(0 AS INTEGER) taken, length(id) / 4 AS pack FROM t;
 	CREATE VIEW v AS SELECT * FROM base;`
 
 // writeThroughTrigger gives the view a trigger with that body, and the value to the view's column "given". Another device's 4 have arrived by then.
@@ -164,6 +165,9 @@ func TestATriggerCannotTurnASavedTotalIntoAnAddition(t *testing.T) {
 		`INSERT INTO moves SELECT id, n, new.given - n FROM t`:                                  "INSERT",
 		`INSERT INTO moves SELECT * FROM (SELECT id, n, new.given - n FROM base)`:               "INSERT",
 		`UPDATE t SET n = n + 0; UPDATE t SET n = n + new.given - (SELECT max(now) FROM audit)`: "INSERT",
+		`UPDATE t SET n = n + coalesce(new.given, new.n) - old.n`:                               "UPDATE",
+		`UPDATE t SET n = n + iif(new.given IS NULL, new.n, new.given) - old.n`:                 "UPDATE",
+		`UPDATE t SET n = n + new.given - (SELECT x.shown FROM v AS x)`:                         "INSERT",
 		`UPDATE t SET n = n + new.given - old.n`:                                                "UPDATE",
 		`UPDATE t SET n = n + new.given - new.n`:                                                "UPDATE",
 		`UPDATE t SET n = n + new.given - new.shown`:                                            "UPDATE",
@@ -181,14 +185,20 @@ func TestATriggerCannotTurnASavedTotalIntoAnAddition(t *testing.T) {
 
 func TestATriggerThatReadsTheCountMayStillAddAnAmount(t *testing.T) {
 	for body, event := range map[string]string{
-		`UPDATE t SET gap = n, n = n + new.given`:                                                       "INSERT",
-		`UPDATE t SET gap = new.given; UPDATE t SET n = n + gap WHERE n >= 0`:                           "INSERT",
-		`INSERT INTO moves SELECT id, n, new.given FROM t WHERE n >= new.given`:                         "INSERT",
-		`INSERT INTO moves VALUES (new.id, (SELECT n FROM t), new.given)`:                               "INSERT",
-		`INSERT INTO t (id, n) VALUES (new.id, new.given) ON CONFLICT DO UPDATE SET n = n + excluded.n`: "INSERT",
-		`UPDATE t SET note = new.note, n = n + new.given - new.taken`:                                   "UPDATE",
-		`UPDATE t SET n = t.n + (new.n - old.n) + new.given`:                                            "UPDATE",
-		`INSERT INTO moves VALUES (old.id, old.n, new.given)`:                                           "UPDATE",
+		`INSERT INTO orders VALUES (new.id, new.given); UPDATE t SET n = n + (SELECT o.n FROM orders o WHERE o.id = new.id)`: "INSERT",
+		`INSERT INTO orders VALUES (new.id, new.given); UPDATE t SET n = n + (SELECT n FROM orders)`:                         "INSERT",
+		`INSERT INTO orders VALUES (new.id, new.given); UPDATE t SET n = t.n + o.n FROM orders AS o`:                         "INSERT",
+		`UPDATE t SET n = n + new.given * (SELECT pack FROM v WHERE n > 0)`:                                                  "INSERT",
+		`INSERT INTO moves SELECT v.id, 0, new.given FROM v JOIN t ON t.n > 0`:                                               "INSERT",
+		`UPDATE t SET n = n - coalesce(old.n, 0) + new.given * new.pack + coalesce(new.n, 0)`:                                "UPDATE",
+		`UPDATE t SET gap = n, n = n + new.given`:                                                                            "INSERT",
+		`UPDATE t SET gap = new.given; UPDATE t SET n = n + gap WHERE n >= 0`:                                                "INSERT",
+		`INSERT INTO moves SELECT id, n, new.given FROM t WHERE n >= new.given`:                                              "INSERT",
+		`INSERT INTO moves VALUES (new.id, (SELECT n FROM t), new.given)`:                                                    "INSERT",
+		`INSERT INTO t (id, n) VALUES (new.id, new.given) ON CONFLICT DO UPDATE SET n = n + excluded.n`:                      "INSERT",
+		`UPDATE t SET note = new.note, n = n + new.given - new.taken`:                                                        "UPDATE",
+		`UPDATE t SET n = t.n + (new.n - old.n) + new.given`:                                                                 "UPDATE",
+		`INSERT INTO moves VALUES (old.id, old.n, new.given)`:                                                                "UPDATE",
 	} {
 		t.Run(body, func(t *testing.T) {
 			t.Parallel()
@@ -197,4 +207,17 @@ func TestATriggerThatReadsTheCountMayStillAddAnAmount(t *testing.T) {
 			p.want(`[[46]]`, `SELECT n FROM t`)
 		})
 	}
+}
+
+func TestAViewThatHidesTheCounterCannotTurnATotalIntoAnAddition(t *testing.T) {
+	const schema = `CREATE TABLE t (id TEXT PRIMARY KEY, n COUNTER);
+		CREATE VIEW saving AS SELECT NULL AS id, NULL AS n WHERE 0;
+		CREATE TRIGGER save INSTEAD OF INSERT ON saving BEGIN UPDATE t SET n = n + new.n - (SELECT n FROM t WHERE id = new.id) WHERE id = new.id; END;
+		CREATE VIEW copying (source, target) AS SELECT NULL, NULL WHERE 0;
+		CREATE TRIGGER copy INSTEAD OF INSERT ON copying BEGIN UPDATE t SET n = n + (SELECT n FROM t WHERE id = new.source) WHERE id = new.target; END;`
+	runRaces(t, schema, `INSERT INTO t VALUES ('cots', 40), ('mats', 2)`, `UPDATE t SET n = n + 4`, `SELECT n FROM t WHERE id = 'cots'`, []race{
+		{`INSERT INTO saving VALUES ('cots', 36)`, refused},
+		{`INSERT INTO saving VALUES ('cots', 40)`, `[[44]]`},
+		{`INSERT INTO copying VALUES ('mats', 'cots')`, `[[46]]`},
+	})
 }
