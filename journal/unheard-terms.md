@@ -15,7 +15,8 @@ These options were reasoned about, and only the chosen ones were built.
 | The first superior of the group, whoever named it | Lost. An opener could appoint while another device named a lead |
 | The opener, or the first superior of the group whom the opener has named | Chosen. It leaves two devices that open one group while they are apart |
 
-The right stays with a lead that has been revoked, since that lead may have appointed. In a database with groups it also stays with an opener that has granted the deciders' role first, since a lead can get its own grant, in the root, before the group's term.
+The right stays with a lead that has been revoked, since that lead may have appointed. In a database with groups it also stays with the opener if anyone has granted the deciders' role first, since a lead can get its own grant, in the root, before the group's term.
+At first only the opener's own such grant counted, and an independent check gave a task twice by way of another superior's.
 
 | a revoker who lacks the term | verdict |
 | --- | --- |

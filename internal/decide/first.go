@@ -48,12 +48,12 @@ func firstAppointer(s *replica.Snapshot, l *decided.Layout, group string) op.Key
 			opener, isOpenedJointly = g.Granter, isJoint
 		}
 		switch role, _ := view.Catalog.Role(g.Role); {
+		case role == deciding && !isOpenedJointly && view.Catalog.Partitioned():
+			// Whoever made this grant, the opener may have appointed next. A later superior's grant is in the root, so it can arrive before that term.
+			return opener
 		case isJoint != isOpenedJointly, !isJoint && g.Granter != opener:
 		case view.Catalog.Outranks(role, deciding):
 			return g.Key
-		case role == deciding && !isJoint && view.Catalog.Partitioned():
-			// An appointment may have followed. A later superior's grant is in the root, so it can arrive before that term.
-			return opener
 		}
 	}
 	if opener != (op.Key{}) {

@@ -33,7 +33,9 @@ func TestAnOpenerThatMayHaveAppointedKeepsTheRightToAFirstAppointment(t *testing
 	fakeclock.Test(t, func(t *testing.T) {
 		w := foundTown(t, examples.Decisions, "north")
 		w.group = "south"
-		desk := w.enrol(w.founder, "decider") // as an appointment does, before its term
+		w.enrol(w.founder, "volunteer")
+		desk := w.enrol(w.enrolAs(w.founder, tidewatch.Grant{Role: "lead", Scope: "*"}), "decider") // The founder could now appoint without a grant of its own.
+		w.await(w.founder, "[[1]]", `SELECT count(*) FROM tidewatch_grants WHERE key = ?`, desk.Key())
 		lead := w.enrol(w.founder, "lead")
 		wantError(t, tidewatch.ErrConstraint, "for key "+w.founder.Key().Short(), second(w.tryAppoint(lead, desk, lead, false)))
 		if done := must(w.tryAppoint(lead, desk, lead, true)); !strings.Contains(done.Warning, "first appointment") {
