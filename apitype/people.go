@@ -13,7 +13,7 @@ type Person struct {
 }
 
 // A Move gives each of a person's devices its roles in another scope, and ends its grants in the old scope.
-// That cancels any work in the old scope that has not reached this device. So a move is refused unless each device is linked, and says that all its work is here.
+// That cancels any work in the old scope that has not reached this device. So a move is refused unless each device is linked and idle, and says that all its work is here.
 type Move struct {
 	Key      op.Key // any of the person's devices
 	From, To string

@@ -18,6 +18,9 @@ const (
 	thiefPatience  = time.Second
 )
 
+// idleTime is how long a device must save nothing to be moved with no flag.
+const idleTime = time.Second
+
 // fetchLeaversWork comes before an action that is to keep all of some devices' work: a move, or a revocation with KeepAll.
 // It brings in what the linked ones have not sent yet, and tells a move which those are.
 func fetchLeaversWork(ctx context.Context, n *Node, a *replica.Action) {
@@ -29,11 +32,43 @@ func fetchLeaversWork(ctx context.Context, n *Node, a *replica.Action) {
 	}
 	person, _ := locked(n, func() (apitype.Person, error) { return n.replica.PersonOf(a.Move.Key) }) // The plan reports any failure.
 	move := *a.Move
-	move.HasSentAll = map[op.Key]bool{}
-	for _, device := range person.Devices {
-		move.HasSentAll[device] = fetchAllWork(ctx, n, &apitype.Revocation{Key: device, KeepAll: true})
-	}
+	move.HasSentAll = findIdle(ctx, n, person.Devices)
 	a.Move = &move
+}
+
+// findIdle fetches the work of some devices twice, and picks those that have answered, and have saved nothing in between.
+// A device that is still writing would lose what it saves while its revocation is on the way.
+func findIdle(ctx context.Context, n *Node, devices []op.Key) (isIdle map[op.Key]bool) {
+	isIdle = map[op.Key]bool{}
+	if devices = fetchFromEach(ctx, n, devices); len(devices) == 0 {
+		return isIdle
+	}
+	before, _ := locked(n, func() (replica.Pos, error) { return n.replica.Log.Len(), nil })
+	sleep(ctx, idleTime)
+	for _, device := range fetchFromEach(ctx, n, devices) {
+		isIdle[device] = true
+	}
+	_, err := locked(n, func() (any, error) {
+		log := n.replica.Log.Snapshot()
+		for _, e := range log.Entries(before+1, log.Len()) {
+			delete(isIdle, log.KeyOf(e.Author))
+		}
+		return nil, log.Err()
+	})
+	if err != nil {
+		clear(isIdle)
+	}
+	return isIdle
+}
+
+// fetchFromEach lists those of some devices whose live work is all here, by their own word.
+func fetchFromEach(ctx context.Context, n *Node, devices []op.Key) []op.Key {
+	return slices.DeleteFunc(slices.Clone(devices), func(device op.Key) bool {
+		brief, cancel := context.WithTimeout(ctx, leaverPatience)
+		defer cancel()
+		heads, hasAnswered := probe(brief, n, device)
+		return !hasAnswered || n.waitVisible(brief, heads) != nil
+	})
 }
 
 // fetchAllWork asks the device that a revocation names for all that it has now, and reports whether all its work, with its

@@ -8,8 +8,8 @@
 
 **Cause.** A revocation names what it keeps, and cannot name what its signer has not seen.
 
-**What is fixed.** A move did the same, with only a warning. A move, and a revocation with `keep_all`, first ask each linked device for all that it has, and wait up to 5 s for that. A move is now refused unless every device has answered, and all its work is here. `cancel_unsent` goes ahead.
-`TestAMoveIsRefusedWhileADeviceMayHaveUnsentWork` in internal/testing/acceptance/members and `TestAMoveFirstFetchesWhatALinkedDeviceHasSaved` in internal/node show that. The cost is a flag for each move of a device that is not linked to its mover.
+**What is fixed.** A move did the same, with only a warning. A move, and a revocation with `keep_all`, first ask each linked device for all that it has, and wait up to 5 s for that. A move is now refused unless every device has answered twice, a second apart, and has saved nothing in between. With only one answer, an independent check lost 1 write of 42 from a phone that kept writing. It also found that a device which had ever lost a grant was always refused. `cancel_unsent` goes ahead.
+`TestAMoveIsRefusedWhileADeviceMayHaveUnsentWork` in internal/testing/acceptance/members and `TestAMoveFirstFetchesWhatALinkedDeviceHasSaved` in internal/node show that. `TestAMoveIsRefusedWhileALinkedDeviceKeepsWriting` has those two cases. The cost is a second for each move, and a flag for each move of a device that is not linked to its mover.
 
 **What is left.** A revocation of a device that is offline, a move with that flag, and a write that is saved between a device's answer and the arrival of its revocation.
 

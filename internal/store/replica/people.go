@@ -19,7 +19,7 @@ type Move struct {
 	Names map[op.Key]string
 	// HasChosen has the devices whose names the mover itself chose. It must not come to trust the others by writing them.
 	HasChosen map[op.Key]bool
-	// HasSentAll has the devices that are linked, and have just said that all their work is here.
+	// HasSentAll has the devices that are linked and idle, and have just said that all their work is here.
 	HasSentAll map[op.Key]bool
 }
 
@@ -89,8 +89,8 @@ func (r *Replica) planMove(now time.Time, m Move, by actor) (plan, error) {
 		unsent := warnOfUnsentWork(device.Key, m.From, leaving.cut.LatestMs)
 		warnings = append(warnings, unsent)
 		if !m.CancelUnsent {
-			p.unconfirmed = cmp.Or(p.unconfirmed, fmt.Errorf("%w: nobody was moved, since a device has not confirmed that it has sent all its work. As things stand, %s by a move. "+
-				"Link that device to this one, and try again. Or else have it sync and stop working there, and add cancel_unsent (--cancel-unsent)", schema.ErrConstraint, unsent))
+			p.unconfirmed = cmp.Or(p.unconfirmed, fmt.Errorf("%w: nobody was moved, since a device is still writing, or has not confirmed that it has sent all its work. As things stand, %s by a move. "+
+				"Have its owner stop working. Then link the device to this one and try again, or have it sync and add cancel_unsent (--cancel-unsent)", schema.ErrConstraint, unsent))
 		}
 	}
 	for _, k := range person.Doubtful {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewatch.example/tidewatch"
 	"tidewatch.example/tidewatch/internal/core/op"
@@ -180,4 +181,34 @@ func TestAMoveIsRefusedWhileADeviceMayHaveUnsentWork(t *testing.T) {
 	acceptance.WantCode(t, tidewatch.ErrConstraint, err)
 	acceptance.Carry(t, o.lost, o.Hub)
 	acceptance.Play(t, o.Hub, `SELECT hours FROM totals => [[5]]`)
+}
+
+func TestAMoveIsRefusedWhileALinkedDeviceKeepsWriting(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		if !fakeclock.IsOn() {
+			t.Skip("on the real clock, a busy machine can make the phone seem idle")
+		}
+		d := newDistrict(t)
+		dir := t.TempDir()
+		vera := d.grant(d.Hub, tidewatch.Grant{Key: must(tidewatch.DeviceKey(dir)), Role: "volunteer", Scope: "north"})
+		phone := d.Open(dir, tidewatch.Options{Peers: must(d.Hub.Status()).Addrs})
+		must(0, phone.Ready(t.Context()))
+		acceptance.Eventually(t, "the phone follows its group", acceptance.Follows(t, phone, "north"))
+		move := func(from, to string) error {
+			_, err := d.Hub.Move(t.Context(), tidewatch.Move{Key: vera, From: from, To: to})
+			return err
+		}
+
+		outcome := make(chan error, 1)
+		go func() { outcome <- move("north", "south") }()
+		for i := 0; len(outcome) == 0; i++ {
+			must(phone.Exec(t.Context(), `INSERT INTO supplies (org, shelter_org, shelter, item) VALUES ('north', 'north', 'gym', ?)`, i))
+			time.Sleep(50 * time.Millisecond)
+		}
+		acceptance.WantCode(t, tidewatch.ErrConstraint, <-outcome)
+
+		// The second move is of a device that has lost a grant.
+		acceptance.Eventually(t, "the idle phone is moved", func() bool { return move("north", "south") == nil })
+		acceptance.Eventually(t, "it is moved back", func() bool { return move("south", "north") == nil })
+	})
 }
