@@ -37,4 +37,7 @@ The share of `synced` at 2,000 writes a second did not change. These are fa292cb
 | groups: µs an operation | 119, 126, 122 | 128, 125, 111 |
 | groups: p99, s | 1.7, 1.0, 0.7 | 0.9, 0.5, 4.6 |
 
+The first p99 looked like a cost, so the change was timed by itself, against d034eb10, with the first command. That gave 1.7, 0.5 and 0.8 s before, and 1.1, 0.8 and 0.5 s after. It took 96, 125 and 112 µs before, and 90, 101 and 124 after, and `synced` was 100% in all six.
+Twelve replicas with a liar overran the three cores, and fell 17 to 19 s behind. The hubs then said `synced` 9% of the time before and never after, and the members 100% and 99%. The share has not been measured on many machines.
+
 **What stays.** An operation that is named on a live link can be missing for up to three seconds, as one that is admitted can be unshown. A crash within that time forgets the name, as if the frame had been lost.
