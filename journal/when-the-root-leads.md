@@ -6,7 +6,7 @@ The root's write has a trace of its author's last operation. The trace does not 
 **The rule.** A list is in the order of admitting, so a source that follows a group and is whole there brings the group's writes first. If any other link or file brings a root write that has a trace, and whose author may write in a followed group, the root has a *lead* on that group.
 The replica is then not synced there, and its `Standing` says that it waits there, ahead of the write's entry. So a neighbour that gets the write from it has the same lead. Leads are saved before the write is.
 
-A lead ends when the traced operation is in the group, when the author may no longer write there, or when a level follower without a lead has saved the same writes. A hub has no leads, so any hub ends them. So does `--give-up-lost-work`.
+A lead ends when the traced operation is in the group, when the author may no longer write there, or when a level follower without a lead has saved the same writes. A hub has no leads, so any hub ends them, and a device that is level with a hub makes none. So does `--give-up-lost-work`.
 
 | option | why not |
 | --- | --- |
@@ -17,7 +17,10 @@ A lead ends when the traced operation is in the group, when the author may no lo
 | Have hubs keep leads, and tell their phones | One laptop with the scope `*` that hands a root write to an outsider and then sinks would unsettle every group on every device |
 | Have hubs keep leads to themselves | It marks only the first hub. A hub that is behind is often told first by a phone, and each lead would cost it an fsync |
 
+**A wrong guess.** At first a device made a lead even while it was level with a hub, since the hub would soon end it. But an outsider is often a millisecond ahead of the hub, and the end takes a save at the hub and a review. An independent check found [healthy phones unsynced](bugs/fixed/healthy-phones-flap-unsynced.md).
+
 **What it costs.** A hub pays one comparison for each operation. A phone pays a look at its links for each write to the root. Where no hub can be reached, a group can stay unsynced though the author's last write was elsewhere: the phone gets the same bytes in both cases.
+A phone that has no hub of its own, and hears the root sooner from an outsider than from its fellows, is unsynced for a second or so after each such write.
 The wire did not change. An earlier build keeps no leads, and so ends its neighbour's.
 
 **What is left** is [a hub that lacks the write too](bugs/root-ahead-says-synced.md).

@@ -154,7 +154,7 @@ func (k *floorKeeper) Has(id op.ID) bool {
 	}
 	// Nobody lists what is cancelled, and a short id cannot be sought and judged.
 	author, partition, isKnown := k.node.engine.ChainOf(id)
-	hasLostGrant := isKnown && (k.IsRevoked(author) || k.IsMember(author) && !k.MayRead(author, partition))
+	hasLostGrant := isKnown && !k.MayRead(author, partition) && (k.IsMember(author) || k.IsRevoked(author))
 	return hasLostGrant && !k.node.replica.Ledger.LacksMarked(author, partition)
 }
 

@@ -8,6 +8,8 @@
 
 **What is fixed.** Without a hub's word, the phones now name the north as unsynced, also to each other and after a restart. `TestAGroupThatItsRootIsAheadOfIsNotSyncedWithAnotherThatLacksAsMuch` and `TestAHubEndsTheLeadOfARootWriteThatCameOnAnOutsidersLink` show that.
 
+A phone that is level with a hub goes by that hub, also in the half minute for which a dead link goes unnoticed.
+
 **Why the rest is open.** The root's write does not say in which group its author had written, and [cannot be held back](fixed/root-not-after-group.md). A hub would have to doubt every group in which the author may write. For an author with the scope `*` that never returns, that is every group on every device, for good.
 [When the root leads](../when-the-root-leads.md) has the options. A session token orders one client's own writes.
 

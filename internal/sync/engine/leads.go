@@ -14,7 +14,7 @@ import (
 // A write to the root has no parent in a group, and so can come ahead of its author's earlier writes there. It has only a trace,
 // which shows that the author had just written in some other partition. A source that follows the group brings those writes first.
 // If any other source brings the root's write, the root has a lead on the group, and the replica waits there and vouches for nobody.
-// A hub keeps no leads, or one absent author could unsettle every device. See journal/when-the-root-leads.md.
+// A hub keeps no leads, or one absent author could unsettle every device. Nor does a device that is level with one. See journal/when-the-root-leads.md.
 
 // A Lead says that an author's write to the root may have come ahead of the same author's writes in a group.
 type Lead struct {
@@ -101,7 +101,7 @@ func (e *Engine) NoteRootWrite(o *op.Op, isBrought func(group string) bool) {
 	}
 	for _, group := range e.ledGroups() {
 		lead := Lead{group, o.Author, o.Follows}
-		if isBrought(group) || e.isOver(lead) {
+		if isBrought(group) || e.hasLevelHubFor(group) || e.isOver(lead) {
 			continue
 		}
 		leads := slices.DeleteFunc(slices.Clone(e.leads), func(old Lead) bool { return old.Group == group && old.Author == o.Author })
@@ -114,6 +114,13 @@ func (e *Engine) NoteRootWrite(o *op.Op, isBrought func(group string) bool) {
 		e.SetLeads(leads)
 		e.ledUpTo[group] = 0
 	}
+}
+
+// hasLevelHubFor reports whether a hub's live list covers a group. The hub would end a lead within a round trip, and what it has is on its way.
+func (e *Engine) hasLevelHubFor(group string) bool {
+	return slices.ContainsFunc(e.links, func(l *link) bool {
+		return l.followsAll && l.kept.All && l.caughtUp && l.refusal == "" && !l.believed.IsBusy && !l.believed.Waits && l.brings(group)
+	})
 }
 
 // isOver reports whether a lead's author may not write in the group, or the traced operation is there.

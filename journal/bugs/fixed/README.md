@@ -1369,3 +1369,4 @@ A † marks a fix that has had no independent check yet.
 - [pusher-that-only-lists-stays](pusher-that-only-lists-stays.md): a phone kept a lying hub as its pusher, and so got every write 350 ms late
 - [mesh-crashes-hub-that-is-behind](mesh-crashes-hub-that-is-behind.md): a hub in the mesh crashed as soon as it was behind
 - [rowids-change](rowids-change.md): a crash during a rebuild gave the rows that the device had inserted meanwhile other local rowids
+- [healthy-phones-flap-unsynced](healthy-phones-flap-unsynced.md): with no fault, a phone that had a hub and a link to another group was often not `synced`

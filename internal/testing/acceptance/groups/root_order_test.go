@@ -2,6 +2,7 @@ package groups_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -104,5 +105,29 @@ func TestAHubEndsTheLeadOfARootWriteThatCameOnAnOutsidersLink(t *testing.T) {
 		Link(c.Hub, north)
 		awaitSynced(t, north, neighbour)
 		WantRows(t, `[]`, must(neighbour.Query(t.Context(), rootAheadOfGroup)))
+	})
+}
+
+// The hub's link is slow, so each of its writes to the root comes first by way of the south.
+func TestAPhoneThatHasAHubStaysSyncedWhileAnOutsiderBringsTheRootSooner(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
+		if !fakeclock.IsOn() {
+			t.Skip("on a crowded machine any replica may be late")
+		}
+		c := NewCounty(t)
+		south, _ := c.Enrol("volunteer", "south")
+		dir := t.TempDir()
+		Spread(c, c.Grant(must(tidewatch.DeviceKey(dir)), "volunteer", "north"), south)
+		north := c.Open(dir, tidewatch.Options{Peers: []string{SlowLink(t, must(c.Hub.Status()).Addrs[0], 5000)}})
+		awaitSynced(t, north)
+		Link(south, north)
+		for n := range 5 {
+			time.Sleep(2 * time.Second)
+			must(AddTask(t, c.Hub, "south", fmt.Sprint("task", n)))
+			Await(t, north, must(c.Hub.Exec(t.Context(), `UPDATE shelters SET name = ?`, fmt.Sprint("Gym ", n))))
+			if s := must(north.Status()); !s.Synced {
+				t.Fatal("the phone is not synced:", s.Reason)
+			}
+		}
 	})
 }
