@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
+	"tidewatch.example/tidewatch/internal/sync/dag"
 )
 
-// Where every replica hears the authors themselves, an operation waits for one step, and no peer waits for what that step
+// Where every replica is linked to the authors themselves, an operation waits for one step, and no peer waits for what that step
 // admits. Waking for each operation would then cost several times what the operation does, to show it a few milliseconds
 // sooner. So such a replica waits for a batch even with time to spare. See journal/what-a-wake-up-costs.md.
 const (
@@ -21,7 +22,7 @@ const (
 func (e *Engine) batchTime() time.Duration {
 	rate, links := e.traffic.rate, len(e.links)
 	wouldGather := links >= leastBatchLinks && rate*limit.ShowEvery.Seconds() >= 1
-	if !wouldGather || !e.reader.HearsAuthors {
+	if !wouldGather || links > limit.StepLinks || !e.traffic.authors.areLinked(e) {
 		return 0
 	}
 	isCentre := e.traffic.pushRate > rate*float64(links)/2 // Its peers do not hear one another.
@@ -30,4 +31,24 @@ func (e *Engine) batchTime() time.Duration {
 		return 0
 	}
 	return min(time.Duration(batchOps/rate*float64(time.Second)), limit.ShowEvery, e.cadence.Step)
+}
+
+// An authorSample estimates the share of operations whose authors are the replica's own peers, from the last operation of each step.
+// The hops of the first copies would not do: an author's copy and a relay's often share a step, and either may be read first.
+type authorSample struct {
+	last   dag.Index // the operation that was looked at last
+	linked float64
+}
+
+// areLinked ends a step, and reports whether most operations have lately been the peers' own.
+func (s *authorSample) areLinked(e *Engine) bool {
+	const samples, most = 32, 0.75
+	if i := e.observed; i > s.last && i != e.lastWritten && e.young.IsYoung(e.flushedAt, i) {
+		author := e.history.KeyOf(e.history.Entry(i).Author)
+		s.last, s.linked = i, s.linked-s.linked/samples
+		if slices.ContainsFunc(e.links, func(l *link) bool { return l.peer.Key == author }) {
+			s.linked += 1.0 / samples
+		}
+	}
+	return s.linked >= most
 }

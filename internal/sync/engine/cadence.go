@@ -56,6 +56,7 @@ type traffic struct {
 	pushRate float64   // records sent unasked, a second
 	pushed   uint64    // those before this step
 	endedAt  time.Time // when the last step ended
+	authors  authorSample
 }
 
 // endStep takes the number of records that have ever been served. They count if they outnumber
