@@ -34,8 +34,9 @@ var lateRoutes = []string{
 func inSession(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		answer := &sessionAnswer{ResponseWriter: w, token: tidewatch.SessionOf(r.Context())} // A caller within this process may have one.
+		inContext := receipt.NewContext
 		if answer.token == nil {
-			answer.token = new(tidewatch.SessionToken)
+			answer.token, inContext = new(tidewatch.SessionToken), receipt.ForOneAnswer
 		}
 		defer answer.addToken()
 		if text := r.Header.Get(SessionHeader); text != "" {
@@ -43,7 +44,7 @@ func inSession(next handler) handler {
 				return badRequest("the header %s: %v", SessionHeader, err)
 			}
 		}
-		return next(answer, r.WithContext(tidewatch.WithSession(r.Context(), answer.token)))
+		return next(answer, r.WithContext(inContext(r.Context(), answer.token)))
 	}
 }
 

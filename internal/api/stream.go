@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"tidewatch.example/tidewatch"
+	"tidewatch.example/tidewatch/internal/coverage/receipt"
 )
 
 const (
@@ -121,7 +122,10 @@ func (s *server) subscribe(w http.ResponseWriter, r *http.Request) error {
 	}
 	out := newStream(w, eventStream)
 	defer out.beat(r)()
-	err = stopping(r, s.followQuery(ctx, q, out.event))
+	err = stopping(r, s.followQuery(ctx, q, func(name string, data any) error {
+		defer receipt.Retire(ctx)
+		return out.event(name, data)
+	}))
 	if out.hasBegun() {
 		out.event("error", failure(err))
 	}
@@ -186,6 +190,7 @@ func (s *server) changes(w http.ResponseWriter, r *http.Request) error {
 		if _, err := out.Write(buf); err != nil {
 			break
 		}
+		receipt.Retire(r.Context())
 	}
 	return nil
 }

@@ -97,8 +97,9 @@ func copyOf(answer apitype.Rows) apitype.Rows {
 	answer.Columns, answer.Types = slices.Clone(answer.Columns), slices.Clone(answer.Types)
 	answer.Groups, answer.UnsyncedGroups = slices.Clone(answer.Groups), slices.Clone(answer.UnsyncedGroups)
 	answer.Rows = slices.Clone(answer.Rows)
+	values := slices.Concat(answer.Rows...)
 	for i, row := range answer.Rows {
-		answer.Rows[i] = slices.Clone(row)
+		answer.Rows[i], values = values[:len(row):len(row)], values[len(row):]
 	}
 	return answer
 }

@@ -41,7 +41,11 @@ func hashOfKey(k op.Key) keyHash { return keyHash(maphash.Comparable(keySeed, k)
 // updateMembers follows a save. It leaves a change of very many grants to another goroutine, which takes
 // the step's lock for a part at a time. The caller holds that lock.
 func (n *Node) updateMembers() {
-	l, since := n.replica.Ledger, n.members.view
+	l := n.replica.Ledger
+	if n.members.isLevelWith(l) { // So it is after nearly every save, which is then spared a copy of the view.
+		return
+	}
+	since := n.members.view
 	if n.members.update(l) {
 		return
 	}
@@ -77,10 +81,14 @@ func (c changedKeys) add(g ledger.Grant) {
 	}
 }
 
+func (m *members) isLevelWith(l *ledger.Ledger) bool {
+	return m.places != nil && l.Generation() == m.view.Generation
+}
+
 // update costs what has changed. If that is too much, it reports false, and the caller must apply
 // the change. The caller holds the step's lock.
 func (m *members) update(l *ledger.Ledger) (done bool) {
-	if m.places != nil && l.Generation() == m.view.Generation {
+	if m.isLevelWith(l) {
 		return true
 	}
 	// A thief's puppets can leave many scopes behind, which only starting afresh removes.

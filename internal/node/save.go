@@ -5,6 +5,7 @@ import (
 
 	"tidewatch.example/tidewatch/internal/core/ledger"
 	"tidewatch.example/tidewatch/internal/node/save"
+	"tidewatch.example/tidewatch/internal/store/replica"
 )
 
 // saveWhenDue wakes the saver if the window has operations that are due, or the accounts of loans
@@ -35,7 +36,9 @@ func newSaver(n *Node) *save.Saver {
 		Life: n.life, Logger: n.logger, Enter: n.enter, Leave: n.busy.Done, Fail: n.fail,
 		Folder: n.folder, Replica: n.replica, History: n.history, Engine: n.engine, Shown: n.shown.Shown,
 		StepLock: &n.mu, Steps: n.inbox, Pacer: &n.pacer,
-		Claim:       n.speculator.claim,
+		Claim: func(saved replica.Saved) *replica.Speculation {
+			return n.speculator.claim(func(ready *replica.Speculation) bool { return n.replica.Helps(ready, saved) })
+		},
 		NoteBacklog: n.lag.noteBacklog,
 		BeforeStage: func() { n.forecaster.foresight = 0 },
 		BeforeCommit: func() error {

@@ -14,10 +14,11 @@ import (
 // loop takes the steps that the engine and the inbox ask for. When idle it sleeps.
 func (n *Node) loop() {
 	var holding *transport.Mesh
+	collected := n.inbox.collected
 	for n.inbox.timer.Wait() {
 		turn.GiveWay()
 		if holding != nil {
-			holding.Collect(n.inbox.collected)
+			holding.Collect(collected)
 		}
 		holding = n.step()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 )
 
 // A client's call may be made of several, and may replace the error of one by another answer, as a retry does.
@@ -16,18 +17,36 @@ type call struct {
 	isChecked bool
 	// hasBegun is set within Begin.
 	hasBegun bool
+	// isRetired is nil unless the context is from ForOneAnswer.
+	isRetired *atomic.Bool
 }
 
 type contextKey struct{}
 
 func callOf(ctx context.Context) call {
 	c, _ := ctx.Value(contextKey{}).(call)
+	if c.isRetired != nil && c.isRetired.Load() {
+		return call{}
+	}
 	return c
 }
 
 // NewContext returns a context whose calls show a token, and add to it.
 func NewContext(ctx context.Context, t *Token) context.Context {
 	return context.WithValue(ctx, contextKey{}, call{token: t})
+}
+
+// ForOneAnswer is NewContext for a token that nobody keeps, and that is read only for an answer.
+func ForOneAnswer(ctx context.Context, t *Token) context.Context {
+	return context.WithValue(ctx, contextKey{}, call{token: t, isRetired: new(atomic.Bool)})
+}
+
+// Retire says that the client has been sent the token. If that is from ForOneAnswer, the context then has
+// no token, so a stream makes no receipt for each of its later lines.
+func Retire(ctx context.Context) {
+	if c := callOf(ctx); c.isRetired != nil {
+		c.isRetired.Store(true)
+	}
 }
 
 // FromContext returns a context's token, or nil.

@@ -222,8 +222,7 @@ func (p *Projector) chargeRereads(now time.Time) {
 
 func (p *Projector) showSaved(saved replica.Saved) (*replica.Snapshot, error) {
 	r := p.saver.Replica
-	helps := func(speculation *replica.Speculation) bool { return r.Helps(speculation, saved) }
-	if speculation := p.saver.Claim(helps); speculation != nil {
+	if speculation := p.saver.Claim(saved); speculation != nil {
 		p.Adopted.Add(1)
 		p.muchChanged = true
 		return r.ShowFrom(speculation, saved)

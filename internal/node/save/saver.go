@@ -49,8 +49,8 @@ type Config struct {
 	Steps    Steps
 	Pacer    *pace.Pacer
 
-	// Claim hands over a speculation that is ready and wanted, or returns nil.
-	Claim func(wanted func(*replica.Speculation) bool) *replica.Speculation
+	// Claim hands over a speculation that is ready and helps to show a save, or returns nil.
+	Claim func(replica.Saved) *replica.Speculation
 
 	// These are called under both locks.
 	BeforeStage  func()

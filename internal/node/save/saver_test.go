@@ -46,7 +46,7 @@ func found(t *testing.T) host {
 		Life: t.Context(), Logger: slog.New(slog.DiscardHandler), Enter: t.Context().Err, Leave: func() {}, Fail: func(err error) { t.Error(err) },
 		Folder: folder, Replica: r, History: h, Engine: engine.New(engine.Config{Key: signer.Key()}, h), Shown: NewShown(snapshot),
 		StepLock: new(sync.Mutex), Steps: host{}, Pacer: new(pace.Pacer),
-		Claim:        func(func(*replica.Speculation) bool) *replica.Speculation { return nil },
+		Claim:        func(replica.Saved) *replica.Speculation { return nil },
 		BeforeStage:  func() {},
 		BeforeCommit: func() error { return nil },
 		AfterCommit:  func(ledger.Batch) {},
