@@ -50,7 +50,7 @@
 // replica becomes a leaf, and leaves relaying to its peers (leaf.go).
 //
 // A device that nobody can call has one of its hubs push it everything (hubs.go). A hub looks at
-// each such link only in its turn (turns.go), and defers them all while it catches up after an absence (deferral.go).
+// each such link only in its turn (turns.go, news.go), and defers them all while it catches up after an absence (deferral.go).
 // An author's hubs push its writes to all other hubs (mesh.go).
 //
 // One that is short of processor time has a peer with time to spare, its feeder, push it everything (package fetch).

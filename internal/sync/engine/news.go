@@ -10,17 +10,17 @@ import (
 
 // Most turns of a hub's followers are only for what is new on their lists. A full turn reads some kilobytes of a link's state, to find
 // that nothing else is to be done, and with thousands of links none of that is in the processor's caches. So a link that has had no frame
-// since its last full turn, and was left with nothing else to send, gets a short turn. See journal/a-hubs-step.md.
+// since its last full turn, and was left with nothing else to send, gets a news turn. See journal/a-hubs-step.md.
 
-// awaitsOnlyNews reports, at the end of a full turn, whether a settled link may have short turns until its next full one.
+// awaitsOnlyNews reports, at the end of a full turn, whether a settled link may have news turns until its next full one.
 func (l *link) awaitsOnlyNews() bool {
 	return !l.readsInDebt && !l.dormant() && !l.owesStanding()
 }
 
-// brief takes the short turns.
+// brief takes the news turns.
 func (e *Engine) brief(now time.Time, queued func(LinkID) int) {
 	for group := range slices.Chunk(e.briefed, warmedLinks) {
-		warmForShortTurns(group)
+		warmForNewsTurns(group)
 		for _, l := range group {
 			l.visit(func() { l.tellNews(now, queued(l.id)) })
 			e.outputs = l.appendOutputs(e.outputs, now)
@@ -72,8 +72,8 @@ func (l *link) restsUntilRoom(now time.Time) bool {
 // warmedLinks is how many links' states are fetched from memory together: see package flat.
 const warmedLinks = 8
 
-// warmForShortTurns takes a pass for each pointer that has to be followed.
-func warmForShortTurns(links []*link) {
+// warmForNewsTurns takes a pass for each pointer that has to be followed.
+func warmForNewsTurns(links []*link) {
 	for _, l := range links {
 		flat.Touch(l)
 	}

@@ -28,17 +28,17 @@ func busyHub(t *testing.T, length time.Duration) (n *hubNet, author *replica) {
 	return n, author
 }
 
-func TestMostOfABusyHubsTurnsAreShort(t *testing.T) {
+func TestMostOfABusyHubsTurnsAreOnlyForNews(t *testing.T) {
 	t.Parallel()
 	const length = 6 * time.Second
 	n, _ := busyHub(t, length)
-	hub, fullTurns, shortTurns := n.hubs[0], 0, 0
+	hub, fullTurns, newsTurns := n.hubs[0], 0, 0
 	watchFlushes(hub, func([]engine.Output) {
-		full, short := hub.Engine.LastTurns()
-		fullTurns, shortTurns = fullTurns+full, shortTurns+short
+		full, news := hub.Engine.LastTurns()
+		fullTurns, newsTurns = fullTurns+full, newsTurns+news
 	})
 	n.Run(length)
-	atMost(t, "full turns for each short one", float64(fullTurns)/float64(shortTurns), 0.5)
+	atMost(t, "full turns for each news turn", float64(fullTurns)/float64(newsTurns), 0.5)
 	n.Spread(roundTrip+limit.HubPushGap+3*syncnet.Step, n.phones[0].Write(), n.phones...)
 }
 

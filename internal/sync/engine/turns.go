@@ -11,7 +11,7 @@ import (
 // A hub's steps must be short, since every operation waits for one at each hub on its way. But a hub cannot look at thousands of
 // links in each. So while it is busy, the link to a follower of a few groups rests between turns. Its turn comes when a frame has come,
 // or when it has asked to be woken. A change that concerns every link waits for limit.StandbyListDelay at most (recallFollowers), and
-// all else for limit.HubRest. A list that has news, and has been silent for its newsGap, gets a turn too, which is mostly a short one (news.go).
+// all else for limit.HubRest. A list that has news, and has been silent for its newsGap, gets a turn too, which is mostly only for that (news.go).
 //
 // When the hub or its line is overloaded, every link has something under way. A step that looked at them all would keep the hub from
 // admitting and saving, and so put it further behind. So a step has at most limit.HubTurns for each of two lines of followers.
@@ -32,8 +32,8 @@ type turn struct {
 	// These are as of the last full turn.
 	line       line
 	isFollower bool // see Output.IsToFollower
-	// mayBeShort is set while nothing but news is to be sent before dueAt, and owesAck while an acknowledgement may go along.
-	mayBeShort, owesAck bool
+	// awaitsOnlyNews is set while nothing but news is to be sent before dueAt, and owesAck while an acknowledgement may go along.
+	awaitsOnlyNews, owesAck bool
 }
 
 // turn is valid until the next Connect.
@@ -61,7 +61,7 @@ func (e *Engine) restsLinks() bool {
 // those links, and leaves their frames alone. So other hubs never wait for a hub's followers, and no frames pile up.
 func (e *Engine) HoldFollowers(holds bool) { e.holdsFollowers = holds }
 
-// chooseTurns lists in e.visited the links that have a full turn in this Flush, and in e.briefed those that have a short one.
+// chooseTurns lists in e.visited the links that have a full turn in this Flush, and in e.briefed those that have a news turn.
 func (e *Engine) chooseTurns(now time.Time) {
 	clear(e.visited)
 	clear(e.briefed)
@@ -115,9 +115,9 @@ func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
 				continue
 			}
 		}
-		isShort := !isDue && t.mayBeShort
+		isForNews := !isDue && t.awaitsOnlyNews
 		isHeld := e.holdsFollowers && t.isFollower
-		if isShort || isHeld || l.partial && l.greeted() && l.closing == nil {
+		if isForNews || isHeld || l.partial && l.greeted() && l.closing == nil {
 			if left--; left == -1 {
 				e.nextTurns[line] = number
 				e.stepBy(now)
@@ -127,7 +127,7 @@ func (e *Engine) chooseTurnsIn(now time.Time, line line) (hasLeftSome bool) {
 				continue
 			}
 		}
-		if isShort {
+		if isForNews {
 			e.briefed = append(e.briefed, l)
 		} else {
 			e.visited = append(e.visited, l)
@@ -160,7 +160,7 @@ func (e *Engine) recallIf(changed bool) bool {
 }
 
 func (t *turn) recall() {
-	t.mayBeShort = false
+	t.awaitsOnlyNews = false
 	if soon := t.lastAt.Add(limit.StandbyListDelay); soon.Before(t.dueAt) {
 		t.dueAt = soon
 	}
@@ -214,7 +214,7 @@ func (e *Engine) endTurns(now time.Time) {
 		}
 		l.source.Rest()
 		l.list.Rest()
-		t.mayBeShort, t.owesAck = l.awaitsOnlyNews(), l.list.Unacknowledged()
+		t.awaitsOnlyNews, t.owesAck = l.awaitsOnlyNews(), l.list.Unacknowledged()
 		l.awaitNews(now)
 	}
 	e.pool.PassOverResting()
