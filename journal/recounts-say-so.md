@@ -36,6 +36,7 @@ So the plan now follows values from column to column, and pins a counter if both
 
 The first version missed the tables in an update's `FROM`, which the search found on 2 of its 60 seeds. An independent check then found it both too lax and too strict. It took `new.n` and `old.n` to cancel out wherever they stood, which let `coalesce(new.total, new.n) - old.n` through, and it passed over views that hide the counter.
 And it went by bare names, so it refused an amount from another table's column of the counter's name, or from any computed column. It now pairs the terms of a sum, and resolves names by scope.
+It also asked SQLite about every column, for every counter, in every round. A view of 30 columns then took so long to plan that its connection was dropped, so each write cost 120 ms. It now works back from the additions, and reads each view once.
 
 A save of only counters at first made no operation, since it sets nothing. An old program that confirmed a count in that way would then have lost its meaning with only a warning. It now adds 0, so that the `saved_back` conflict is listed.
 

@@ -56,7 +56,7 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [root-ahead-says-synced](root-ahead-says-synced.md): a group can say `synced` while the root shows a later write of an author whose earlier write in the group is missing
 - [restored-hub-waits-for-every-phone](restored-hub-waits-for-every-phone.md): a restored hub does not answer until every phone that it has met is back, or its owner gives up the promise
 - [constraint-change-closes-table](constraint-change-closes-table.md): some changes of constraints keep a large table closed while every row is judged again
-- [device-gets-two-identities](device-gets-two-identities.md): granters who are apart can give a device two identities
+- [device-gets-two-identities](device-gets-two-identities.md): granters who are apart, or a later `--replaces`, can give a device two identities
 - [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone
 - [second-large-revocation-stalls](second-large-revocation-stalls.md): revoking, withdrawing and revoking again stops all writes for minutes

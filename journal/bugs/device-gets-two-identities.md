@@ -1,16 +1,16 @@
-# device-gets-two-identities: granters who are apart can give a device two identities
+# device-gets-two-identities: granters who are apart, or a later `--replaces`, can give a device two identities
 
 **Status:** open.
 
 **Found by** the work on [judging an act by its outcome](../acts-by-outcome.md), which left this case.
 
-**How it shows.** A device is granted a role in the north in another key's place, and the same role in the south as itself. Both grants are live, so a policy that tests `author()` can take the device for two people. The guard works only if the granter already holds the first grant.
+**How it shows.** A device is granted a role in the north in another key's place, and the same role in the south as itself. Both grants are live, so a policy that tests `author()` can take the device for two people. The guard works only if the granter already holds the first grant. Nor does it judge a later grant that names a key with `--replaces`, as an independent check found.
 
 **Cause.** `planGrants` in internal/store/replica judges each grant against the log that the granter has, which lacks a concurrent granter's.
 
 **What is fixed.** One request could do the same. Its grants are now checked against each other, which `TestOneRequestGivesADeviceOneIdentity` in internal/testing/acceptance/members shows.
 
-**Why the rest is open.** These were reasoned about, and each does more harm.
+**Why the rest is open.** A later `--replaces` is how the manual has a granter hand an identity on, or mend a wrong one, so a refusal must first learn to tell those from a slip. For granters who are apart these were reasoned about, and each does more harm.
 
 | option | harm |
 | --- | --- |
@@ -20,4 +20,4 @@
 
 Look for a key whose live rows in `tidewatch_grants` differ in `acts_as`, and revoke the wrong grant.
 
-**Test.** `TestBugGrantersWhoAreApartGiveADeviceTwoIdentities` in internal/testing/acceptance/members.
+**Test.** `TestBugGrantersWhoAreApartGiveADeviceTwoIdentities` and `TestBugTwoRequestsThatEachReplaceAKeyGiveADeviceTwoIdentities` in internal/testing/acceptance/members.

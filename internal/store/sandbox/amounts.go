@@ -3,6 +3,7 @@ package sandbox
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"tidewatch.example/tidewatch/internal/core/schema"
 )
@@ -19,29 +20,72 @@ const (
 	presentCount
 )
 
-// An amountFlow follows what reaches the additions to one counter.
-type amountFlow struct {
-	counter
+// A flowText is what the flows of all of one statement's counters read from the schema, each part once.
+type flowText struct {
 	conn    *conn
 	catalog *schema.Catalog
 	writes  []*write // the client's, and those of its triggers
 
-	// stored has what the writes put into each column of a table or a view, but for the counter. Its names are in lower case.
-	stored  map[columnName]ingredients
-	amounts ingredients
-	hasNews bool // stored has grown in this round
-
-	columnsOfViews map[*schema.View][]string
+	views    map[*schema.View]*viewText
+	balanced map[*write]map[int]bool // see markDifferences
 }
 
-// addsDifference reports whether what some writes add to a counter may depend both on its count and on a plain value of the client's.
-func (c *conn) addsDifference(n counter, writes []*write) bool {
-	f := &amountFlow{counter: n, conn: c, catalog: c.scratch.catalog, writes: writes}
-	f.stored, f.columnsOfViews = map[columnName]ingredients{}, map[*schema.View][]string{}
+// A viewText describes a view's columns.
+type viewText struct {
+	columns []string
+	origins []columnName // by column; zero if the column is computed
+	isUnion bool         // SQLite then gives the origins in only one of the queries
+}
+
+func (c *conn) newFlowText(writes []*write) *flowText {
+	return &flowText{c, c.scratch.catalog, writes, map[*schema.View]*viewText{}, map[*write]map[int]bool{}}
+}
+
+func (x *flowText) describe(view *schema.View) *viewText {
+	if x.views[view] != nil {
+		return x.views[view]
+	}
+	text := &viewText{isUnion: saysInViews(x.catalog, Quote(view.Name), "UNION", map[*schema.View]bool{})}
+	x.views[view] = text
+	stmt, _, err := x.conn.db.Prepare("SELECT * FROM main." + Quote(view.Name))
+	if err != nil {
+		return text // No write to the view compiles either.
+	}
+	defer stmt.Close()
+	for i := range stmt.ColumnCount() {
+		text.columns = append(text.columns, stmt.ColumnName(i))
+		text.origins = append(text.origins, columnName{stmt.ColumnTableName(i), stmt.ColumnOriginName(i)})
+	}
+	return text
+}
+
+func (x *flowText) differencesIn(w *write) map[int]bool {
+	if x.balanced[w] == nil {
+		x.balanced[w] = map[int]bool{}
+		markDifferences(slices.Collect(tokens(w.sql)), x.balanced[w])
+	}
+	return x.balanced[w]
+}
+
+// An amountFlow follows what reaches the additions to one counter. It works back from those, so other columns cost next to nothing.
+type amountFlow struct {
+	counter
+	*flowText
+
+	// stored has what the writes put into each column of a table or a view that an amount may come from. Its names are in lower case.
+	stored  map[columnName]ingredients
+	amounts ingredients
+	hasNews bool // stored has changed in this round
+}
+
+// addsDifference reports whether what the writes add to a counter may depend both on its count and on a plain value of the client's.
+func (x *flowText) addsDifference(n counter) bool {
+	f := &amountFlow{counter: n, flowText: x, stored: map[columnName]ingredients{}}
 	for f.hasNews = true; f.hasNews; {
 		f.hasNews = false
-		for _, w := range writes {
-			f.follow(w)
+		for _, w := range x.writes {
+			f.followInsert(w)
+			f.followSets(w)
 		}
 	}
 	return f.amounts == clientsValue|presentCount
@@ -51,46 +95,70 @@ func foldedName(table, column string) columnName {
 	return columnName{strings.ToLower(table), strings.ToLower(column)}
 }
 
-func (f *amountFlow) store(table, column string, more ingredients) {
-	if name := foldedName(table, column); more&^f.stored[name] != 0 {
-		f.stored[name] |= more
-		f.hasNews = true
+// excludedOf stands for the rows that upserts offer to a table. No table has such a name.
+func excludedOf(table string) string { return "\x00" + table }
+
+// load gives what is known to be stored in a column, and has the later rounds follow the writes to that column.
+func (f *amountFlow) load(table, column string) ingredients {
+	name := foldedName(table, column)
+	found, isFollowed := f.stored[name]
+	if !isFollowed {
+		f.stored[name], f.hasNews = 0, true
+	}
+	return found
+}
+
+// store adds a value's ingredients to a column, if that is followed.
+func (f *amountFlow) store(table, column string, value func() ingredients) {
+	name := foldedName(table, column)
+	if known, isFollowed := f.stored[name]; isFollowed {
+		f.stored[name] = known | value()
+		f.hasNews = f.hasNews || f.stored[name] != known
 	}
 }
 
 func (f *amountFlow) isCounter(table, column string) bool {
-	return f.catalog.Table(table) == f.table && f.table.Column(column) == f.column
+	return strings.EqualFold(column, f.table.Columns[f.column].Name) && f.catalog.Table(table) == f.table
 }
 
-func (f *amountFlow) follow(w *write) {
-	inserted := map[string]ingredients{}
-	if w.inserts {
-		columns := f.columnsOf(w)
-		for i, value := range resultColumns(w.source, len(columns)) {
-			given := clientsValue
-			if w.trigger != nil {
-				given = f.inWrite(w, value, nil)
-			}
-			inserted[strings.ToLower(columns[i])] = given
-			f.store(w.table, columns[i], given)
-		}
+func (f *amountFlow) followInsert(w *write) {
+	if !w.inserts {
+		return
 	}
-	for _, a := range w.assignments {
-		isCounter, isAddition := f.isCounter(w.table, a.column), w.addsTo(a)
-		value := a.value
-		if isCounter || isAddition {
-			value = withoutOwnTerm(value, a.column)
+	columns := f.columnsOf(w)
+	values := sync.OnceValue(func() [][]token { return resultColumns(w.source, len(columns)) })
+	for i, column := range columns {
+		value := func() ingredients {
+			if w.trigger == nil {
+				return clientsValue
+			}
+			return f.inWrite(w, values()[i], nil)
 		}
-		var given ingredients
-		if w.trigger != nil {
-			given = f.inWrite(w, slices.Concat(value, []token{{text: "FROM"}}, w.from), inserted)
-		} else if !isAddition {
-			given = clientsValue
+		f.store(w.table, column, value)
+		f.store(excludedOf(w.table), column, value)
+	}
+}
+
+func (f *amountFlow) followSets(w *write) {
+	for _, a := range w.assignments {
+		isCounter := f.isCounter(w.table, a.column)
+		value := func() ingredients {
+			e, isAddition := a.value, w.addsTo(a)
+			if isCounter || isAddition {
+				e = withoutOwnTerm(e, a.column)
+			}
+			switch {
+			case w.trigger != nil:
+				return f.inWrite(w, slices.Concat(e, []token{{text: "FROM"}}, w.from), []scope{{{strings.ToLower(w.alias), w.table}}})
+			case isAddition:
+				return 0
+			}
+			return clientsValue
 		}
 		if isCounter {
-			f.amounts |= given
+			f.amounts |= value()
 		} else {
-			f.store(w.table, a.column, given)
+			f.store(w.table, a.column, value)
 		}
 	}
 }
@@ -105,21 +173,16 @@ func withoutOwnTerm(e []token, column string) []token {
 	return e
 }
 
-// inWrite looks at some tokens of a trigger's write. Inserted is what an upsert has in its excluded row, and is nil for the rows to insert.
-func (f *amountFlow) inWrite(w *write, e []token, inserted map[string]ingredients) (found ingredients) {
+// inWrite looks at some tokens of a trigger's write. Target has the scope of the row that they update, if any.
+func (f *amountFlow) inWrite(w *write, e []token, target []scope) (found ingredients) {
 	e = withoutConditions(e)
-	var target []scope
-	if inserted != nil {
-		target = []scope{{{strings.ToLower(w.alias), w.table}}}
-	}
-	balanced := map[int]bool{}
-	markDifferences(slices.Collect(tokens(w.sql)), balanced)
+	balanced := f.differencesIn(w)
 	for i, t := range e {
 		switch qualifier := qualifierAt(e, i); qualifier {
 		case "new", "old":
 			found |= f.inField(w.trigger, triggerField{qualifier == "new", t.name()}, balanced[t.start])
 		case "excluded":
-			found |= inserted[strings.ToLower(t.name())]
+			found |= f.load(excludedOf(w.table), t.name())
 		}
 	}
 	return found | f.inQuery(e, target)
@@ -163,7 +226,7 @@ func (f *amountFlow) inName(qualifier, column string, scopes []scope) (found ing
 
 func (f *amountFlow) hasColumn(table, column string) bool {
 	if view := f.catalog.View(table); view != nil {
-		return hasName(f.viewColumns(view), column)
+		return hasName(f.describe(view).columns, column)
 	}
 	t := f.catalog.Table(table)
 	return t != nil && t.HasColumn(column)
@@ -175,11 +238,9 @@ func (f *amountFlow) inField(trigger *schema.Trigger, field triggerField, isBala
 	if f.isCounter(target, field.column) && isBalanced {
 		return 0
 	}
-	held := f.inColumn(target, field.column)
 	if f.catalog.View(target) == nil {
-		return held
+		return f.inColumn(target, field.column)
 	}
-	given := f.stored[foldedName(target, field.column)]
 	isReplaced, isKept := false, false
 	for _, w := range f.writes {
 		if strings.EqualFold(w.table, target) && len(w.assignments) > 0 {
@@ -189,11 +250,11 @@ func (f *amountFlow) inField(trigger *schema.Trigger, field triggerField, isBala
 	}
 	switch {
 	case hasWord(trigger.Event, "INSERT"), field.isNew && !isKept, isBalanced && !isReplaced:
-		return given
+		return f.load(target, field.column)
 	case field.isNew:
-		return given | held
+		return f.load(target, field.column) | f.inColumn(target, field.column)
 	}
-	return held
+	return f.inColumn(target, field.column)
 }
 
 // inColumn is what a read of a table's or a view's column may give, or nothing if there is no such column.
@@ -202,13 +263,17 @@ func (f *amountFlow) inColumn(table, column string) (found ingredients) {
 		return f.inViewColumn(view, column)
 	}
 	t := f.catalog.Table(table)
-	for n := 0; t != nil && n < len(t.Columns); n++ {
-		switch source := (counter{t, n}); {
-		case !source.isSource(t.Name, column):
-		case source == f.counter:
-			found |= presentCount
-		default:
-			found |= f.stored[foldedName(t.Name, t.Columns[n].Name)]
+	switch {
+	case t == nil:
+		return 0
+	case f.isCounter(table, column):
+		return presentCount
+	case t.Column(column) >= 0:
+		return f.load(table, column)
+	}
+	for n, source := range t.Columns { // The column is generated.
+		if (counter{t, n}).isSource(t.Name, column) {
+			found |= f.inColumn(table, source.Name)
 		}
 	}
 	return found
@@ -225,36 +290,20 @@ func (f *amountFlow) inTablesUnder(name string) (found ingredients) {
 
 // inViewColumn goes by SQLite's word on a column that is not computed, and otherwise by the column's expression.
 func (f *amountFlow) inViewColumn(view *schema.View, column string) ingredients {
-	columns := f.viewColumns(view)
-	place := slices.IndexFunc(columns, func(name string) bool { return strings.EqualFold(name, column) })
+	text := f.describe(view)
+	place := slices.IndexFunc(text.columns, func(name string) bool { return strings.EqualFold(name, column) })
 	if place < 0 {
 		return 0
 	}
-	isUnion := saysInViews(f.catalog, Quote(view.Name), "UNION", map[*schema.View]bool{})
-	if _, origin := f.conn.countersIn(view, Quote(column)); origin.column != "" && !isUnion {
+	if origin := text.origins[place]; origin.column != "" && !text.isUnion {
 		return f.inColumn(origin.table, origin.column)
 	}
 	_, query := cut(slices.Collect(tokens(view.Rest)), 0, "AS")
 	query = query[min(1, len(query)):]
-	if source := tableNames(query); len(source) == 1 && len(query) > 3 && query[1].is("*") && query[2].is("FROM") && !isUnion && f.hasColumn(source[0], column) {
+	if source := tableNames(query); len(source) == 1 && len(query) > 3 && query[1].is("*") && query[2].is("FROM") && !text.isUnion && f.hasColumn(source[0], column) {
 		return f.inColumn(source[0], column)
 	}
-	return f.inQuery(withoutConditions(resultColumns(query, len(columns))[place]), nil)
-}
-
-func (f *amountFlow) viewColumns(view *schema.View) []string {
-	if names, isKnown := f.columnsOfViews[view]; isKnown {
-		return names
-	}
-	stmt, _, err := f.conn.db.Prepare("SELECT * FROM main." + Quote(view.Name))
-	if err != nil {
-		return nil // No write to the view compiles either.
-	}
-	defer stmt.Close()
-	for i := range stmt.ColumnCount() {
-		f.columnsOfViews[view] = append(f.columnsOfViews[view], stmt.ColumnName(i))
-	}
-	return f.columnsOfViews[view]
+	return f.inQuery(withoutConditions(resultColumns(query, len(text.columns))[place]), nil)
 }
 
 // columnsOf names the columns for which an insert has values.
@@ -263,7 +312,7 @@ func (f *amountFlow) columnsOf(w *write) []string {
 		return w.insertedColumns(t)
 	}
 	if view := f.catalog.View(w.table); view != nil && w.columns == nil {
-		return f.viewColumns(view)
+		return f.describe(view).columns
 	}
 	return w.columns
 }

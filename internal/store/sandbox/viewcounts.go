@@ -30,8 +30,9 @@ func (c *conn) planViewWrite(client *write, inTriggers []*write) (planned viewWr
 	planned.saved = counterSet{}
 	all := append(slices.Clip(inTriggers), client)
 	if catalog.View(client.table) != nil {
+		text := c.newFlowText(all)
 		for n := range countersSetBy(catalog, inTriggers) {
-			planned.saved[n] = c.addsDifference(n, all)
+			planned.saved[n] = text.addsDifference(n)
 		}
 	}
 	for _, w := range all {

@@ -10,6 +10,8 @@
 
 **Fix.** A doubt holds only while its source may read that partition. A listed operation is also given up once its author has lost the grant there. See [the rule](../../synced-is-a-lease.md).
 
+The case that first showed the bug moves a device that is not linked to its mover, which [now takes `cancel_unsent`](../move-cancels-unsent-work.md).
+
 **Test.** `TestADoubtEndsWhenItsSourceMayNoLongerRead` in internal/coverage. In the first reproduction the neighbour and the hub are now synced as soon as they hear of the move. That is before the member has fetched her new group, which the reproduction assumes, so it needs a wait of 70 ms there.
 
 **Cost.** None.

@@ -10,6 +10,8 @@
 
 **Fix.** A move's grant takes the place of the enrolment. See [judging an act by its outcome](../../acts-by-outcome.md). Where an identity still cannot be repeated, `replace` and `grant --replaces` say so, and `invite --as` refuses. The heir of an heir's own key counts as the same person, which also covers the devices that have split off already.
 
+The case that first showed the bug moves a device that is not linked to its mover, which [now takes `cancel_unsent`](../move-cancels-unsent-work.md).
+
 **Test.** `TestRandomActsOnAPersonLeaveOneIdentityAndNoWayBackIn` in internal/testing/acceptance/members. `TestTheHeirOfAnHeirsOwnKeyIsTheSamePerson` is beside it.
 
 **Cost.** None known.

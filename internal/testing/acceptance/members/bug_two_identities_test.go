@@ -30,3 +30,13 @@ func TestBugGrantersWhoAreApartGiveADeviceTwoIdentities(t *testing.T) {
 	acceptance.Carry(t, lead, founder)
 	wantOneIdentity(t, founder, asHeir.Key)
 }
+
+func TestBugTwoRequestsThatEachReplaceAKeyGiveADeviceTwoIdentities(t *testing.T) {
+	knownbug.Expect(t, "device-gets-two-identities")
+	founder := acceptance.Found(t, clerksWhoApproveOthers)
+	asHeir, asAnother := grantsOfTwoIdentities(t)
+	asAnother.Replaces = must(tidewatch.DeviceKey(t.TempDir()))
+	must(founder.Grant(t.Context(), asHeir))
+	_, _ = founder.Grant(t.Context(), asAnother) // A refusal would be a fix.
+	wantOneIdentity(t, founder, asHeir.Key)
+}

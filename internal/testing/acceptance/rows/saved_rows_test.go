@@ -2,6 +2,7 @@ package rows_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -220,4 +221,22 @@ func TestAViewThatHidesTheCounterCannotTurnATotalIntoAnAddition(t *testing.T) {
 		{`INSERT INTO saving VALUES ('cots', 40)`, `[[44]]`},
 		{`INSERT INTO copying VALUES ('mats', 'cots')`, `[[46]]`},
 	})
+}
+
+// The plan for such a view once took longer than a write may.
+func TestAWideViewWithManyCountersTakesAnAddition(t *testing.T) {
+	t.Parallel()
+	var columns, sets []string
+	for i := range 100 {
+		columns, sets = append(columns, fmt.Sprintf("c%d TEXT", i)), append(sets, fmt.Sprintf("c%d = new.c%[1]d", i))
+	}
+	for i := range 20 {
+		columns, sets = append(columns, fmt.Sprintf("n%d COUNTER", i)), append(sets, fmt.Sprintf("n%d = n%[1]d + new.n%[1]d - old.n%[1]d", i))
+	}
+	db := Found(t, fmt.Sprintf(`CREATE TABLE t (id TEXT PRIMARY KEY, %s); CREATE VIEW v AS SELECT * FROM t;
+		CREATE TRIGGER save INSTEAD OF UPDATE ON v BEGIN UPDATE t SET %s WHERE id = old.id; END;`, strings.Join(columns, ", "), strings.Join(sets, ", ")))
+	Play(t, db, `
+		INSERT INTO t (id) VALUES ('cots')
+		UPDATE v SET c0 = 'new', n0 = n0 + 1
+		SELECT c0, n0 FROM t => [["new" 1]]`)
 }
