@@ -19,6 +19,9 @@ With the fix it did after none of 45,721. Real halts seldom fall there: 16,170 a
 **Same mistake elsewhere.** A halt while a statement was only compiled, to describe it or to learn whether it reads groups, left its transaction open. The next
 statement then ran on the half-changed connection.
 
+The small databases in memory, in which a schema, a row's words or a function is tried, are still closed by the driver after a panic. They are never halted.
+A panic there comes between two calls, when the heap is full but whole, or from a full stack or a callback, and then the stack pointer is astray.
+
 **Fix.** Nothing enters SQLite after a panic has unwound it. `pages.Conn.Guard` is the one place that halts and recovers. After a panic it runs no more work, and
 `Close` closes the files and unmaps the memory by itself. A transaction whose connection is broken is aborted.
 
