@@ -118,6 +118,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [a-hub-at-peak.md](a-hub-at-peak.md): 2,000 phones on a hub of two cores, with one copy of each write, and an idle phone's beats
 - [a-mesh-of-hubs.md](a-mesh-of-hubs.md): why hubs all link to each other, and only an author's hubs push its writes
 - [a-hubs-step.md](a-hubs-step.md): short turns for followers, and why a write waited 100 ms at each hub
+- [the-start-of-a-peak.md](the-start-of-a-peak.md): why the first seconds after a calm are pulled, and a quicker meter of the line that is still only a patch
 - [sixty-hubs.md](sixty-hubs.md): rehearsing the whole network, how an overloaded hub collapsed, and the commands for the run
 - [the-surge-and-the-later-feeder.md](the-surge-and-the-later-feeder.md): why a feeder comes early again, and what still keeps a surge over its bar
 - [crowded-phones.md](crowded-phones.md): what fed itself on a phone that was short of time, and a stand-in for a full machine
