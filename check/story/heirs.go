@@ -83,8 +83,11 @@ func posingGranter(s *stage) {
 	thief.refuses("403 forbidden", "POST /v1/grants", posing("voter", "north"))
 	thief.refuses("403 forbidden", "POST /v1/grants", posing("helper", "south"))
 	asItself := object{"key": puppet.key, "role": "voter", "scope": "north"}
-	thief.call("POST /v1/grants", object{"grants": []object{posing("helper", "north"), asItself}})
+	thief.refuses("403 forbidden", "POST /v1/grants", object{"grants": []object{posing("helper", "north"), asItself}})
+	thief.call("POST /v1/grants", asItself)
+	grant := thief.call("POST /v1/grants", posing("helper", "north")).text("op")
 	puppet.startWith(thief.export())
+	puppet.run("accept", grant)
 	puppet.write("UPDATE shifts SET hours = hours + 8 WHERE org = 'north'")
 	puppet.rejects("UPDATE shifts SET hours = hours + 8 WHERE org = 'south'")
 	puppet.rejects("UPDATE votes SET choice = 'no'")
