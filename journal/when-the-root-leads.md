@@ -19,6 +19,8 @@ A lead ends when the traced operation is in the group, when the author may no lo
 
 **A wrong guess.** At first a device made a lead even while it was level with a hub, since the hub would soon end it. But an outsider is often a millisecond ahead of the hub, and the end takes a save at the hub and a review. An independent check found [healthy phones unsynced](bugs/fixed/healthy-phones-flap-unsynced.md).
 
+The first build also worked out the waiting groups anew for each group of each write. With 270 groups that took 45 s, and `TestTwoMembersOfManyGroupsTradeThemAll`, a long test, failed.
+
 **What it costs.** A hub pays one comparison for each operation. A phone pays a look at its links for each write to the root. Where no hub can be reached, a group can stay unsynced though the author's last write was elsewhere: the phone gets the same bytes in both cases.
 A phone that has no hub of its own, and hears the root sooner from an outsider than from its fellows, is unsynced for a second or so after each such write.
 The wire did not change. An earlier build keeps no leads, and so ends its neighbour's.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"tidewatch.example/tidewatch/internal/core/limit"
@@ -32,7 +33,8 @@ const (
 
 // leading is the Engine's part in that.
 type leading struct {
-	leads []Lead // is replaced, and never modified
+	leads []Lead     // is replaced, and never modified
+	led   wire.Scope // their groups
 	// ledUpTo has, for each group with a lead, the root's last operation once all such writes had been admitted, or zero until that is known.
 	ledUpTo map[string]dag.Index
 }
@@ -48,14 +50,14 @@ func (e *Engine) SetLeads(leads []Lead) {
 	for _, lead := range leads {
 		e.ledUpTo[lead.Group] = before[lead.Group]
 	}
+	e.led = scopeOf(slices.Collect(maps.Keys(e.ledUpTo)), false)
 	e.updateWaitsIn()
 }
 
 // updateWaitsIn adds the groups with leads to those in which the floor waits.
 func (e *Engine) updateWaitsIn() {
-	e.waitsIn = e.floorWaitsIn
-	for _, lead := range e.leads {
-		e.waitsIn = e.waitsIn.Union(wire.Scope{Groups: []string{lead.Group}})
+	if e.waitsIn = e.floorWaitsIn; len(e.leads) > 0 {
+		e.waitsIn = e.waitsIn.Union(e.led)
 	}
 }
 
@@ -96,24 +98,31 @@ func (l *link) brings(group string) bool {
 
 // NoteRootWrite takes in a new operation of the root. IsBrought reports whether its source brings a group too.
 func (e *Engine) NoteRootWrite(o *op.Op, isBrought func(group string) bool) {
-	if o.Follows == (op.Trace{}) || o.Author == e.config.Key {
+	if o.Follows == (op.Trace{}) || o.Author == e.config.Key || len(e.ledGroups()) == 0 {
 		return
 	}
-	for _, group := range e.ledGroups() {
-		lead := Lead{group, o.Author, o.Follows}
-		if isBrought(group) || e.hasLevelHubFor(group) || e.isOver(lead) {
-			continue
-		}
-		leads := slices.DeleteFunc(slices.Clone(e.leads), func(old Lead) bool { return old.Group == group && old.Author == o.Author })
-		if len(leads) >= mostLeads {
-			lead = Lead{Group: group}
-		}
-		if !slices.Contains(leads, lead) {
-			leads = append(leads, lead)
-		}
-		e.SetLeads(leads)
-		e.ledUpTo[group] = 0
+	writable := e.scopeOfKey(o.Author)
+	led := wire.Scope{Groups: slices.DeleteFunc(slices.Clone(e.ledGroups()), func(group string) bool {
+		return !writable.Has(group) || isBrought(group) || e.hasLevelHubFor(group) || e.hasTraced(Lead{group, o.Author, o.Follows})
+	})}
+	if len(led.Groups) == 0 {
+		return
 	}
+	isUnnamed := map[string]bool{}
+	leads := slices.DeleteFunc(slices.Clone(e.leads), func(old Lead) bool {
+		isUnnamed[old.Group] = isUnnamed[old.Group] || old.Author == op.Key{}
+		return old.Author == o.Author && led.Has(old.Group)
+	})
+	for _, group := range led.Groups {
+		switch delete(e.ledUpTo, group); {
+		case isUnnamed[group]:
+		case len(leads) < mostLeads:
+			leads = append(leads, Lead{group, o.Author, o.Follows})
+		default:
+			leads = append(leads, Lead{Group: group})
+		}
+	}
+	e.SetLeads(leads)
 }
 
 // hasLevelHubFor reports whether a hub's live list covers a group. The hub would end a lead within a round trip, and what it has is on its way.
@@ -123,15 +132,21 @@ func (e *Engine) hasLevelHubFor(group string) bool {
 	})
 }
 
+// scopeOfKey is the groups in which a key has a live grant.
+func (e *Engine) scopeOfKey(key op.Key) wire.Scope {
+	if access := e.history.Access(key, limit.Rules, nil); access.Member {
+		return scopeOf(access.Groups, access.All)
+	}
+	return wire.Scope{}
+}
+
 // isOver reports whether a lead's author may not write in the group, or the traced operation is there.
 func (e *Engine) isOver(lead Lead) bool {
-	if lead.Author == (op.Key{}) {
-		return false
-	}
+	return lead.Author != op.Key{} && (!e.scopeOfKey(lead.Author).Has(lead.Group) || e.hasTraced(lead))
+}
+
+func (e *Engine) hasTraced(lead Lead) bool {
 	h := e.history
-	if access := h.Access(lead.Author, limit.Rules, nil); !access.Member || !scopeOf(access.Groups, access.All).Has(lead.Group) {
-		return true
-	}
 	chain, hasWritten := h.AuthorIn(lead.Author, lead.Group)
 	return hasWritten && slices.ContainsFunc(h.Tips(chain), func(tip dag.Index) bool {
 		top := h.Entry(tip).Seq
