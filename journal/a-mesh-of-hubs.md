@@ -32,6 +32,15 @@ With steps of 10 to 20 ms and 600 phones, nearly every step had a frame for ever
 A hub with over 48 links calls every hub that has a card, up to 64 links, and the families take turns. A hub pushes what a follower has brought to every hub that asks for young operations.
 A hub asks for stripes too unless that brings two copies of each operation. So hundreds of hubs, hubs that are linked by hand, and authors with one hub still have what they had. No message changed.
 
+| as it was, and as it is, with steps of 10 to 50 ms | to hubs, ms: median; p99 | to phones | frames a second | copies |
+| --- | --- | --- | --- | --- |
+| 60 hubs at 1,000 writes a second, of which six die: before | 219; 404 | 355; 826 | 370 | 4.0 |
+| after | 165; 263 | 290; **862** | 760 | 2.6 |
+| 150 hubs at 400 a second, with 16 links each | 245; 376 | 365; 635 | 330 | 5.0 |
+| with about 64 each, and so with stripes | 200; 374 | 327; 608 | 760 | 3.7 |
+
+Where hubs die, the phones' p99 is in the two seconds after that, and the mesh does not help it. The later build also has other changes to phones and hubs.
+
 ## Where a write waited
 
 - **For the second hop,** and for parents that had one.

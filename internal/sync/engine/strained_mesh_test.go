@@ -32,6 +32,7 @@ func TestAMeshCarriesEveryWriteThoughHubsFalterUnderLoad(t *testing.T) {
 	t.Parallel()
 	for name, falter := range map[string]func(*meshNet, *replica){
 		"leaves":       func(_ *meshNet, hub *replica) { hub.Engine.SetLeaf(true) },
+		"slow":         func(_ *meshNet, hub *replica) { hub.StepTakes = 200 * time.Millisecond },
 		"narrow lines": func(_ *meshNet, hub *replica) { hub.Line = simnet.PhoneLine },
 		"saturated": func(_ *meshNet, hub *replica) {
 			hub.Engine.SetStrain(engine.Behind)
