@@ -46,7 +46,7 @@ Each replica of that run woke, saved and told its streams for nearly every opera
 So spacing out the saves alone buys little for its delay, and a save should follow each step at once.
 A longer gap for every replica would be wrong, since in a large network an operation waits for a step at each hop.
 **So only a replica on which nobody waits gathers a batch** (`engine/batch.go`). It is linked to the authors themselves, has no followers, and is not the centre of a star.
-It waits as long as ten operations take to come, 25 ms at most, and not at all below 40 operations a second, with under five links, or while a client waits for a procedure's answer. Its own writes go out at once.
+It waits as long as ten operations take to come, 25 ms at most, and not at all below 40 operations a second, with under five links or over twelve, or while a client waits for a procedure's answer. Its own writes go out at once.
 
 The first form asked whether three quarters of the first copies had come straight from their authors. That share hovered about 70%, since an author's copy and a relay's often share a step, so some runs gathered batches and others did not.
 The replica now looks up the author of one operation in each step. These runs were in turn with fa292cb2, all `ok`, on four cores. In the last two rows other work kept those cores full, which lengthens the old build's steps and so makes that build cheaper.
@@ -58,7 +58,9 @@ The replica now looks up the author of one operation in each step. These runs we
 | *not kept:* up to 32 ms | 783; 762 | 556; 528 | 13.4; 13.4 | 24.7; 25.2 |
 
 So a batch adds about 8 ms to the median, and doubles the p99 of an idle machine to about 35 ms. A fifth of what is left is each replica's own 22 writes a second.
-**A lead:** while that share is under three quarters, the replicas also keep their stripes, and push 450 records a second where 180 would do. Judging `HearsAuthors` by the authors too was not tried.
+The bound of twelve links came last. In `field --nodes 30 --rate 250` the replicas with 20 links were linked to most authors and gathered batches, while those with 9 waited for their relays.
+That run had a median and p99 of 139 and 282 ms once, and 127 and 247 once, against the old build's 125 and 232.
+**A lead:** while the share of first copies is under three quarters, the replicas also keep their stripes, and push 450 records a second where 180 would do. Judging `HearsAuthors` by the authors too was not tried.
 
 ## A phone steps as its pusher's frames arrive
 

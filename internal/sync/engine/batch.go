@@ -16,13 +16,15 @@ const (
 	batchOps = 10
 	// leastBatchLinks is the fewest links whose frames are worth gathering. With fewer, the peers' own steps have made the batches.
 	leastBatchLinks = 5
+	// mostBatchLinks is the most. A replica with more may be linked to most authors while some of its peers are not, and wait for its relays.
+	mostBatchLinks = 12
 )
 
 // batchTime is Cadence.Batch. It is zero if no second operation would come during the wait.
 func (e *Engine) batchTime() time.Duration {
 	rate, links := e.traffic.rate, len(e.links)
 	wouldGather := links >= leastBatchLinks && rate*limit.ShowEvery.Seconds() >= 1
-	if !wouldGather || links > limit.StepLinks || !e.traffic.authors.areLinked(e) {
+	if !wouldGather || links > mostBatchLinks || !e.traffic.authors.areLinked(e) {
 		return 0
 	}
 	isCentre := e.traffic.pushRate > rate*float64(links)/2 // Its peers do not hear one another.

@@ -31,6 +31,7 @@ func TestOnlyAReplicaOnWhichNobodyWaitsGathersBatches(t *testing.T) {
 	}{
 		{"in a busy mesh", 6, mesh, busy, limit.ShowEvery},
 		{"in a quiet mesh", 6, mesh, quiet, 0},
+		{"with fourteen peers", 14, mesh, busy, 0},
 		{"with two peers", 2, mesh, busy, 0},
 		{"at the centre of a star", 6, star, busy, 0},
 		{"two hops from the author", 6, distant, busy, 0},
