@@ -8,3 +8,7 @@ One machine has no tunnels, and cannot hold 2,500 real phones for each hub. This
 ## The second question
 
 What do shorter steps of hubs, and then a mesh, gain on those machines? And what does the mesh gain and cost among 60 real hubs? That takes the same 34 machines, and 53 more for the hubs.
+
+## The third question
+
+What is left of the tail with all the changes, and when three machines in 27 have half of the cores, as an eighth had in effect in the large run? Do pushes every 100 ms, and not 70, help those? That takes 37 machines.
