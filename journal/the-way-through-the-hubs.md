@@ -12,3 +12,7 @@ What do shorter steps of hubs, and then a mesh, gain on those machines? And what
 ## The third question
 
 What is left of the tail with all the changes, and when three machines in 27 have half of the cores, as an eighth had in effect in the large run? Do pushes every 100 ms, and not 70, help those? That takes 37 machines.
+
+## The fourth question
+
+Are 1,000 replicas without hubs no worse for these changes, and are their first ten seconds within a second? One machine holds a hundred, so this takes 80, on which the old build and the new take turns.
