@@ -195,7 +195,7 @@ func TestABusyHubLooksAtAPhoneOnlyInItsTurn(t *testing.T) {
 	steps, visits := hub.Steps, hub.Visits
 	n.Run(length / 2)
 	atMost(t, "the share of its links that a step looks at", float64(hub.Visits-visits)/float64((hub.Steps-steps)*len(n.phones)), 0.2)
-	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.HubPushGap+3*syncnet.Step)
+	atMost(t, "the worst delay between phones", slices.Max(n.load(10, length)), roundTrip+limit.SolePushGap+2*syncnet.Step)
 
 	n.Run(15 * time.Second)
 	for _, phone := range n.phones {
