@@ -20,4 +20,4 @@ The appointer and the decider hold the same bytes in both, and no other device n
 
 **Why the second is open.** Only the founder could settle who has opened a group. [Asking the founder lost](../unheard-terms.md), since most groups would then need the flag.
 
-**Test.** `TestBugADeciderThatIsRolledBackVotesAWitnessedDecisionAway` in internal/decide is expected to fail.
+**Test.** `TestBugADeciderThatIsRolledBackVotesAWitnessedDecisionAway` in internal/decide and `TestBugTwoSuperiorsWhoEachOpenAGroupGiveATaskTwice` in internal/testing/acceptance/claims are expected to fail.
