@@ -17,5 +17,3 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
-
-func second[T any](_ T, err error) error { return err }
