@@ -55,7 +55,9 @@ func TestACopyWaitsForTheWriteThatItsKeeperHasDropped(t *testing.T) {
 			}
 			must(0, open().Close())
 			backup, phone := BackUp(t, dir), open()
-			Await(t, c.Hub, must(phone.Exec(ctx, `INSERT INTO tasks VALUES ('south', 'later', NULL)`)))
+			later := must(phone.Exec(ctx, `INSERT INTO tasks VALUES ('south', 'later', NULL)`))
+			Await(t, c.Hub, later)
+			Await(t, laptop, later) // The laptop relays the write before it saves it.
 			must(0, phone.Close())
 			if laptop = OnlyNorth(c, laptop, laptopDir, c.Hub); isTold {
 				phone = open()
