@@ -14,7 +14,7 @@ import (
 const (
 	// quietTime is how long a group that has had writes must be silent before the first scout, and the least gap between two.
 	quietTime = time.Minute
-	// scoutTime is how long a hub has to bring something or to be level, so that a liar cannot keep the scout.
+	// scoutTime is the longest that a hub has to bring something or to be level. It has no longer than the gap, or a liar could hold up the next scout.
 	scoutTime = 10 * time.Second
 )
 
@@ -51,7 +51,7 @@ func (c *chooser[A]) recallScout(plan *Plan[A], isChosen func(Peer) bool) {
 	i := slices.IndexFunc(c.own, func(p Peer) bool { return p.Key == c.scout })
 	switch _, isDialling := c.dials[c.scout]; {
 	case i < 0 || isChosen(c.own[i]):
-	case isDialling || !c.own[i].IsLevel && c.now.Sub(c.own[i].Since) < scoutTime:
+	case isDialling || !c.own[i].IsLevel && c.now.Sub(c.own[i].Since) < min(scoutTime, c.interest.scoutGap(c.now.Sub(c.interest.NewsAt))):
 		return
 	default:
 		plan.Drop = append(plan.Drop, c.scout)
@@ -65,10 +65,10 @@ func (c *chooser[A]) hasFound(hub op.Key) bool {
 	return hub == c.found && c.now.Sub(c.foundAt) < rotateTime
 }
 
-// sendScout calls one of some hubs, if that is due. The device's places are all filled.
+// sendScout calls one of some hubs, if that is due. The device's places are all filled, and the scout takes no slot.
 func (c *chooser[A]) sendScout(plan *Plan[A], options []*hubOption[A]) {
 	newsAt, hasManyFellows := c.interest.NewsAt, c.wanted == 1 // Each of those has hubs of its own.
-	if newsAt.IsZero() || hasManyFellows || c.scout != (op.Key{}) || len(c.own) >= c.wanted+c.spare {
+	if newsAt.IsZero() || hasManyFellows || c.scout != (op.Key{}) {
 		return
 	}
 	gap := c.interest.scoutGap(c.now.Sub(newsAt))

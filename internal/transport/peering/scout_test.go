@@ -9,13 +9,13 @@ import (
 	"tidewatch.example/tidewatch/internal/core/op"
 )
 
-// runAmongLiars has every link be level after a second. It returns how long it took until an honest hub had brought the group, or the whole length.
+// runAmongLiars has no liar's link ever be level. It returns how long it took until an honest hub had brought the group, or the whole length.
 func (l *leaf) runAmongLiars(length time.Duration, isHonest func(op.Key) bool) time.Duration {
 	for elapsed := time.Duration(0); elapsed < length; elapsed += time.Second {
 		l.run(time.Second)
 		for i := range l.links {
 			p := &l.links[i]
-			if p.IsLevel, p.HasBroughtGroup = true, isHonest(p.Key); p.HasBroughtGroup {
+			if p.IsLevel, p.HasBroughtGroup = isHonest(p.Key), isHonest(p.Key); p.HasBroughtGroup {
 				l.interest.NewsAt, l.interest.HasEmptyGroup = l.now, false
 				return elapsed
 			}
