@@ -10,14 +10,14 @@ import (
 // no setting for it, but Linux can lengthen those naps: a thread's timer slack is how late the kernel may wake it.
 //
 // The monitor also polls while the process waits for a core, so it costs most just when time is scarcest. A phone
-// on a crowded machine therefore takes a longer slack. That helps only where many processes share one Linux machine, and
+// on a crowded machine therefore takes a longer slack, if it has the privilege. That helps only where many processes share one Linux machine, and
 // does nothing for a handset. The steps' alarm has no slack. See journal/crowded-phones.md.
 const (
 	usualSlack = 2 * time.Millisecond
 	// crowdedSlack is about as long as a thread waits for a core on such a machine anyway.
 	crowdedSlack = 25 * time.Millisecond
 
-	// A machine is crowded from one load until it falls to the other. They are far apart, since each change stops the process briefly.
+	// A machine is crowded from one load until it falls to the other.
 	crowdedAbove, crowdedBelow = 0.6, 0.3
 )
 
@@ -39,11 +39,11 @@ func (c *slackChooser) choose(load float64) time.Duration {
 	return usualSlack
 }
 
-var timers struct {
+var timers = struct {
 	sync.Mutex
 	chooser slackChooser
 	slack   time.Duration // as it was last set
-}
+}{slack: usualSlack}
 
 // SetLastHop says whether the replica has only hubs for peers, and so relays nothing. It does nothing unless the settings have been applied.
 func SetLastHop(isLastHop bool) {

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+func loosenTimers() {}
+
 func setTimerSlack(time.Duration) {}
 
 func newKernelAlarm() (Alarm, error) { return nil, errors.ErrUnsupported }

@@ -18,7 +18,8 @@ var once sync.Once
 
 func apply() {
 	isApplied.Store(true)
-	SetLastHop(false)
+	loosenTimers()
+	MachineLoad() // The first figure is since the machine started.
 	tunesGarbage := os.Getenv("GOGC") == ""
 	if tunesGarbage {
 		debug.SetGCPercent(leastGCPercent)
