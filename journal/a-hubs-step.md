@@ -42,19 +42,35 @@ On the same kind of machines as above, with 1 to 4 and [the phones' first change
 | its cores | 1.07 | 0.80 |
 | from one hub's admitting until the next has the write, median ms | 117 | 77 |
 
-Here, on shared cores, change 1 took `Flush` from 174 to 93 ms a second and a hub from 0.44 to 0.34 cores, in one run each of `hubs --rate 500`.
+On one shared machine, change 1 took `Flush` from 174 to 93 ms a second and a hub from 0.44 to 0.34 cores, in one run each of `hubs --rate 500`.
+
+The next runs are `hubs --phones 900 --rate 150 --seconds 6`, in turn, on eight cores that other work kept full. All were `ok`. Each row adds to those above it.
+
+| | the busiest hub's cores | ms in steps, each second | of them sending | median, ms |
+| --- | --- | --- | --- | --- |
+| 9e6cac11 | 0.22; 0.22; 0.22 | 230; 185; 213 | 171; 133; 152 | 191; 187; 189 |
+| change 1 | 0.19; 0.18; 0.19 | 170; 120; 154 | 112; 75; 95 | 190; 183; 187 |
+| 2 | 0.18; 0.17; 0.20 | 126; 115; 126 | 74; 69; 69 | 187; 187; 185 |
+| 3 | 0.20; 0.19; 0.19 | 145; 160; 133 | 90; 98; 72 | 191; 192; 188 |
+| 4 | 0.21; 0.20; 0.23 | 141; 147; 161 | 86; 92; 99 | 187; 191; 185 |
+
+At this load the cadence sets the gap, so change 3 does not act, and its row shows the noise. **Change 4 costs such a hub about a tenth more processor time, and gains it nothing.**
+Both are for a hub near the peak, which these cores could not carry, so their gains were not timed by themselves.
 
 Change 6 was timed once, while 2,000 phones linked: sampling went from 95 to 15 ms in each of a hub's seconds, `Flush` from 147 to 83, and `linking_cpu_s` from 5.3 to 4.3.
 
 ## The stall
 
-Changes 1 to 4 made `hubs --stall 3` worse, and were on the main branch for a while before that was mended. The light phones had six shared cores, which the backlog fills, so all receipts come late.
+Changes 1 to 4 made `hubs --stall 3` worse, until change 5. The light phones had six shared cores, which the backlog fills, so all receipts come late.
 
 | `--rate` 450 or 500 | `recover_s` |
 | --- | --- |
 | 9e6cac11 | 3; 2; 4 |
 | with change 1, and with more of 2 to 4 | never, in all seven runs |
 | with change 5 too | 2 on a quiet machine, and 4 at a rate of 600 |
+
+With 900 phones at 200 a second, and `--stall 3 --kill --revive`, 9e6cac11 and 74ddc18f each recovered in 1 s, in three runs in turn.
+They converged in 2.5, 2.5 and 2.0 s, and in 2.4, 2.0 and 1.9. The revived hub took 1.4, 1.5 and 1.3 s of processor time, and 1.3, 1.1 and 1.1.
 
 The uplink kept only the last 256 pings. A hub at the peak has about that many on their way, and far more after a stall. So the oldest, which show a queue, were dropped, and the hub did not slow its frames down.
 The old hub did notice, probably because its slow steps sent fewer pings. The same ring kept late receipts from moving the window for live traffic. 14e1fdc1 mended only that, and did not help.

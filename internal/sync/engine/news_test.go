@@ -122,3 +122,22 @@ func TestAHubWhoseLineIsFullLeavesItsFollowersAloneUntilThereIsRoom(t *testing.T
 	hub.Line = line
 	n.Spread(time.Minute, n.phones[0].Write(), n.phones...)
 }
+
+func TestAPhoneThatStopsReadingHoldsUpNoOtherAndIsSentLittle(t *testing.T) {
+	t.Parallel()
+	n, _ := busyHub(t, 0)
+	hub, writer, stopped := n.hubs[0], n.phones[0], n.phones[1]
+	writer.Author.Padding = 400
+	load(n.Net, 50, 4*time.Second, []*replica{writer}, n.phones[1:]) // The uplink's window takes a moment to grow.
+	stopped.Pause()
+	sent := 0
+	hub.Tamper = func(to *replica, m wire.Message) []wire.Message {
+		if to == stopped {
+			sent += len(wire.Frame(m))
+		}
+		return []wire.Message{m}
+	}
+	delays := load(n.Net, 50, 16*time.Second, []*replica{writer}, n.phones[2:])
+	atMost(t, "the worst delay to the other phones", slices.Max(delays), roundTrip+limit.SolePushGap+5*syncnet.Step)
+	atMost(t, "the bytes that the stopped phone was sent", sent, limit.SolePushBytes+limit.SendQueueBytes/4)
+}
