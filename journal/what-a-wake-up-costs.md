@@ -4,7 +4,7 @@
 
 A replica that sleeps between operations pays mostly for waking. At fa292cb2 a phone's wake-up that saves cost 1.3 ms of processor time, where the hardware needs 0.3.
 And `field --nodes 10 --rate 200 --link none` cost about 900 µs an operation, three times what it did before [replicas with time to spare acted at once](one-rule-of-pacing.md).
-The bars are 0.8 ms, and 0.6 of that cost with a median under 20 ms. **The first is missed: a wake-up costs 0.85 to 0.92 of what it did. The second was not shown:** the cost is 0.62 to 0.80 on busy cores, and no idle ones were to be had.
+The bars are 0.8 ms, and 0.6 of that cost with a median under 20 ms. **The first is missed: a wake-up costs 0.85 to 0.92 of what it did. The second was not shown:** the cost was 0.77 and 0.81 of the old on busy cores, and 0.59 in the one run that had quiet ones.
 
 ## Where a wake-up goes
 
@@ -46,20 +46,23 @@ Each replica of that run woke, saved and told its streams for nearly every opera
 So spacing out the saves alone buys little for its delay, and a save should follow each step at once.
 A longer gap for every replica would be wrong, since in a large network an operation waits for a step at each hop.
 **So only a replica on which nobody waits gathers a batch** (`engine/batch.go`). It is linked to the authors themselves, has no followers, and is not the centre of a star.
-It waits as long as ten operations take to come, 25 ms at most, and not at all below 40 operations a second, with under five links or over twelve, or while a client waits for a procedure's answer. Its own writes go out at once.
+It waits as long as ten operations take to come, 20 ms at most, and not at all below 50 operations a second, with under five links or over twelve, or while a client waits for a procedure's answer. Its own writes go out at once.
 
 The first form asked whether three quarters of the first copies had come straight from their authors. That share hovered about 70%, since an author's copy and a relay's often share a step, so some runs gathered batches and others did not.
-The replica now looks up the author of one operation in each step. These runs were in turn with fa292cb2, all `ok`, on four cores. In the last two rows other work kept those cores full, which lengthens the old build's steps and so makes that build cheaper.
+The replica now looks up the author of one operation in each step. These runs were in turn with fa292cb2, all `ok`, on four cores. In all but the first row other work kept those cores full, which lengthens the old build's steps and so makes that build cheaper.
 
 | | µs an operation: old | new | median, ms: old | new |
 | --- | --- | --- | --- | --- |
-| by the first copies (e9a0dac0) | 816; 733; 832 | 591; 536; 645 | 9.8; 14.8; 9.9 | 16.9; 19.3; 12.5 |
-| **by the authors (eac67b0f)** | 768; 823; 793 | 617; 511; 558 | 12.7; 13.2; 14.0 | 21.8; 20.4; 22.6 |
+| up to 25 ms, by the first copies (e9a0dac0) | 816; 733; 832 | 591; 536; 645 | 9.8; 14.8; 9.9 | 16.9; 19.3; 12.5 |
+| by the authors (eac67b0f) | 768; 823; 793 | 617; 511; 558 | 12.7; 13.2; 14.0 | 21.8; 20.4; 22.6 |
+| the same, later (b38997c6) | 782; 836; 820 | 594; 610; 591 | 17.6; 10.3; 11.3 | 20.5; 22.1; 21.0 |
+| **up to 20 ms** | 791; 816; 802 | 640; 480; 616 | 8.2; 11.1; 14.5 | 17.9; 14.1; 20.1 |
 | *not kept:* up to 32 ms | 783; 762 | 556; 528 | 13.4; 13.4 | 24.7; 25.2 |
 
-So a batch adds about 8 ms to the median, and doubles the p99 of an idle machine to about 35 ms. A fifth of what is left is each replica's own 22 writes a second.
+The run of 480 µs was the only one whose threads hardly waited for a core. A wait of 25 ms left the median over its bar on a shared machine, so the wait is 20.
+A batch adds about 7 ms to the median, and up to 20 to the p99. A fifth of what is left is each replica's own 22 writes a second.
 The bound of twelve links came last. In `field --nodes 30 --rate 250` the replicas with 20 links were linked to most authors and gathered batches, while those with 9 waited for their relays.
-That run had a median and p99 of 139 and 282 ms once, and 127 and 247 once, against the old build's 125 and 232.
+That run had a median and p99 of 139 and 282 ms once, and 127 and 247 once, against the old build's 125 and 232. With the bound it had 125 and 223, and 123 and 233, against 122 and 226, and 120 and 235.
 **A lead:** while the share of first copies is under three quarters, the replicas also keep their stripes, and push 450 records a second where 180 would do. Judging `HearsAuthors` by the authors too was not tried.
 
 ## A phone steps as its pusher's frames arrive

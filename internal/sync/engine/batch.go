@@ -23,7 +23,7 @@ const (
 // batchTime is Cadence.Batch. It is zero if no second operation would come during the wait.
 func (e *Engine) batchTime() time.Duration {
 	rate, links := e.traffic.rate, len(e.links)
-	wouldGather := links >= leastBatchLinks && rate*limit.ShowEvery.Seconds() >= 1
+	wouldGather := links >= leastBatchLinks && rate*limit.Step.Seconds() >= 1
 	if !wouldGather || links > mostBatchLinks || !e.traffic.authors.areLinked(e) {
 		return 0
 	}
@@ -32,7 +32,7 @@ func (e *Engine) batchTime() time.Duration {
 	if isCentre || hasFollowers {
 		return 0
 	}
-	return min(time.Duration(batchOps/rate*float64(time.Second)), limit.ShowEvery, e.cadence.Step)
+	return min(time.Duration(batchOps/rate*float64(time.Second)), limit.Step, e.cadence.Step)
 }
 
 // An authorSample estimates the share of operations whose authors are the replica's own peers, from the last operation of each step.

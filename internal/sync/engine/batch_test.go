@@ -29,7 +29,7 @@ func TestOnlyAReplicaOnWhichNobodyWaitsGathersBatches(t *testing.T) {
 		writeGap time.Duration
 		want     time.Duration
 	}{
-		{"in a busy mesh", 6, mesh, busy, limit.ShowEvery},
+		{"in a busy mesh", 6, mesh, busy, limit.Step},
 		{"in a quiet mesh", 6, mesh, quiet, 0},
 		{"with fourteen peers", 14, mesh, busy, 0},
 		{"with two peers", 2, mesh, busy, 0},
