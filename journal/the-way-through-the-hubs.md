@@ -16,3 +16,7 @@ What is left of the tail with all the changes, and when three machines in 27 hav
 ## The fourth question
 
 Are 1,000 replicas without hubs no worse for these changes, and are their first ten seconds within a second? One machine holds a hundred, so this takes 80, on which the old build and the new take turns.
+
+## The fifth question
+
+Is the mesh of 60 hubs `ok` now that a revived hub no longer crashes? And what do all the changes gain on a tenth of the network, when the old build and the new take three turns on the same machines? That takes 87 machines, and then 34 of them.
