@@ -116,6 +116,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [peer-selection.md](peer-selection.md): choosing peers, and getting through NAT
 - [finding-a-group.md](finding-a-group.md): how a phone finds its group, and how the hubs find each other
 - [a-hub-at-peak.md](a-hub-at-peak.md): 2,000 phones on a hub of two cores, with one copy of each write, and an idle phone's beats
+- [the-way-through-the-hubs.md](the-way-through-the-hubs.md): where a write waits among full hubs, the rehearsals of the changes, and what stands in the way of 40,000
 - [a-mesh-of-hubs.md](a-mesh-of-hubs.md): why hubs all link to each other, and only an author's hubs push its writes
 - [a-hubs-step.md](a-hubs-step.md): short turns for followers, and why a write waited 100 ms at each hub
 - [the-start-of-a-peak.md](the-start-of-a-peak.md): why the first seconds after a calm are pulled, and a quicker meter of the line that is still only a patch

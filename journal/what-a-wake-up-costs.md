@@ -83,11 +83,11 @@ The figures are for the largest group, the next fifteen, and the rest.
 | --- | --- | --- | --- |
 | before | 35.7, 18.4, 9.1; 36.7, 18.7, 9.2; 39.2, 20.8, 9.8 | 293, 286, 279; 292, 283, 267; 293, 292, 272 | 569, 522, 527; 549, 522, 566; 577, 522, 535 |
 | **listening (74f10057)** | 36.7, 19.0, 8.5; 37.9, 18.9, 8.5; 39.7, 21.1, 9.2 | 252, 264, 228; 258, 268, 228; 268, 265, 226 | 497, 487, 497; 517, 504, 552; 580, 502, 489 |
-| *not kept:* and `SolePushGap` at 100 ms | 34.0, 16.9, 8.0; 33.6, 16.7, 8.1; 37.2, 18.5, 8.8 | 276, 261, 239; 274, 261, 235; 283, 261, 240 | 560, 555, 517; 948, 552, 514; 569, 530, 544 |
+| **and `SolePushGap` at 100 ms** | 34.0, 16.9, 8.0; 33.6, 16.7, 8.1; 37.2, 18.5, 8.8 | 276, 261, 239; 274, 261, 235; 283, 261, 240 | 560, 555, 517; 948, 552, 514; 569, 530, 544 |
 | *not kept:* at 120 ms, an earlier form, one run | 35.5, 17.7, 8.5, against 38.1, 20.0, 9.7 | 296, 269, 255 | 698, 583, 546 |
 
 So listening takes 20 to 45 ms off the delay, and 7% off a small group's processor time. It adds 2% to the others', which save a little more often.
-A longer gap at the hub turns that delay into a tenth of the processor, but a lost packet is found only by the next, so the tail pays.
+A longer gap at the hub turns that delay into a tenth of the processor, but a lost packet is found only by the next, so the tail pays. [Real machines](the-way-through-the-hubs.md#weak-machines) decided for 100 ms.
 
 ## Less for each save
 

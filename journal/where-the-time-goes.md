@@ -222,6 +222,8 @@ Most of them [followed a feeder](following-a-feeder.md) for most of the run. The
 
 ## The last runs
 
+[The way through the hubs](the-way-through-the-hubs.md) has later runs of a tenth of the phones, and of 1,000 replicas.
+
 **The first question.** 3,900 phones on machines as crowded as the large run's were `ok`, with a p99 under a second. Do 40,000 on 60 hubs meet the target, where a write crosses more hubs, and each hub's tunnel has ten times as many peers? That takes 286 machines, once.
 
 **The second question.** 800 replicas had a p99 under a second once they had settled. Do 1,000, and do they when a tenth are starved, or after a partition? That takes 80 machines, for all three.
