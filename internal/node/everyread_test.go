@@ -21,8 +21,8 @@ import (
 
 var readTrials = flag.Int("read-trials", long.Count(12, 2), "at how many of its reads each call meets each fault; 0 is all")
 
-// triedAtEverySite has the calls in which a single site has had a bug.
-var triedAtEverySite = map[string]bool{"spend a ticket": true, "revoke": true, "grants": true, "status revoked": true}
+// triedAtEverySite has the calls in which a single site has had a bug. The sites of the change stream take a minute.
+var triedAtEverySite = map[string]bool{"spend a ticket": true, "revoke": true, "grants": true, "status revoked": true, "changes": long.Count(1, 0) > 0}
 
 // Reads of the log and the tables fail in turn, or see their caller hang up, under each call and the background jobs
 // that it starts. Nothing may panic or hang, and a call that reports no error must give its usual answer.

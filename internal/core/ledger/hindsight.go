@@ -51,9 +51,7 @@ func (v View) Hindsight() *Hindsight {
 func (h *Hindsight) RevocationsOf(k op.Key) []Pos { return h.byKey[k] }
 
 // CatalogBefore is the catalog of an operation's past.
-func (v View) CatalogBefore(p Pos) *schema.Catalog {
-	return v.source.schemas.under(v.source.versions(v.source.log.Entry(p).Mark))
-}
+func (v View) CatalogBefore(p Pos) *schema.Catalog { return v.source.catalogAt(v.source.log.Entry(p)) }
 
 // Under gives the verdicts under the barriers for which holds is true. Marks and standby grants count as they do in the View.
 func (h *Hindsight) Under(holds func(barrier Pos) bool) *FormerVerdicts {

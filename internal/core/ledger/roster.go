@@ -53,10 +53,7 @@ func (r Roster) Act(p Pos) *authority.Act { return &r.l.acts.act(&r.l.source, p)
 func (r Roster) PartitionAt(p Pos) string { return r.l.source.partitionAt(p) }
 
 // RulesAt is the rules number under which the operation at p was made.
-func (r Roster) RulesAt(p Pos) uint32 {
-	s := &r.l.source
-	return s.schemas.under(s.versions(r.l.log.Entry(p).Mark)).Rules()
-}
+func (r Roster) RulesAt(p Pos) uint32 { return r.l.source.catalogAt(r.l.log.Entry(p)).Rules() }
 
 // Find is the position of an operation, or zero.
 func (r Roster) Find(id op.ID) Pos { return r.l.find(id) }

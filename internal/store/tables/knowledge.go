@@ -142,6 +142,7 @@ func (s *conflictSource) CatalogOf(p Pos) *schema.Catalog {
 			return o.catalog
 		}
 	}
+	s.fold.db.ok(s.fold.log.Err()) // An entry that could not be read has no kind.
 	return nil
 }
 

@@ -1371,3 +1371,4 @@ A † marks a fix that has had no independent check yet.
 - [rowids-change](rowids-change.md): a crash during a rebuild gave the rows that the device had inserted meanwhile other local rowids
 - [healthy-phones-flap-unsynced](healthy-phones-flap-unsynced.md): with no fault, a phone that had a hub and a link to another group was often not `synced`
 - [slack-change-freezes-phone](slack-change-freezes-phone.md): a change of timer slack stopped a whole phone until its disk answered
+- [failed-read-crashes-change-stream](failed-read-crashes-change-stream.md): one failed read of the log crashed a replica that had a change stream open
