@@ -55,7 +55,15 @@ The first run of the sixty, with a trial of the mesh, was not `ok`: [a revived h
 
 ## Old and new, in turn
 
-TURNS
+These are the tenth on the same 34 machines, with no stamps, the old build first. All six runs were `ok`, and lost no write. The seed decides the kind of the lying hub.
+
+| ms: median; p99 | seed 1, a late hub | seed 2, a corrupting one | seed 3, a boasting one |
+| --- | --- | --- | --- |
+| fa292cb2 | 351; 1,006 | 336; 849 | 339; 1,816 |
+| **0fe950cc** | **256; 583** | **271; 610** | **280; 1,407** |
+| seconds until all agreed: old; new | 1.8; 1.4 | 7.3; 1.6 | 1.6; 3.8 |
+
+So the median meets its bar of 300 ms in every run, and **the p99 meets its bar of 700 in two runs of three.** The third shows [an open bug](bugs/boasting-hub-slows-phones.md).
 
 ## Weak machines
 
@@ -95,6 +103,7 @@ No rehearsal has had full hubs and a large mesh together, since that takes the w
   In the simulator such a hub's phones move to their other hubs. No real run has shown that.
 - **The worst machines.** Five of the large run's 226 lost 43 to 62%. They hold 2% of the pairs and make 2% of the writes, so the p99 is within a second only if nearly all of them keep up.
   A phone takes as much processor time as before: [its gains](what-a-wake-up-costs.md#the-result) went into delay.
+- **A boasting hub.** The large run's seed has one among 60, where the tenth had one among 7. [Its phones](bugs/boasting-hub-slows-phones.md) work harder, which tips a full machine over.
 - **The last hop** is half of the median: the line, half of the hub's gap, and the phone's own gap on a busy machine.
 
 We guess a median of 300 to 350 ms. We guess a p99 of 0.8 to 1 s if no host takes more than half, and of several seconds if a few do.

@@ -64,7 +64,7 @@ var Rows = []Row{
 	{Name: "groups-largest", Title: "The whole network behind NAT, with hubs that lie and lose power, for two minutes", Bars: []Bar{
 		{Field: "nodes", Limit: 40_000, AtLeast: true}, {Field: "rate", Limit: 2000, AtLeast: true},
 		report("p50_ms"), most("p99_ms", 1000), most("converge_s", 30)}},
-	{Name: "groups-rehearsal", Title: "A tenth of it, at the same rate, on 7 hubs", Bars: []Bar{
+	{Name: "groups-rehearsal", Title: "A tenth of it, at the same rate, on 7 hubs that are as full", Bars: []Bar{
 		report("nodes"), most("p50_ms", 300), most("p99_ms", 700), most("converge_s", 30)}},
 
 	{Name: "field", Title: "100 replicas on one machine, at peak", Args: "field --seconds 30", Bars: []Bar{
