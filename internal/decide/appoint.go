@@ -167,8 +167,7 @@ func (h *handover) checkLoss(g *group) error {
 		return nil
 	}
 	if !h.Force {
-		return refusal("%s. If a revocation has cut off honest work, bring that back with recut --keep-all, and try again. "+
-			"Or force the handover to have those calls decided again, perhaps differently", loss)
+		return refusal("%s. %s", loss, lossAdvice)
 	}
 	h.warn("witnessed decisions have been cancelled, so their answers may change")
 	return nil

@@ -11,6 +11,10 @@ import (
 // A revoker or a founder who has not heard of a term can cancel its decisions, and no guard can know that. But the live operations
 // of the term's other devices then show the loss. The group halts, and only a forced handover has those calls decided again.
 
+// lossAdvice follows the words of a loss, in the alert and in the refusal of a handover.
+const lossAdvice = "If a change of policy did that, force the handover to have those calls decided again, perhaps differently. " +
+	"If a revocation did, bring any honest work back with recut --keep-all, and force the handover only for a thief's"
+
 // lostAnswers has the signs that answers have been cancelled since the latest term began.
 type lostAnswers struct {
 	turn int64 // the first that the witness has signed for, and whose decision is cancelled; or 0

@@ -336,6 +336,8 @@ func (s *Service) publishHalts(view *ledger.View) {
 			continue
 		}
 		switch reason, failed := cmp.Or(g.halt(), s.unseated[g.name]), s.failures[g.name].err; {
+		case reason != "" && reason == g.loss():
+			halts = append(halts, Halt{g.name, reason + ". " + lossAdvice, appointCommand + " --force"})
 		case reason != "":
 			halts = append(halts, Halt{g.name, reason, appointCommand})
 		case g.isOfPair(s.key) && !follows(view, g.name):

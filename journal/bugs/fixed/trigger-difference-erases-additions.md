@@ -13,3 +13,5 @@
 **Test.** `TestATriggerCannotTurnASavedTotalIntoAnAddition` and `TestATriggerThatReadsTheCountMayStillAddAnAmount` in internal/testing/acceptance/rows. `TestOnlyARecountErasesAnAddition` in internal/testing/differential now draws seven such triggers, and passed on 400 seeds.
 
 **Cost.** A sound trigger whose amount depends on both, such as one that takes `min(new.wanted, old.n)`, is refused too. Its condition belongs in a `WHERE`. The work is done once for each plan, and only for a view whose triggers set a counter.
+
+**Left open.** [Some sound amounts are refused](../star-view-amounts-refused.md), and [a difference in the client's own statement gets through](../view-amount-erases-additions.md).

@@ -61,6 +61,7 @@ func TestNoCallIsDecidedAgainAfterARevokerHasMissedItsTerm(t *testing.T) {
 		w.revoke(w.founder, van, tidewatch.Revocation{KeepAll: true})
 		w.heal()
 		w.awaitHalt(w.lead, "has been cancelled")
+		w.awaitHalt(w.lead, "force the handover")
 		wantError(t, tidewatch.ErrConstraint, "recut", second(w.tryAppoint(w.lead, w.desk, w.office, false)))
 
 		w.bringBack(van)
