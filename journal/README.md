@@ -123,6 +123,7 @@ tells how things stood when it was written. [docs/](../docs/) tells how they sta
 - [sixty-hubs.md](sixty-hubs.md): rehearsing the whole network, how an overloaded hub collapsed, and the commands for the run
 - [the-surge-and-the-later-feeder.md](the-surge-and-the-later-feeder.md): why a feeder comes early again, and what still keeps a surge over its bar
 - [crowded-phones.md](crowded-phones.md): what fed itself on a phone that was short of time, and a stand-in for a full machine
+- [what-the-speed-cost.md](what-the-speed-cost.md): the attacks, the storm and the surge, before and after the changes for hubs and phones
 - [a-hub-that-was-starved.md](a-hub-that-was-starved.md): deferring the phones without trusting liars, and why the other hubs did not answer
 - [a-hub-comes-back.md](a-hub-comes-back.md): why a hub that had lost power caught up so slowly, and what a stall of all hubs leaves behind
 - [hubs-and-leaves.md](hubs-and-leaves.md): three hubs for a phone that nobody can call, signed addresses, a full relay, and a roomful of joins

@@ -72,7 +72,7 @@ None is wrong for being late. But the monitor also hands on the only thread duri
 - **Giving an own write precedence** was worse than 1 to 3 alone, in three runs of three at b0b9117f.
 - **Yielding from 80% load,** not 90: 3,228 and 2,617 against 2,835 and 2,379, with the core taken away.
 - **A slack of 100 ms, or a longest gap of 300:** no clear difference in two runs.
-- **`SCHED_BATCH` with a slice of 20 ms** is a lead. It took about 6% off an operation, and had 2,321 and 1,635 in those same two runs, and 10,300 against 18,957 with 125 phones. But own writes were later in four runs of nine, and the slice needs Linux 6.12.
+- **`SCHED_BATCH` with a slice of 20 ms** is a lead. It took about 6% off an operation, and had 2,321 and 1,635 in those same two runs, and 10,300 against 18,957 with 125 phones. But own writes were later in six runs of ten (two with a slice of 10 ms), and the slice needs Linux 6.12.
 
 ## What still feeds itself
 
@@ -90,3 +90,14 @@ At 6f09985e, on shared cores, **it was missed.** Seeds 3 to 5 ran beside a full 
 | fa292cb2 | 1,158; 10,561; 36,679; 36,133; 29,732 | 487 to 23,623 | 563 to 11,498 | 1 to 239 |
 | 6f09985e | 716; 1,332; 1,146; 1,407; 1,146 | 391; 589; 560; 648; 583 | 279; 1,016; 353; 1,027; 695 | under 1 |
 | the same, 125 phones | 952; 1,338; 1,273; 30,945; 24,587 | 514 to 18,397 | 373 to 10,882 | 0 to 24 |
+
+At 50495f18 it ran on ten cores of a quiet machine, beside [the surge](what-the-speed-cost.md) on the others, as root. All six runs were `ok`. The medians are of seeds 1 to 5.
+
+| seeds 1 to 6 | p99 to | p50 to | p99 from | pulls |
+| --- | --- | --- | --- | --- |
+| fa292cb2 | 30,945; 23,860; 2,121; 9,090; 24,100; 8,999 | 507 to 18,489 | 892 to 8,690 | 90 to 271 |
+| 50495f18 | 15,599; 1,135; 897; 996; 1,037; 938 | 5,244; 535; 449; 509; 530; 497 | 5,942; 421; 406; 520; 586; 601 | 0 to 3.4 |
+| its median | **1,037** | **530** | 520 | 0.1 |
+| the same, 125 phones | 31,728; 2,218; 8,102; 3,010; 4,698; 10,508 | 654 to 18,582 | 1,187 to 6,870 | 0.4 to 63 |
+
+So the delays *to* the box **still miss the bar, by 4 and 6%,** and the box of seed 1 fell behind. The other two bars are met. The goal is missed by far.
