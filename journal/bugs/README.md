@@ -60,6 +60,6 @@ The open bugs are in this folder. Once a bug is fixed, its file and its line mov
 - [lying-hub-hides-missing-member](lying-hub-hides-missing-member.md): one lying hub can hide that a member is missing
 - [hub-trades-short-backlog](hub-trades-short-backlog.md): a hub that is a few thousand operations behind, or has time to spare, trades that backlog with every phone
 - [second-large-revocation-stalls](second-large-revocation-stalls.md): revoking, withdrawing and revoking again stops all writes for minutes
-- [boasting-hub-slows-phones](boasting-hub-slows-phones.md): a hub that lists writes before they exist makes its phones fetch a seventh of the writes twice
+- [boasting-hub-slows-phones](boasting-hub-slows-phones.md): a hub that boasts of a backlog makes its phones fetch a seventh of the writes twice
 - [star-view-amounts-refused](star-view-amounts-refused.md): a sound addition through a view with a star, a `UNION` or an `ORDER BY` of the counter is refused
 - [view-amount-erases-additions](view-amount-erases-additions.md): a difference that the client's own update of a view works out erases other devices' additions
