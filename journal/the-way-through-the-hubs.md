@@ -22,6 +22,7 @@ A hub has a machine of 4 shared cores, and 27 machines of 8 have 174 phones each
 
 [A patch](experiments/hop-stamps.patch) stamps one write in 128 at each replica, with the link that brought it, and has the script that makes these tables. The times of the steps are in `/metrics`, and in the lab's `hub_steps`.
 Machines differ from one cluster to the next, so only [the runs in turn](#old-and-new-in-turn) compare well. Every other figure is from one run.
+**The phones' figures include [changes that help only crowded Linux machines](crowded-phones.md),** and no handset. One of those needs a privilege, which these runs had.
 
 ## Where the time went
 
