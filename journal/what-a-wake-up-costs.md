@@ -4,7 +4,7 @@
 
 A replica that sleeps between operations pays mostly for waking. At fa292cb2 a phone's wake-up that saves cost 1.3 ms of processor time, where the hardware needs 0.3.
 And `field --nodes 10 --rate 200 --link none` cost about 900 µs an operation, three times what it did before [replicas with time to spare acted at once](one-rule-of-pacing.md).
-The bars are 0.8 ms, and 0.6 of that cost with a median under 20 ms. **The first is missed: a wake-up costs 0.85 to 0.92 of what it did. The second was not shown:** the cost was 0.77 and 0.81 of the old on busy cores, and 0.59 in the one run that had quiet ones.
+The bars are 0.8 ms, and 0.6 of that cost with a median under 20 ms. **The first is missed: a wake-up costs 0.85 to 0.92 of what it did. The second is met on idle cores,** [with 0.56](what-the-speed-cost.md#attacks-storms-and-light-load). On busy ones the cost was 0.77 and 0.81 of the old.
 
 ## Where a wake-up goes
 

@@ -31,6 +31,19 @@ The benchmarks ran side by side, on 6 to 12 cores each. The host was busy during
 - `storm` was slower in two pairs and quicker in the one on a quiet host. Three pairs cannot settle that.
 - The light load takes 0.61 of the time for each operation, and its median is 7 ms later. That is [a trade that was chosen](what-a-wake-up-costs.md).
 
+Those two were then run by themselves, five times in turn, on a quiet host. All were `ok`.
+
+| | b0b9117f | e6f1186e |
+| --- | --- | --- |
+| `storm`: ms to apply | 498; 508; 482; 552; 576 | 520; 539; 513; 575; 466 |
+| ms to undo | 544; 538; 448; 459; 472 | 524; 548; 565; 546; 438 |
+| the longest write, ms | 147; 163; 167; 104; 127 | 137; 129; 125; 126; 134 |
+| the light load: µs an operation | 667; 771; 726; 655; 758 | 380; 430; 416; 408; 393 |
+| median, ms | 6; 7; 7; 6; 7 | 14 in each |
+| p99, ms | 12; 14; 13; 11; 14 | 27; **97**; 27; 26; 26 |
+
+So `storm` is within the old build's range, and **the light load meets its bar on idle cores,** with 0.56 of the time.
+
 ## The surge
 
     tidewatch-lab bench overload --writers 40000 --nodes 20 --cores 0.5 --surge 4 --seconds 115 --settle 20
